@@ -31,6 +31,7 @@ const closeTimeout = 5 * time.Second
 
 // Config describes a node.
 type Config struct {
+	// Topology is the one that the node starts with.
 	Topology *topology.Topology
 	Self     *topology.Node
 	// TopologyFile is where Topology came from. It is read again only for the address of a peer that has moved.
@@ -63,6 +64,7 @@ type role interface {
 
 type node struct {
 	Config
+	topology      *topology.Holder
 	ledger        *flow.Ledger
 	network       *transport.Network
 	gate          *gate.Gate
@@ -79,7 +81,7 @@ type node struct {
 // Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
-	n := &node{Config: cfg, mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
+	n := &node{Config: cfg, topology: topology.Hold(cfg.Topology), mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
 	n.handler = n.mux
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
 	var serverTLS, peerTLS *tls.Config
@@ -103,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,
 		Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
-	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger,
+	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
 		TLS: peerTLS, Log: cfg.Log})
 	defer n.network.Close()
 

@@ -24,10 +24,10 @@ type queryServer struct {
 func newQueryServer(n *node) *queryServer {
 	q := &queryServer{
 		engine: query.NewEngine(query.Config{
-			Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
+			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
 			SelectorBytes: selectorQuota(n.Topology),
 		}),
-		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
+		writer: write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
 	cancelled := new(export.Cancellations)
@@ -35,7 +35,7 @@ func newQueryServer(n *node) *queryServer {
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
 	task.Register(n.mux, task.Config{
-		Open: backend.EngineOpener(q.engine), Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
+		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
@@ -43,10 +43,10 @@ func newQueryServer(n *node) *queryServer {
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	admin.Register(n.mux, admin.Config{
-		Topology: n.Topology, Network: n.network, Coordinator: q.writer, Ledger: n.ledger, Log: n.Log,
+		Topology: n.topology, Network: n.network, Coordinator: q.writer, Ledger: n.ledger, Log: n.Log,
 	})
 	service := status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
+		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
 		ProbeWrites: q.writer.Probe,
 		Report:      func() status.Report { return q.report(n.state()) },
 	})

@@ -31,7 +31,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		n.Log.Warn("the record of the lineage cannot be read", "error", err)
 	}
 	replicas := n.Topology.Replicas(n.Self.Shard)
-	peers := slices.DeleteFunc(replicas[:], func(peer *topology.Node) bool { return peer == n.Self })
+	peers := slices.DeleteFunc(replicas[:], n.Self.Is)
 	keeper := lineage.NewKeeper(record, n.network, peers, n.Log)
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
@@ -52,7 +52,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	s := &storageNode{replica: r, keeper: keeper, stopKeeper: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network,
+		Topology: n.topology, Self: n.Self, Network: n.network,
 		Report: func() status.Report {
 			self := n.state()
 			self.Disk = s.disk(n.Self.DataDir)

@@ -31,7 +31,7 @@ func newStorage(n *node, storeBytes int64) (role, error) {
 		return open()
 	}
 	status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network,
+		Topology: n.topology, Self: n.Self, Network: n.network,
 		Report: func() status.Report { return status.Report{Node: n.state()} },
 	})
 	ctx, stop := context.WithCancel(context.Background())

@@ -58,7 +58,7 @@ type admission struct {
 
 func newAdmission(cfg Config) admission {
 	most, nodes := int64(1), make(map[string]int64)
-	for _, node := range cfg.Topology.Nodes {
+	for _, node := range cfg.Topology.Snapshot().Nodes {
 		if node.Role == topology.Storage {
 			nodes[node.Host()]++
 			most = max(most, nodes[node.Host()])

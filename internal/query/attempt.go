@@ -120,10 +120,10 @@ func (a *attempt) probe() hedge.Signs {
 func (a *attempt) drop() <-chan struct{} {
 	delete(a.run.attempts, a)
 	ended := a.stream.Close()
-	if engine, id, tier, shards := a.run.Engine, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
+	if engine, t, id, tier, shards := a.run.Engine, a.run.req.topology, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
 		time.AfterFunc(cancelWait, func() {
 			if !flow.IsClosed(ended) {
-				engine.abandon(id, tier, shards)
+				engine.abandon(t, id, tier, shards)
 			}
 		})
 	}

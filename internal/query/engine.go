@@ -30,7 +30,7 @@ import (
 
 // Config is what an Engine needs.
 type Config struct {
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Self     *topology.Node
 	Network  *transport.Network
 	Ledger   *flow.Ledger
@@ -80,9 +80,10 @@ func NewEngine(cfg Config) *Engine {
 	})
 	e.guests = make(map[guest][]*subtree)
 	e.watch = &watch{health: e.health, network: cfg.Network}
-	e.standings = make([]atomic.Pointer[stream.Standing], cfg.Topology.Shards)
+	t := cfg.Topology.Snapshot()
+	e.standings = make([]atomic.Pointer[stream.Standing], t.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
-	e.turn = slices.Index(cfg.Topology.Nodes, cfg.Self)
+	e.turn = slices.IndexFunc(t.Nodes, cfg.Self.Is)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
 	return e
@@ -90,10 +91,10 @@ func NewEngine(cfg Config) *Engine {
 
 // serve runs a subtree. It never queues, so that no tier waits while another holds memory for it.
 func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
-	if err := e.check(req); err != nil {
+	j := job{OpenRequest: req, topology: e.cfg.Topology.Snapshot()}
+	if err := j.check(); err != nil {
 		return err
 	}
-	j := job{OpenRequest: req}
 	// Only a parent that reads ahead begins with large frames. Every task of its export comes here too.
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
 		j = e.readingAhead(j, e.spareMemory())
@@ -105,24 +106,22 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	floor, err := e.cfg.Ledger.Reserve(class, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
-		return e.explain(err, req)
+		return e.explain(err, j)
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	defer e.host(req, &subtree{ctx, account})()
+	defer e.host(j, &subtree{ctx, account})()
 	return e.run(ctx, j, out, account, 0)
 }
 
-func (e *Engine) check(req feed.OpenRequest) error {
-	t := e.cfg.Topology
-	if req.Tier < 1 || req.Tier > t.Height() || len(req.Lineage) == 0 {
-		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
+func (j job) check() error {
+	if j.Tier < 1 || j.Tier > j.topology.Height() || len(j.Lineage) == 0 {
+		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", j.Tier)
 	}
-	return e.checkShards(req.Shards)
+	return checkShards(j.topology, j.Shards)
 }
 
-func (e *Engine) checkShards(shards []int) error {
-	t := e.cfg.Topology
+func checkShards(t *topology.Topology, shards []int) error {
 	for i, shard := range shards {
 		if shard < 0 || shard >= t.Shards {
 			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d",

@@ -34,7 +34,7 @@ func compile(req stream.Request) (*promql.Plan, error) {
 // Leaves on one machine all work at once, and share its cores.
 func spareCores(cfg Config) int {
 	leaves := 0
-	for _, leaf := range cfg.Topology.Tier(1) {
+	for _, leaf := range cfg.Topology.Snapshot().Tier(1) {
 		if leaf.Host() == cfg.Self.Host() {
 			leaves++
 		}

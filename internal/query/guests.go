@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/feed"
 )
 
 // A guest is a query that a server runs subtrees of: one for each of its selectors.
@@ -16,8 +15,8 @@ type guest struct {
 	standsIn bool
 }
 
-func (e *Engine) guestOf(req feed.OpenRequest) guest {
-	return guest{req.Lineage[0], len(req.Shards) == 0 || e.route(req.Tier, req.Shards[0]).Nodes[0] != e.cfg.Self}
+func (e *Engine) guestOf(req job) guest {
+	return guest{req.Lineage[0], len(req.Shards) == 0 || !e.route(req.topology, req.Tier, req.Shards[0]).Nodes[0].Is(e.cfg.Self)}
 }
 
 // A subtree is one of a guest's streams, once it is admitted.
@@ -27,7 +26,7 @@ type subtree struct {
 }
 
 // host notes a subtree, and returns the function that forgets it.
-func (e *Engine) host(req feed.OpenRequest, s *subtree) (leave func()) {
+func (e *Engine) host(req job, s *subtree) (leave func()) {
 	g := e.guestOf(req)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -45,7 +44,7 @@ func (e *Engine) host(req feed.OpenRequest, s *subtree) (leave func()) {
 // explain returns the refusal of a subtree, with what its query needs for all those that it has here.
 // If that is nearly all Pinned memory, the query is in its own way, and the client must know that no retry will help.
 // The last eighth is no query's to count on, since a server in use is never quite free.
-func (e *Engine) explain(refusal error, req feed.OpenRequest) error {
+func (e *Engine) explain(refusal error, req job) error {
 	g, limit := e.guestOf(req), e.cfg.Ledger.Limit(flow.Pinned)*7/8
 	streams, needed := 1, fault.From(refusal).NeededBytes
 	e.mu.Lock()

@@ -30,8 +30,8 @@ type input struct {
 	deadline time.Time
 
 	hedge          *hedge.Machine
-	primary, spare *attempt                       // on the nodes that hedge names
-	pings          map[*topology.Node]func() bool // whether each spare has answered, in this wait
+	primary, spare *attempt               // on the nodes that hedge names
+	pings          map[string]func() bool // whether each spare has answered, in this wait
 
 	node     *topology.Node   // sent the records at hand, or the end of the stream
 	streamID uint64           // on which they came
@@ -65,14 +65,14 @@ func (r *run) openInput(req stream.Request, route hedge.Route, role role, peers 
 	in.hedge = hedge.New(hedge.Config{
 		Route: route, Health: r.health, Patience: patience,
 		Barred:   in.servesPeer,
-		Answered: func(node *topology.Node) bool { return in.pings[node] != nil && in.pings[node]() },
+		Answered: func(node *topology.Node) bool { return in.pings[node.Name] != nil && in.pings[node.Name]() },
 	}, time.Now())
 	_ = in.follow() // if it fails, the first read tries again
 	return in
 }
 
 func (in *input) servesPeer(node *topology.Node) bool {
-	return slices.ContainsFunc(in.peers, func(peer *input) bool { return peer.hedge.Primary() == node })
+	return slices.ContainsFunc(in.peers, func(peer *input) bool { return peer.hedge.Primary().Is(node) })
 }
 
 // peek returns the next record without consuming it, or nil at the end.

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -36,7 +37,9 @@ const (
 // A job is what a run is to do, which settles the memory that it needs.
 type job struct {
 	feed.OpenRequest
-	plan *promql.Plan // set on the server that runs a client's PromQL
+	// topology is the snapshot that the job works on, from its start to its end.
+	topology *topology.Topology
+	plan     *promql.Plan // set on the server that runs a client's PromQL
 	// retention is the plan's, and like it outlasts a run.
 	retention *retention
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
@@ -67,7 +70,7 @@ func (e *Engine) spareMemory() int64 {
 // carries a small part of the stream, and needs no more than that for its bursts.
 func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
 	limits := flow.WindowLimits{Floor: windowFloor, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
-	limits.Max = min(max(tierWindows/r.cfg.Topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
+	limits.Max = min(max(tierWindows/r.req.topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
 	if role != dataRole {
 		limits.Max /= secondShare
 	}
@@ -94,7 +97,7 @@ func (e *Engine) floor(j job) int64 {
 	if j.Tier == 1 {
 		each += witness + reconcileFloor
 	}
-	inputs := streamsOf(j.plan) * e.children(j.Tier, j.Shards)
+	inputs := streamsOf(j.plan) * j.children()
 	return int64(e.overhead(j) + feed.PumpFloor + inputs*each + window)
 }
 
@@ -119,7 +122,7 @@ func (e *Engine) overhead(j job) int {
 		once += j.plan.Bytes()
 		each += j.plan.StageBytes()
 	}
-	return once + each*e.children(j.Tier, j.Shards)
+	return once + each*j.children()
 }
 
 func selectorBytes(s selector.Selector) (n int) {

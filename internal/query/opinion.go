@@ -42,7 +42,7 @@ func (r *run) doubt(shard int, missing error) error {
 	for _, server := range servers {
 		go func() { opinions <- r.ask(ctx, server, shard) }()
 	}
-	own, answered := r.countReplicas(ctx, shard), false
+	own, answered := r.countReplicas(ctx, r.req.topology, shard), false
 	if own == topology.Replicas {
 		return missing
 	}
@@ -66,7 +66,7 @@ func (r *run) hasOtherParent() bool {
 // isCutOffFromSpareRoots reports whether the client may have another root to go to, and this server reaches no node at all.
 // One that reaches any has the last word: the rest may be down, and the client then needs the shards' names.
 func (r *run) isCutOffFromSpareRoots() bool {
-	t := r.cfg.Topology
+	t := r.req.topology
 	nodes := slices.Clone(t.Tier(t.Height()))
 	if len(nodes) < 2 {
 		return false
@@ -74,23 +74,24 @@ func (r *run) isCutOffFromSpareRoots() bool {
 	for i := 0; i < len(t.Nodes); i += 1 + len(t.Nodes)/sampledNodes {
 		nodes = append(nodes, t.Nodes[i])
 	}
-	return r.countReached(r.ctx, slices.DeleteFunc(nodes, func(n *topology.Node) bool { return n == r.cfg.Self })) == 0
+	return r.countReached(r.ctx, slices.DeleteFunc(nodes, r.cfg.Self.Is)) == 0
 }
 
 // standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
 // Only the query's own root can be asked, and a server below a mid does not know which that is. So all roots are among them.
 func (r *run) standIns(shard int) []*topology.Node {
-	t, servers := r.cfg.Topology, r.route(1, shard).Nodes
+	t := r.req.topology
+	servers := r.route(t, 1, shard).Nodes
 	for tier := 2; tier < t.Height(); tier++ {
 		servers = append(servers, t.Tier(tier)[t.Owner(tier, shard)])
 	}
 	if t.Height() > 1 && r.req.Parent != nil {
 		servers = append(servers, t.Tier(t.Height())...)
 	}
-	if parent := r.req.Parent; parent != nil && t.Node(parent.Name) != nil && !slices.Contains(servers, parent) {
+	if parent := r.req.Parent; parent != nil && t.Node(parent.Name) != nil && !slices.ContainsFunc(servers, parent.Is) {
 		servers = append(servers, parent)
 	}
-	return slices.DeleteFunc(servers, func(server *topology.Node) bool { return server == r.cfg.Self })
+	return slices.DeleteFunc(servers, r.cfg.Self.Is)
 }
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy, or of an older release.
@@ -104,18 +105,19 @@ func (r *run) ask(ctx context.Context, server *topology.Node, shard int) opinion
 func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
 	shard, n := binary.Uvarint(request)
 	query, _ := binary.Uvarint(request[max(n, 0):])
-	if err := e.checkShards([]int{int(shard)}); err != nil {
+	t := e.cfg.Topology.Snapshot()
+	if err := checkShards(t, []int{int(shard)}); err != nil {
 		return nil, err
 	}
 	if e.cfg.Self.Role == topology.Root && !e.owns(query) { // a query cannot move to another root
 		return binary.AppendUvarint(nil, 0), nil
 	}
-	return binary.AppendUvarint(nil, uint64(e.countReplicas(ctx, int(shard)))), nil
+	return binary.AppendUvarint(nil, uint64(e.countReplicas(ctx, t, int(shard)))), nil
 }
 
 // countReplicas returns how many of a shard's replicas answer a ping.
-func (e *Engine) countReplicas(ctx context.Context, shard int) int {
-	replicas := e.cfg.Topology.Replicas(shard)
+func (e *Engine) countReplicas(ctx context.Context, t *topology.Topology, shard int) int {
+	replicas := t.Replicas(shard)
 	return e.countReached(ctx, replicas[:])
 }
 

@@ -46,7 +46,7 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 	if err := account.Require(e.overhead(req)); err != nil {
 		return err
 	}
-	parking := feed.Parking{Review: review, Allowance: int64(2 * e.children(req.Tier, req.Shards) * flow.SteadyWindow)}
+	parking := feed.Parking{Review: review, Allowance: int64(2 * req.children() * flow.SteadyWindow)}
 	r := &run{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
@@ -60,7 +60,7 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 
 // merge builds the tree below this server, and asks every child at once.
 func (r *run) merge(req stream.Request) stream.Source {
-	groups := slices.Collect(r.groups(r.req.Tier, req.Shards))
+	groups := slices.Collect(groups(r.req.topology, r.req.Tier, req.Shards))
 	if r.inputs = len(groups); r.req.readAhead > 0 && r.inputs > 0 { // or all tasks would queue at the same few nodes
 		first := r.req.Lineage[0] % uint64(r.inputs)
 		groups = slices.Concat(groups[first:], groups[:first])
@@ -70,7 +70,7 @@ func (r *run) merge(req stream.Request) stream.Source {
 		part := req
 		part.Shards = shards
 		if r.req.Tier > 1 {
-			sources = append(sources, r.openInput(part, r.route(r.req.Tier-1, shards[0]), dataRole))
+			sources = append(sources, r.openInput(part, r.route(r.req.topology, r.req.Tier-1, shards[0]), dataRole))
 		} else {
 			sources = append(sources, r.openShard(part))
 		}

@@ -107,12 +107,12 @@ func (r *Result) shardsBelowRefusal(err error) []int {
 	if e := fault.From(err); streamsOf(r.req.plan) > 1 && e.NeededBytes > e.LimitBytes/2 {
 		return nil
 	}
-	t := r.engine.cfg.Topology
+	t := r.req.topology
 	node := t.Node(fault.From(err).Node)
 	if node == nil || node.Role == topology.Storage || node.Role == topology.Root {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.req.Shards), func(shard int) bool {
-		return t.Tier(node.Tier)[t.Owner(node.Tier, shard)] != node
+		return !t.Tier(node.Tier)[t.Owner(node.Tier, shard)].Is(node)
 	})
 }

@@ -75,7 +75,7 @@ func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
 	expected := cmp.Or(r.standings[shard].Load(), noStanding)
 	req.KnownEdit = expected.Token()
-	q := &quorum{run: r, shard: shard, route: r.route(0, shard), req: req, cursor: req.After.Clone(), expected: expected}
+	q := &quorum{run: r, shard: shard, route: r.route(r.req.topology, 0, shard), req: req, cursor: req.After.Clone(), expected: expected}
 	r.orderReplicas(&q.route)
 	q.openInputs()
 	return q
@@ -197,7 +197,7 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 			return nil, nil, err
 		}
 		switch {
-		case q.data.node != second.node:
+		case !q.data.node.Is(second.node):
 			replaced := cmp.Or(q.replaced(q.data, second), q.replaced(second, q.data))
 			if replaced == nil && q.haveEdits(second) {
 				q.doubted = nil
@@ -207,7 +207,7 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 				return nil, nil, err
 			}
 			q.openInputs()
-		case q.data.node != q.data.hedge.Primary(): // it has moved, so nothing keeps the witness off its old node
+		case !q.data.node.Is(q.data.hedge.Primary()): // it has moved, so nothing keeps the witness off its old node
 			q.openInputs()
 		case q.fetch != nil:
 			q.openFetch(q.fetch.rest.Through)
@@ -244,11 +244,11 @@ func (q *quorum) replaced(in, other *input) *topology.Node {
 
 // doubt leaves out a replica that seems replaced twice in a row. Once may be a restart since its stream opened.
 func (q *quorum) doubt(node *topology.Node) error {
-	again := node != nil && node == q.doubted
+	again := node != nil && node.Is(q.doubted)
 	if q.doubted = node; !again {
 		return nil
 	}
-	q.route.Nodes = slices.DeleteFunc(slices.Clone(q.route.Nodes), func(n *topology.Node) bool { return n == node })
+	q.route.Nodes = slices.DeleteFunc(slices.Clone(q.route.Nodes), node.Is)
 	if len(q.route.Nodes) < 2 {
 		return fault.New(fault.ShardUnavailable, "%s has the addresses of two replaced processes of shard %d; restart it",
 			q.run.cfg.Self.Name, q.shard)

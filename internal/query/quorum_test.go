@@ -13,10 +13,10 @@ func taskOrders(host string) (orders [][]*topology.Node) {
 	for _, node := range cluster.Nodes {
 		node.Address = fmt.Sprintf("m%d:1", node.Replica)
 	}
-	r := &run{Engine: &Engine{cfg: Config{Topology: cluster, Self: &topology.Node{Address: host + ":1"}}}, req: job{readAhead: readAheadMin}}
+	r := &run{Engine: &Engine{cfg: Config{Self: &topology.Node{Address: host + ":1"}}}, req: job{topology: cluster, readAhead: readAheadMin}}
 	r.req.Lineage = []uint64{0}
 	for shard := range cluster.Shards {
-		route := r.route(0, shard)
+		route := r.route(cluster, 0, shard)
 		r.orderReplicas(&route)
 		orders = append(orders, route.Nodes)
 	}

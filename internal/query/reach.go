@@ -39,13 +39,13 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 }
 
 // jobFor returns what this server does for a client's query.
-func (e *Engine) jobFor(req stream.Request, who Client) job {
-	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, plan: who.Plan}
-	j.retention = newRetention(e.cfg.Topology, req, who.Plan)
-	if j.Tier = e.tierFor(req, who.Plan); !who.Task {
+func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) job {
+	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
+	j.retention = newRetention(t, req, who.Plan)
+	if j.Tier = e.tierFor(t, req, who.Plan); !who.Task {
 		return j
 	}
-	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(req, who.Plan)), who.Overhead
+	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req, who.Plan)), who.Overhead
 	if who.Plan != nil {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}
@@ -54,9 +54,9 @@ func (e *Engine) jobFor(req stream.Request, who Client) job {
 
 // tierForTask returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
 // But the leaves stay in for a query that computes, and the whole tree for one that has only this task.
-func (e *Engine) tierForTask(req stream.Request, plan *promql.Plan) int {
+func (e *Engine) tierForTask(t *topology.Topology, req stream.Request, plan *promql.Plan) int {
 	children := int(e.cfg.Self.Memory / bytesPerChild)
-	switch t := e.cfg.Topology; {
+	switch {
 	case plan == nil && len(req.Shards) <= children:
 		return 1
 	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
@@ -68,12 +68,11 @@ func (e *Engine) tierForTask(req stream.Request, plan *promql.Plan) int {
 
 // tierFor returns the tier whose job this server does for a client's query. If the query's selectors
 // have narrowed it to a few shards, the server reads their storage nodes itself, or else their leaves.
-func (e *Engine) tierFor(req stream.Request, plan *promql.Plan) int {
-	t := e.cfg.Topology
+func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.Plan) int {
 	if t.ShardBy == "" || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
 		return t.Height()
 	}
-	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, plan: plan}) > e.cfg.Ledger.Limit(flow.Pinned)/directShare {
+	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Pinned)/directShare {
 		return min(2, t.Height())
 	}
 	return 1

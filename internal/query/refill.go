@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
@@ -87,17 +86,17 @@ func (in *input) wait() error {
 // follow opens and closes attempts until they are on the nodes that the machine names.
 func (in *input) follow() (err error) {
 	primary, spare := in.hedge.Primary(), in.hedge.Spare()
-	if in.primary.server() != primary {
+	if !in.primary.server().Is(primary) {
 		in.primary.close()
 		in.primary, in.spare = in.spare, nil
 	}
-	if in.primary.server() != primary {
+	if !in.primary.server().Is(primary) {
 		in.hangUp()
 		if primary != nil {
 			in.primary, err = in.open(primary)
 		}
 	}
-	if in.spare.server() == spare || err != nil {
+	if in.spare.server().Is(spare) || err != nil {
 		return err
 	}
 	in.spare.close()
@@ -193,10 +192,10 @@ func (in *input) tick() error {
 	case action == hedge.ProbeSiblings:
 		r.callRoll(time.Now())
 	case action == hedge.PingSpares && in.pings == nil:
-		in.pings = make(map[*topology.Node]func() bool)
+		in.pings = make(map[string]func() bool)
 		for _, node := range m.Route.Nodes {
-			if node != m.Route.Self && node != m.Primary() {
-				in.pings[node] = r.cfg.Network.Ping(node)
+			if !node.Is(m.Route.Self) && !node.Is(m.Primary()) {
+				in.pings[node.Name] = r.cfg.Network.Ping(node)
 			}
 		}
 	}

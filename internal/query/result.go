@@ -53,7 +53,8 @@ type Result struct {
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
 // fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
 func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
-	if err := e.checkShards(req.Shards); err != nil {
+	t := e.cfg.Topology.Snapshot()
+	if err := checkShards(t, req.Shards); err != nil {
 		return nil, err
 	}
 	if who.Plan == nil {
@@ -65,9 +66,9 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	if who.Plan != nil {
 		req.Selectors = who.Plan.Selectors
 	}
-	req.Shards = ShardsOf(e.cfg.Topology, req)
+	req.Shards = ShardsOf(t, req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
-	r.req, r.gaps = e.jobFor(req, who), newGapMemory(e.cfg.Ledger, req)
+	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
 	r.isInteractive = sync.OnceValue(func() bool { return r.sample(r.req) })
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {

@@ -127,7 +127,7 @@ type retainedRead struct {
 
 // readRetained is merge for one of a plan's selectors, which may need fewer shards than they all do.
 func (r *run) readRetained(req stream.Request) stream.Source {
-	req.Shards = ShardsOf(r.cfg.Topology, req)
+	req.Shards = ShardsOf(r.req.topology, req)
 	return &retainedRead{run: r, req: req}
 }
 
@@ -172,7 +172,7 @@ func (s *retainedRead) open() error {
 	if !kept.isGiven || s.req.AllowPartial && s.req.End < kept.cutoff {
 		selected := s.req
 		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones
-		if err := CheckCutoff(r.cfg.Topology, selected, kept.cutoff, s.firstSeries); err != nil {
+		if err := CheckCutoff(r.req.topology, selected, kept.cutoff, s.firstSeries); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ func TestARollCallWaitsWhileAnswersCome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := topology.New(topology.Shape{Shards: 1, Tiers: []int{1}})
 		network := transport.NewNetwork(transport.Config{
-			Topology: cluster, Self: cluster.Nodes[0], Ledger: flow.NewLedger(1 << 30),
+			Topology: topology.Hold(cluster), Self: cluster.Nodes[0], Ledger: flow.NewLedger(1 << 30),
 			Dial: func(context.Context, *topology.Node) (net.Conn, error) {
 				<-t.Context().Done()
 				return nil, net.ErrClosed

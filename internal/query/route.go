@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
@@ -15,8 +16,8 @@ import (
 const spareServers = 3
 
 // route returns the nodes that can serve a subtree of the given tier, which for tier 0 is one shard.
-func (e *Engine) route(tier, shard int) hedge.Route {
-	t, r := e.cfg.Topology, hedge.Route{Tier: tier, Shard: shard}
+func (e *Engine) route(t *topology.Topology, tier, shard int) hedge.Route {
+	r := hedge.Route{Tier: tier, Shard: shard}
 	if tier == 0 {
 		replicas := t.Replicas(shard)
 		r.Nodes = replicas[:]
@@ -26,7 +27,7 @@ func (e *Engine) route(tier, shard int) hedge.Route {
 	for i := range min(len(servers), 1+spareServers) {
 		r.Nodes = append(r.Nodes, servers[(owner+i)%len(servers)])
 	}
-	if !slices.Contains(r.Nodes, e.cfg.Self) {
+	if !slices.ContainsFunc(r.Nodes, e.cfg.Self.Is) {
 		r.Self = e.cfg.Self
 		r.Nodes = append(r.Nodes, r.Self)
 	}
@@ -34,8 +35,7 @@ func (e *Engine) route(tier, shard int) hedge.Route {
 }
 
 // groups splits shards among the children of a server of the given tier. A leaf's children are single shards.
-func (e *Engine) groups(tier int, shards []int) iter.Seq[[]int] {
-	t := e.cfg.Topology
+func groups(t *topology.Topology, tier int, shards []int) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		for rest := shards; len(rest) > 0; {
 			owner, n := t.Owner(tier-1, rest[0]), 1
@@ -50,8 +50,8 @@ func (e *Engine) groups(tier int, shards []int) iter.Seq[[]int] {
 	}
 }
 
-func (e *Engine) children(tier int, shards []int) int {
-	return len(slices.Collect(e.groups(tier, shards)))
+func (j job) children() int {
+	return len(slices.Collect(groups(j.topology, j.Tier, j.Shards)))
 }
 
 // cancelWait is how long a child may take to acknowledge a cancellation. Two
@@ -62,16 +62,16 @@ const cancelWait = 250 * time.Millisecond
 const releaseWait = time.Second
 
 // abandon ends the descendants of a stream whose server, of the given tier, does not answer.
-func (e *Engine) abandon(id uint64, tier int, shards []int) {
+func (e *Engine) abandon(t *topology.Topology, id uint64, tier int, shards []int) {
 	if tier == 0 {
 		return
 	}
-	for group := range e.groups(tier, shards) {
-		for _, node := range e.route(tier-1, group[0]).Nodes {
+	for group := range groups(t, tier, shards) {
+		for _, node := range e.route(t, tier-1, group[0]).Nodes {
 			go func() {
 				ctx, cancel := context.WithTimeout(context.Background(), 4*cancelWait)
 				defer cancel()
-				deeper := time.AfterFunc(cancelWait, func() { e.abandon(id, tier-1, group) })
+				deeper := time.AfterFunc(cancelWait, func() { e.abandon(t, id, tier-1, group) })
 				if feed.Abandon(ctx, e.cfg.Network, node, id) == nil {
 					deeper.Stop()
 				}

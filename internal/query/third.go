@@ -140,9 +140,9 @@ func (q *quorum) lackedByThird(key series.Key, doubts []doubt, decoder *chunk.De
 func (q *quorum) openThird() *input {
 	t, route := &q.third, q.route
 	route.Nodes = slices.DeleteFunc(slices.Clone(route.Nodes), func(node *topology.Node) bool {
-		return node == q.data.node || node == q.second().node
+		return node.Is(q.data.node) || node.Is(q.second().node)
 	})
-	if t.in != nil && slices.Equal(t.in.hedge.Route.Nodes, route.Nodes) {
+	if t.in != nil && slices.EqualFunc(t.in.hedge.Route.Nodes, route.Nodes, (*topology.Node).Is) {
 		return t.in
 	}
 	t.close()

@@ -20,9 +20,9 @@ type watch struct {
 	network *transport.Network
 
 	mu      sync.Mutex
-	pings   map[*topology.Node]func() bool // replaced by review, and never changed
-	heard   map[*topology.Node]bool        // those that answered the ping before
-	timer   *time.Timer                    // nil while there are no suspects
+	pings   map[string]func() bool // replaced by review, and never changed
+	heard   map[string]bool        // those that answered the ping before
+	timer   *time.Timer            // nil while there are no suspects
 	stopped bool
 }
 
@@ -44,22 +44,22 @@ func (w *watch) stop() {
 // isAway reports whether a node is silent, and has answered neither of its last two pings.
 func (w *watch) isAway(node *topology.Node) bool {
 	w.mu.Lock()
-	heard, answered := w.heard[node], w.pings[node]
+	heard, answered := w.heard[node.Name], w.pings[node.Name]
 	w.mu.Unlock()
-	return !heard && (answered == nil || !answered()) && slices.Contains(w.health.SilentNodes(time.Now()), node)
+	return !heard && (answered == nil || !answered()) && slices.ContainsFunc(w.health.SilentNodes(time.Now()), node.Is)
 }
 
 // review holds no lock while it blames a node, since that may call start.
 func (w *watch) review() {
 	now, before := time.Now(), w.pings
-	pings, heard := make(map[*topology.Node]func() bool), make(map[*topology.Node]bool)
+	pings, heard := make(map[string]func() bool), make(map[string]bool)
 	for _, node := range w.health.SilentNodes(now) {
-		if answered := before[node]; answered != nil && !answered() {
+		if answered := before[node.Name]; answered != nil && !answered() {
 			w.health.Silent(now, node)
 		} else {
-			heard[node] = answered != nil
+			heard[node.Name] = answered != nil
 		}
-		pings[node] = w.network.Ping(node)
+		pings[node.Name] = w.network.Ping(node)
 	}
 
 	w.mu.Lock()

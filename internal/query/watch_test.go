@@ -17,13 +17,13 @@ func TestANodeMayBeClearedDuringItsReview(t *testing.T) {
 	cluster, ledger := topology.New(topology.Shape{Shards: 1, Tiers: []int{1}}), flow.NewLedger(1<<30)
 	self, node := cluster.Nodes[0], cluster.Nodes[1]
 	network := transport.NewNetwork(transport.Config{
-		Topology: cluster, Self: self, Ledger: ledger,
+		Topology: topology.Hold(cluster), Self: self, Ledger: ledger,
 		Dial: func(context.Context, *topology.Node) (net.Conn, error) { return nil, errors.New("refused") },
 	})
 	defer network.Close()
-	e := NewEngine(Config{Topology: cluster, Self: self, Network: network, Ledger: ledger})
+	e := NewEngine(Config{Topology: topology.Hold(cluster), Self: self, Network: network, Ledger: ledger})
 	e.health.Silent(time.Now(), node)
-	e.watch.pings = map[*topology.Node]func() bool{node: func() bool {
+	e.watch.pings = map[string]func() bool{node.Name: func() bool {
 		e.health.HeardFrom(node)
 		return false
 	}}

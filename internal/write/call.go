@@ -31,9 +31,11 @@ const (
 type call struct {
 	server *Coordinator
 	shard  *shard
-	queue  *queue
-	linger time.Duration
-	began  time.Time
+	// replicas are the shard's as the call began.
+	replicas [topology.Replicas]*topology.Node
+	queue    *queue
+	linger   time.Duration
+	began    time.Time
 	// isFull says that it has left spans in the queue.
 	isFull bool
 

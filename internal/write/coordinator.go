@@ -44,7 +44,7 @@ const (
 
 // Config is what a Coordinator needs.
 type Config struct {
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Network  wire.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
@@ -84,22 +84,23 @@ type Coordinator struct {
 
 // New returns a Coordinator.
 func New(cfg Config) *Coordinator {
-	shards := cfg.Topology.Shards
+	t := cfg.Topology.Snapshot()
+	shards := t.Shards
 	c := &Coordinator{
 		metrics:    newMetrics(),
 		cfg:        cfg,
-		hasher:     series.NewHasher(cfg.Topology.Cluster),
-		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(cfg.Topology)/256))),
+		hasher:     series.NewHasher(t.Cluster),
+		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(t)/256))),
 		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Work))/queueShare/shards),
 		pacer:      newPacer(shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
-	c.splitters.New = func() any { return newSplitter(c.hasher, cfg.Topology.Placement()) }
+	c.splitters.New = func() any { return newSplitter(c.hasher, t.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.shards = make([]shard, shards)
 	for i := range c.shards {
-		c.shards[i] = shard{number: i, replicas: cfg.Topology.Replicas(i), route: noRoute()}
+		c.shards[i] = shard{number: i, route: noRoute()}
 	}
 	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
 		c.queues[kind] = newQueues(c, kind, c.shards)
@@ -147,7 +148,7 @@ func (c *Coordinator) ReplaceUnlessEdited(ctx context.Context, samples Series, l
 // LastEdit returns the last deletion or replacement that this server has heard of in the shard of a series.
 // A refusal by ReplaceUnlessEdited brings that up to date.
 func (c *Coordinator) LastEdit(key series.Key) uint64 {
-	s := &c.shards[c.cfg.Topology.Placement().Shard(key)]
+	s := &c.shards[c.cfg.Topology.Snapshot().Placement().Shard(key)]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.route.lastEdit
@@ -247,7 +248,7 @@ func (c *Coordinator) nameRefusals(r *request) error {
 // Probe takes an empty write through every shard's log. If any does not save
 // it, the error is a fault.ShardUnavailable that lists them.
 func (c *Coordinator) Probe(ctx context.Context) error {
-	missed, cause := c.saveOnEach(ctx, c.cfg.Topology.AllShards(), wire.Samples, nil)
+	missed, cause := c.saveOnEach(ctx, c.cfg.Topology.Snapshot().AllShards(), wire.Samples, nil)
 	if cause == nil || ctx.Err() != nil {
 		return cause
 	}

@@ -72,7 +72,7 @@ func newFakeCluster(t testing.TB, shards int) *fakeCluster {
 			leader: shard % topology.Replicas, term: 1, cutoff: series.MinTime, values: map[series.ID]map[int64]uint64{},
 		})
 	}
-	f.Coordinator = New(Config{Topology: top, Network: f, Ledger: f.ledger, Log: slog.New(slog.DiscardHandler)})
+	f.Coordinator = New(Config{Topology: topology.Hold(top), Network: f, Ledger: f.ledger, Log: slog.New(slog.DiscardHandler)})
 	return f
 }
 

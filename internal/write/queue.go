@@ -104,6 +104,7 @@ func (q *queue) next() *call {
 		return nil
 	}
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
+	c.replicas = q.server.cfg.Topology.Snapshot().Replicas(q.shard.number)
 	c.isFull = len(q.waiting) > 0
 	if edit := c.spans[0].request.lastEdit; edit != nil {
 		c.pinned, c.lastEdit = true, *edit

@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
@@ -35,8 +34,7 @@ const (
 
 // A shard is what a server knows of one, for calls of all kinds.
 type shard struct {
-	number   int
-	replicas [topology.Replicas]*topology.Node
+	number int
 	// needsAttempts says that it has withdrawn something, and so has asked for wire.WriteRequest.NamesAttempts.
 	needsAttempts atomic.Bool
 
@@ -140,7 +138,7 @@ func (c *call) search(ctx context.Context, old route) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var probes sync.WaitGroup
-	for replica := range c.shard.replicas {
+	for replica := range c.replicas {
 		probes.Go(func() {
 			c.probe(ctx, replica, old)
 			found()
@@ -243,7 +241,7 @@ type answer struct {
 
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
-	encoded, err := c.server.cfg.Network.Call(ctx, c.shard.replicas[replica], wire.Write, request)
+	encoded, err := c.server.cfg.Network.Call(ctx, c.replicas[replica], wire.Write, request)
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
 		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown
@@ -275,7 +273,7 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	case reply.Leader == replica:
 		*a = answer{text: "it leads, but is slow or lacks a follower"}
 	default:
-		*a = answer{text: "it follows " + c.shard.replicas[reply.Leader].Name}
+		*a = answer{text: "it follows " + c.replicas[reply.Leader].Name}
 	}
 	return reply, err
 }

@@ -58,8 +58,8 @@ func (c *call) check() (isWanted bool, _ *fault.Error) {
 
 // stalled says why the shard has not saved the call. It needs the shard's lock.
 func (c *call) stalled() *fault.Error {
-	causes := make([]string, len(c.shard.replicas))
-	for i, node := range c.shard.replicas {
+	causes := make([]string, len(c.replicas))
+	for i, node := range c.replicas {
 		problem := cmp.Or(c.refusals[i], c.answers[i].text, "no answer")
 		causes[i] = fmt.Sprintf("%s: %s", node.Name, problem)
 	}

@@ -58,7 +58,7 @@ func (s *shard) lastSaved() wire.Position {
 
 // confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
 func (c *Coordinator) confirmedBelow() map[int]wire.Position {
-	if c.cfg.Topology.Height() == 1 {
+	if c.cfg.Topology.Snapshot().Height() == 1 {
 		return nil
 	}
 	q := &c.inquiries
@@ -86,8 +86,9 @@ func (c *Coordinator) inquire() map[int]wire.Position {
 		mu    sync.Mutex
 		last  = make(map[int]wire.Position)
 	)
-	for tier := 1; tier < c.cfg.Topology.Height(); tier++ {
-		for _, server := range c.cfg.Topology.Tier(tier) {
+	t := c.cfg.Topology.Snapshot()
+	for tier := 1; tier < t.Height(); tier++ {
+		for _, server := range t.Tier(tier) {
 			calls.Go(func() {
 				saved, _ := wire.CallJSON[map[int]wire.Position](ctx, c.cfg.Network, server, wire.Confirmed, struct{}{})
 				mu.Lock()

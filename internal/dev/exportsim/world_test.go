@@ -130,7 +130,7 @@ func (w *world) startServers(options apitest.Options) {
 		s.tree = apitest.New(own)
 		endpoints.RegisterOpener(s.mux, endpoints.Config{Topology: cluster, Ledger: s.tree.Ledger, Log: log}, s.tree.Open)
 		s.config = task.Config{
-			Open: s.tree.Open, Topology: cluster, Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,
+			Open: s.tree.Open, Topology: topology.Hold(cluster), Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,
 			Store: storeLink{s.process},
 		}
 		task.Register(s.mux, s.config)

@@ -128,7 +128,7 @@ func (c *cluster) start(name string) {
 	if c.running[name] != nil {
 		return
 	}
-	node, capacity := c.topology.Node(name), c.ledger
+	node, capacity := new(*c.topology.Node(name)), c.ledger // a copy, as after a change of the topology
 	if special, ok := c.ledgers[name]; ok {
 		capacity = special
 	}
@@ -137,8 +137,9 @@ func (c *cluster) start(name string) {
 		log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	}
 	p := &process{node: node, ledger: flow.NewLedger(capacity)}
+	holder := topology.Hold(c.topology)
 	p.network = transport.NewNetwork(transport.Config{
-		Topology: c.topology, Self: node, Ledger: p.ledger, Log: log,
+		Topology: holder, Self: node, Ledger: p.ledger, Log: log,
 		Dial: func(_ context.Context, to *topology.Node) (net.Conn, error) { return c.dial(name, to.Name) },
 	})
 	if node.Role == topology.Storage {
@@ -180,7 +181,7 @@ func (c *cluster) start(name string) {
 		}
 	} else {
 		p.engine = query.NewEngine(query.Config{
-			Topology: c.topology, Self: node, Network: p.network, Ledger: p.ledger, Log: log,
+			Topology: holder, Self: node, Network: p.network, Ledger: p.ledger, Log: log,
 			Seed: c.seed<<16 + uint64(len(c.processes)) + 1,
 		})
 	}

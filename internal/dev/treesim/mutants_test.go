@@ -46,7 +46,7 @@ var mutations = map[string]mutation{
 	"an input repeats a millisecond": slip("query/input.go", "in", -1, " follows "),
 	"a pump skips a millisecond":     slip("link/feed/pump.go", "p", 1, "wrong answer"),
 	"a pump repeats a millisecond":   slip("link/feed/pump.go", "p", -1, " follows "),
-	"a witness confirms itself": {"query/quorum.go", "case q.data.node != second.node:", "case true:",
+	"a witness confirms itself": {"query/quorum.go", "case !q.data.node.Is(second.node):", "case true:",
 		here, "TestTheDataMovesOntoTheWitness", "want"},
 	"a replica that has missed an edit is believed": {"query/quorum.go",
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestAReplicaThatHasMissedAnEditIsNotBelieved", "wrong answer"},
@@ -96,7 +96,7 @@ var mutations = map[string]mutation{
 	"an opening edit counts as a delivery": {"query/attempt.go", "ok && a.takeLoneEdit(frame)", "false",
 		here, "TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit", "does not fail with the cause"},
 	"the witness keeps meeting a frame from the data's old node": {"query/quorum.go",
-		"case q.data.node != q.data.hedge.Primary():", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
+		"case !q.data.node.Is(q.data.hedge.Primary()):", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
 	"work that always fails renews the patience": script(machine, " && m.wait.breaks < maxBreaks", "", "stuck"),
 
 	// These fail a query that a spare could answer.
@@ -121,7 +121,7 @@ var mutations = map[string]mutation{
 
 	"a small query needs Pinned memory below the root": {"query/engine.go", "class = flow.Work", "",
 		here, "TestASmallQueryPassesFullServersBelowTheRoot", "bytes of memory"},
-	"a query is told to wait for itself": {"query/engine.go", "e.explain(err, req)", "err",
+	"a query is told to wait for itself": {"query/engine.go", "e.explain(err, j)", "err",
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
 	"another query's memory counts as its own": {"query/guests.go", "needed+s.account.Pinned()",
 		"e.cfg.Ledger.Reserved()+fault.From(refusal).NeededBytes",

@@ -33,7 +33,7 @@ const (
 
 // Config is what the routes need.
 type Config struct {
-	Topology    *topology.Topology
+	Topology    *topology.Holder
 	Network     wire.Network
 	Coordinator *write.Coordinator
 	Ledger      *flow.Ledger

@@ -35,7 +35,7 @@ func (n *oneTaker) Call(_ context.Context, to *topology.Node, method string, _ [
 
 func TestThePeersOfAnOverriddenReplicaBeginALineage(t *testing.T) {
 	network := &oneTaker{taker: "storage-1-b"}
-	cfg := Config{Topology: topology.New(topology.Shape{Shards: 2, Tiers: []int{1}}), Network: network, Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Topology: topology.Hold(topology.New(topology.Shape{Shards: 2, Tiers: []int{1}})), Network: network, Log: slog.New(slog.DiscardHandler)}
 	if _, err := cfg.override(t.Context(), OverrideRequest{All: true}); err != nil {
 		t.Fatal(err)
 	}

@@ -30,13 +30,14 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	if req.All == (len(req.Shards) > 0) {
 		return nil, fault.New(fault.BadRequest, `give either "shards" or "all"`)
 	}
-	if i := slices.IndexFunc(req.Shards, func(s int) bool { return s < 0 || s >= cfg.Topology.Shards }); i >= 0 {
+	t := cfg.Topology.Snapshot()
+	if i := slices.IndexFunc(req.Shards, func(s int) bool { return s < 0 || s >= t.Shards }); i >= 0 {
 		return nil, fault.New(fault.BadRequest, "there is no shard %d; the last is %d",
-			req.Shards[i], cfg.Topology.Shards-1)
+			req.Shards[i], t.Shards-1)
 	}
 	var nodes []*topology.Node
-	for shard := range cfg.Topology.Shards {
-		if replicas := cfg.Topology.Replicas(shard); req.All || slices.Contains(req.Shards, shard) {
+	for shard := range t.Shards {
+		if replicas := t.Replicas(shard); req.All || slices.Contains(req.Shards, shard) {
 			nodes = append(nodes, replicas[:]...)
 		}
 	}

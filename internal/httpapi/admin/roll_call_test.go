@@ -22,7 +22,7 @@ func (n *oneExpired) Call(ctx context.Context, to *topology.Node, method string,
 
 func TestAShardIsLeftAloneBesideAnExpiredCertificate(t *testing.T) {
 	network := &oneExpired{oneTaker{taker: "storage-0-a"}}
-	cfg := Config{Topology: topology.New(topology.Shape{Shards: 1, Tiers: []int{1}}), Network: network, Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Topology: topology.Hold(topology.New(topology.Shape{Shards: 1, Tiers: []int{1}})), Network: network, Log: slog.New(slog.DiscardHandler)}
 	got, err := cfg.override(t.Context(), OverrideRequest{All: true})
 	if err != nil || len(got) != 1 || !strings.Contains(got[0].Waiting, "renew that") || len(network.told) > 0 {
 		t.Errorf("got %+v, %v, and %q have begun a lineage", got, err, network.told)

@@ -66,7 +66,8 @@ func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, err
 }
 
 func (cfg Config) peek(ctx context.Context, req SettleRequest) []Holding {
-	nodes := cfg.Topology.Replicas(cfg.Topology.Placement().Shard(req.Series))
+	t := cfg.Topology.Snapshot()
+	nodes := t.Replicas(t.Placement().Shard(req.Series))
 	request := wire.PeekRequest{Key: req.Series, Time: *req.Time}
 	replies, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, same(request))
 	holdings := make([]Holding, len(nodes))

@@ -60,7 +60,7 @@ func BenchmarkLiveWrites(b *testing.B) {
 	const senders, requestSeries = 800, 2000
 	top, ledger := topology.New(topology.Shape{Shards: 800, Tiers: []int{1}}), flow.NewLedger(flow.Capacity(2<<30))
 	log := slog.New(slog.DiscardHandler)
-	coordinator := write.New(write.Config{Topology: top, Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
+	coordinator := write.New(write.Config{Topology: topology.Hold(top), Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
 	defer coordinator.Close()
 	mux := http.NewServeMux()
 	Register(mux, Config{Coordinator: coordinator, Topology: top, Ledger: ledger, Log: log, Metrics: prometheus.NewRegistry()})

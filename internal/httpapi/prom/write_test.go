@@ -300,7 +300,7 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 		f := newIdleFixture(t)
 		// This coordinator has no memory but what is prepaid.
 		coordinator := write.New(write.Config{
-			Topology: topology.New(topology.Shape{Shards: 8, Tiers: []int{1}}), Ledger: flow.NewLedger(0),
+			Topology: topology.Hold(topology.New(topology.Shape{Shards: 8, Tiers: []int{1}})), Ledger: flow.NewLedger(0),
 			Network: idleLeaders{delay: time.Millisecond},
 		})
 		defer coordinator.Close()

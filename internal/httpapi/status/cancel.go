@@ -12,13 +12,13 @@ import (
 // Cancel ends a query on whichever server runs it, and returns that server's name.
 func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	// All nodes are told of a query that ran, as its client may ask any server for the rest.
-	tellAll := func() { s.gatherAll(context.WithoutCancel(ctx), question{Cancel: id}) }
+	tellAll := func() { s.gatherAll(context.WithoutCancel(ctx), s.cfg.Topology.Snapshot(), question{Cancel: id}) }
 	seek := question{Cancel: id, Seeking: true}
 	if s.cancelHere(seek) {
 		go tellAll()
 		return s.cfg.Self.Name, nil
 	}
-	reports, _ := s.gatherAll(ctx, seek)
+	reports, _ := s.gatherAll(ctx, s.cfg.Topology.Snapshot(), seek)
 	silent := 0
 	for _, r := range reports {
 		if r.Cancelled {
@@ -48,7 +48,7 @@ func (s *Service) cancelHere(q question) bool {
 // RecallCancellations has a root that starts learn what was cancelled before. It has no disk, so it asks
 // the other roots, and one shard's replicas in case there are none. Other servers have no clients of their own.
 func (s *Service) RecallCancellations() {
-	t := s.cfg.Topology
+	t := s.cfg.Topology.Snapshot()
 	if s.cfg.Self.Tier != t.Height() {
 		return
 	}

@@ -34,7 +34,7 @@ type Network interface {
 
 // Config describes a Service.
 type Config struct {
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Self     *topology.Node
 	Network  Network
 	// Report returns this node's state.
@@ -91,24 +91,25 @@ func (q question) limit() time.Duration { return cmp.Or(q.Limit, answerLimit) }
 
 // Gather returns the state of the whole cluster.
 func (s *Service) Gather(ctx context.Context) *Cluster {
-	reports, added := s.gatherAll(ctx, question{})
-	return summarise(s.cfg.Topology, added, s.cfg.Self, reports)
+	t := s.cfg.Topology.Snapshot()
+	reports, added := s.gatherAll(ctx, t, question{})
+	return summarise(t, added, s.cfg.Self, reports)
 }
 
 // gatherAll asks the nodes of this server's topology, and then the roots that were added after it started.
 // A root that runs a query has a link to one of the former, which reports it.
-func (s *Service) gatherAll(ctx context.Context, q question) (reports []Report, added []*topology.Node) {
-	roots := s.cfg.Topology.Tier(s.cfg.Topology.Height())
+func (s *Service) gatherAll(ctx context.Context, t *topology.Topology, q question) (reports []Report, added []*topology.Node) {
+	roots := t.Tier(t.Height())
 	for _, root := range roots {
 		q.Roots = append(q.Roots, root.Name)
 	}
-	reports = s.gather(ctx, roots, q)
+	reports = s.gather(ctx, t, roots, q)
 	// While the tree is being changed, the servers' topologies differ, and some nodes are nobody's children.
 	asked := make(map[string]bool, len(reports))
 	for _, r := range reports {
 		asked[r.Node.Name] = true
 	}
-	missed := slices.DeleteFunc(slices.Clone(s.cfg.Topology.Nodes), func(n *topology.Node) bool { return asked[n.Name] })
+	missed := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return asked[n.Name] })
 	reports = append(reports, s.askDirectly(ctx, missed, q)...)
 	for _, r := range reports {
 		added = append(added, r.AddedRoots...)
@@ -128,7 +129,7 @@ func (s *Service) askDirectly(ctx context.Context, nodes []*topology.Node, q que
 // distinct sorts nodes by name, and keeps one of each.
 func distinct(nodes []*topology.Node) []*topology.Node {
 	slices.SortFunc(nodes, func(a, b *topology.Node) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(nodes, func(a, b *topology.Node) bool { return a.Name == b.Name })
+	return slices.CompactFunc(nodes, (*topology.Node).Is)
 }
 
 // askEach asks all nodes at once.
@@ -143,7 +144,7 @@ func askEach(nodes []*topology.Node, ask func(*topology.Node) []Report) []Report
 }
 
 // gather returns the reports of nodes and all their descendants.
-func (s *Service) gather(ctx context.Context, nodes []*topology.Node, q question) []Report {
+func (s *Service) gather(ctx context.Context, t *topology.Topology, nodes []*topology.Node, q question) []Report {
 	return askEach(nodes, func(n *topology.Node) []Report {
 		own, answered := s.askAboutItself(ctx, n, q)
 		if answered && n.Role != topology.Storage {
@@ -153,7 +154,7 @@ func (s *Service) gather(ctx context.Context, nodes []*topology.Node, q question
 				return append(own, below...)
 			}
 		}
-		return append(own, s.gather(ctx, children(s.cfg.Topology, n), q)...)
+		return append(own, s.gather(ctx, t, children(t, n), q)...)
 	})
 }
 
@@ -169,7 +170,7 @@ func (s *Service) askAboutItself(ctx context.Context, n *topology.Node, q questi
 }
 
 func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit time.Duration) ([]Report, error) {
-	if n == s.cfg.Self {
+	if n.Is(s.cfg.Self) {
 		return s.answer(ctx, q), nil
 	}
 	request, err := json.Marshal(q)
@@ -192,7 +193,8 @@ func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit t
 
 func (s *Service) answer(ctx context.Context, q question) []Report {
 	if q.Below {
-		return s.gather(ctx, children(s.cfg.Topology, s.cfg.Self), q)
+		t := s.cfg.Topology.Snapshot()
+		return s.gather(ctx, t, children(t, s.cfg.Self), q)
 	}
 	var r Report
 	switch {
@@ -246,7 +248,7 @@ func children(t *topology.Topology, n *topology.Node) []*topology.Node {
 		return nil
 	}
 	tier := t.Tier(n.Tier)
-	index := slices.Index(tier, n)
+	index := slices.IndexFunc(tier, n.Is)
 	var nodes []*topology.Node
 	if n.Tier == 1 {
 		for shard := range t.Shards {

@@ -60,7 +60,7 @@ func newFakeCluster(shards int, tiers ...int) *fakeCluster {
 		n.Memory = 2 << 30
 		c.reports[n.Name], c.peers[n.Name] = Report{Node: Node{State: Ready}}, map[string]bool{}
 		c.services[n.Name] = New(Config{
-			Topology: t, Self: n, Network: fakeNetwork{c, n},
+			Topology: topology.Hold(t), Self: n, Network: fakeNetwork{c, n},
 			Report: func() Report {
 				c.mu.Lock()
 				defer c.mu.Unlock()

@@ -15,8 +15,8 @@ const lineageLimit = 100 * time.Millisecond
 // Lineage returns the latest lineage that a storage node reports. Two replicas speak for their shard, since an init
 // reaches all three and an override at least two. So it waits long only if some shard has fewer that are quick.
 func (s *Service) Lineage(ctx context.Context) result.Lineage {
-	t, now := s.cfg.Topology, time.Now().UnixMilli()
-	reports := s.gather(ctx, t.Tier(t.Height()), question{Limit: lineageLimit})
+	t, now := s.cfg.Topology.Snapshot(), time.Now().UnixMilli()
+	reports := s.gather(ctx, t, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
 	if lineage.Partial {
 		again := lineageOf(s.Gather(ctx))

@@ -12,7 +12,7 @@ func TestNodesThatNoServerTakesForItsChildrenAreAskedDirectly(t *testing.T) {
 	for _, stale := range [][]string{{"root-0"}, {"leaf-0"}, {"leaf-1"}, {"root-0", "leaf-0"}, {"leaf-0", "leaf-1"}} {
 		c := newFakeCluster(4, 3, 1)
 		for _, name := range stale {
-			c.services[name].cfg.Topology, c.services[name].cfg.Self = earlier, earlier.Node(name)
+			c.services[name].cfg.Topology, c.services[name].cfg.Self = topology.Hold(earlier), earlier.Node(name)
 		}
 		for _, n := range c.services["root-0"].Gather(t.Context()).Nodes {
 			if n.State != Ready {

@@ -40,7 +40,7 @@ const maxFormBytes = 3 * params.MaxFormBytes
 // Config is what the endpoints need.
 type Config struct {
 	Open     backend.Opener
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Self     *topology.Node
 	Network  wire.Network
 	Ledger   *flow.Ledger
@@ -61,7 +61,7 @@ func Register(mux *http.ServeMux, config Config) {
 	mux.HandleFunc("POST "+task.WorkersPath, s.serve(native.HeartbeatInterval, s.findWorkers))
 	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
 		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
-			to := s.Topology.Node(worker)
+			to := s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
 			}
@@ -101,7 +101,7 @@ func (s *server) serve(heartbeats time.Duration,
 }
 
 func (s *server) call(ctx context.Context, to *topology.Node, method string, message []byte) ([]byte, error) {
-	if to == s.Self {
+	if to.Is(s.Self) {
 		return s.calls[method](ctx, to, message)
 	}
 	return s.Network.Call(ctx, to, method, message)

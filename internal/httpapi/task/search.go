@@ -34,7 +34,8 @@ func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]b
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
-	nodes := candidates(s.Topology)
+	t := s.Topology.Snapshot()
+	nodes := candidates(t)
 	offers, errs := make([]task.Worker, len(nodes)), make([]error, len(nodes))
 	var answers atomic.Int64
 	var asking sync.WaitGroup
@@ -54,7 +55,7 @@ func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]b
 	if len(offers) == 0 {
 		return nil, fault.New(fault.Unavailable, "no server can take a task; %s says: %v", nodes[0].Name, errs[0])
 	}
-	return json.Marshal(task.Workers{Cluster: s.Topology.Cluster, Workers: offers})
+	return json.Marshal(task.Workers{Cluster: t.Cluster, Workers: offers})
 }
 
 // candidates returns the query servers to ask: one of each machine, then a second, and so on.

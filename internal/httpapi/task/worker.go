@@ -36,7 +36,7 @@ type server struct {
 func newServer(config Config) *server {
 	s := &server{Config: config}
 	s.worker = &worker.Worker{
-		ExportTo: config.Topology.ExportTo, Ledger: config.Ledger, Cores: runtime.GOMAXPROCS(0),
+		ExportTo: config.Topology.Snapshot().ExportTo, Ledger: config.Ledger, Cores: runtime.GOMAXPROCS(0),
 		Transport: sync.OnceValues(func() (http.RoundTripper, error) {
 			if config.Store != nil {
 				return config.Store, nil
@@ -109,10 +109,10 @@ func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (tas
 }
 
 func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
-	if len(s.Topology.ExportTo) == 0 {
+	if len(s.Topology.Snapshot().ExportTo) == 0 {
 		return task.Outcome{}, fault.New(fault.Unavailable, `this server's topology has no "export_to"`)
 	}
-	if len(t.State.Missing) > s.Topology.Shards { // the outcome would repeat them, at many times their size
+	if len(t.State.Missing) > s.Topology.Snapshot().Shards { // the outcome would repeat them, at many times their size
 		return task.Outcome{}, fault.New(fault.BadRequest, "the task misses more shards than the cluster has")
 	}
 	if err := s.Cancelled.Check(t.Job); err != nil {
@@ -123,7 +123,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		return task.Outcome{}, err
 	}
 	defer form.Release()
-	req, plan, err := form.ExportPlan(s.Topology)
+	req, plan, err := form.ExportPlan(s.Topology.Snapshot())
 	if err != nil {
 		return task.Outcome{}, err
 	}

@@ -17,7 +17,7 @@ import (
 
 func TestAMessageIsDecodedOnlyWithMemoryForIt(t *testing.T) {
 	ledger := flow.NewLedger(flow.Capacity(64 << 20))
-	s := newServer(Config{Topology: new(topology.Topology), Ledger: ledger, Metrics: prometheus.NewRegistry()})
+	s := newServer(Config{Topology: topology.Hold(new(topology.Topology)), Ledger: ledger, Metrics: prometheus.NewRegistry()})
 	message := []byte(`{"state":{"missing":[` + strings.Repeat("{},", 340_000) + "{}]}}")
 	for method, handle := range s.calls {
 		if _, err := handle(t.Context(), new(topology.Node), message); err == nil || !fault.From(err).NeverFits() {
@@ -34,7 +34,7 @@ func TestAMessageIsDecodedOnlyWithMemoryForIt(t *testing.T) {
 
 // Four keys of 30 KiB take this much if each byte is a control character.
 func TestATaskMayBeLargerThanAnExportsParameters(t *testing.T) {
-	s := newServer(Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
+	s := newServer(Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
 	r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("message="+strings.Repeat("%5C%5Cu0001", 4*30<<10)))
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	w := httptest.NewRecorder()
@@ -58,7 +58,7 @@ func (w *ledgerWatcher) Write(p []byte) (int, error) {
 
 // An outcome names each gap with a key, so it can be far larger than its task.
 func TestALargeAnswerIsReservedUntilItIsPassedOn(t *testing.T) {
-	s := newServer(Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
+	s := newServer(Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
 	answer := []byte(`"` + strings.Repeat("a", 1<<20) + `"`)
 	w := &ledgerWatcher{ResponseWriter: httptest.NewRecorder(), ledger: s.Ledger}
 	s.serve(time.Minute, func(context.Context, string, []byte) ([]byte, error) { return answer, nil })(w, httptest.NewRequest(http.MethodPost, "/", nil))

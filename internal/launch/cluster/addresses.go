@@ -56,7 +56,7 @@ func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, gua
 	warn(fmt.Errorf("the address of %s, %s, is in use by another program, so the nodes move to other ports",
 		taken[0].Name, taken[0].Address))
 	moving := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
-		return n.Role == topology.Root && !slices.Contains(taken, n)
+		return n.Role == topology.Root && !slices.ContainsFunc(taken, n.Is)
 	})
 	if err := assignAddresses(moving, guard); err != nil {
 		return err

@@ -24,7 +24,7 @@ func TestABusyScanOnOneProcessorCanBeCancelled(t *testing.T) {
 	topo := topology.New(topology.Shape{Shards: 1, Tiers: []int{1}})
 	topo.Cluster = "test"
 	network := func(name string) *transport.Network {
-		return transport.NewNetwork(transport.Config{Topology: topo, Self: topo.Node(name), Ledger: flow.NewLedger(4 << 20)})
+		return transport.NewNetwork(transport.Config{Topology: topology.Hold(topo), Self: topo.Node(name), Ledger: flow.NewLedger(4 << 20)})
 	}
 	if os.Getenv("BUSY_NODE") != "" {
 		serveBusyScans(network("storage-0-a"))

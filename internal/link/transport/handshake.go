@@ -93,7 +93,7 @@ type identity struct {
 }
 
 func (n *Network) identify(node *topology.Node) identity {
-	t := n.cfg.Topology
+	t := n.cfg.Topology.Snapshot()
 	cluster := t.Cluster
 	if t.ShardBy != "" { // a field of its own would not do: a release that lacks it would ignore it, and agree
 		cluster += fmt.Sprintf(" with shard_by %q", t.ShardBy)
@@ -261,7 +261,7 @@ func (n *Network) admit(h hello) (*link, error) {
 	case h.Join:
 		return l, nil
 	}
-	peer := n.cfg.Topology.Node(h.From)
+	peer := n.cfg.Topology.Snapshot().Node(h.From)
 	if peer == nil { // a query server that was added after this node started
 		peer = &topology.Node{Name: h.From}
 	}

@@ -27,7 +27,7 @@ import (
 
 // Config is what a Network needs.
 type Config struct {
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Self     *topology.Node
 	Ledger   *flow.Ledger
 	// TLS, if set, secures the connections that this node dials.

@@ -22,7 +22,7 @@ import (
 )
 
 func newTestNetwork(t testing.TB, topo *topology.Topology, name string) *Network {
-	n := NewNetwork(Config{Topology: topo, Self: topo.Node(name), Ledger: flow.NewLedger(4 << 20)})
+	n := NewNetwork(Config{Topology: topology.Hold(topo), Self: topo.Node(name), Ledger: flow.NewLedger(4 << 20)})
 	t.Cleanup(n.Close)
 	return n
 }
@@ -98,7 +98,7 @@ func TestAStaleTopologyIsRefused(t *testing.T) {
 		"shard":     func(_ *topology.Topology, n *topology.Node) { n.Shard++ },
 		"replica":   func(_ *topology.Topology, n *topology.Node) { n.Replica++ },
 	} {
-		topo, node := *root.cfg.Topology, *storage.cfg.Self
+		topo, node := *root.cfg.Topology.Snapshot(), *storage.cfg.Self
 		spoil(&topo, &node)
 		if _, err := newTestNetwork(t, &topo, "root-0").Call(t.Context(), &node, "echo", nil); err == nil || !strings.Contains(err.Error(), "topology mismatch") {
 			t.Errorf("%s: got %v", name, err)

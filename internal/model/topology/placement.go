@@ -34,11 +34,11 @@ func (t *Topology) ShardsFor(selectors []selector.Selector) []int {
 
 // SortAcrossHosts puts one node of each machine first, then a second of each, and so on. Otherwise it keeps their order.
 func SortAcrossHosts(nodes []*Node) (hosts int) {
-	rank, onHost := make(map[*Node]int), make(map[string]int)
+	rank, onHost := make(map[string]int), make(map[string]int)
 	for _, node := range nodes {
-		rank[node] = onHost[node.Host()]
+		rank[node.Name] = onHost[node.Host()]
 		onHost[node.Host()]++
 	}
-	slices.SortStableFunc(nodes, func(a, b *Node) int { return rank[a] - rank[b] })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return rank[a.Name] - rank[b.Name] })
 	return len(onHost)
 }

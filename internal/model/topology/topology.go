@@ -23,7 +23,7 @@ const (
 	Storage Role = "storage"
 )
 
-// A Node is one process.
+// A Node is one process. Its name identifies it; its pointer does not.
 type Node struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
@@ -37,6 +37,14 @@ type Node struct {
 	Shard   int    `json:"shard,omitempty"`
 	Replica int    `json:"replica,omitempty"` // 0, 1 or 2
 	DataDir string `json:"data_dir,omitempty"`
+}
+
+// Is reports whether n and other are the same node, of whichever snapshots of the topology. Nil is only nil.
+func (n *Node) Is(other *Node) bool {
+	if n == nil || other == nil {
+		return n == nil && other == nil
+	}
+	return n.Name == other.Name
 }
 
 // Host returns the machine that the node runs on.
@@ -123,6 +131,17 @@ func (t *Topology) index() {
 		}
 		t.tiers[n.Tier-1] = append(t.tiers[n.Tier-1], n)
 	}
+}
+
+// WithNodes returns a topology with t's settings and other nodes, which it keeps. A node that differs must be a copy.
+func (t *Topology) WithNodes(nodes []*Node) (*Topology, error) {
+	next := *t
+	next.Nodes = nodes
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	next.index()
+	return &next, nil
 }
 
 // AllShards returns the number of every shard, in order.

@@ -104,11 +104,11 @@ func (m *Machine) hasNext(now time.Time) bool {
 func (m *Machine) next(now time.Time) (best *topology.Node, bestRank rank) {
 	bestAnswered := false
 	for _, node := range m.Route.Nodes {
-		if node == m.primary.node || node == m.spare.node || m.Barred(node) || slices.Contains(m.wait.tried, node) {
+		if node.Is(m.primary.node) || node.Is(m.spare.node) || m.Barred(node) || slices.ContainsFunc(m.wait.tried, node.Is) {
 			continue
 		}
 		rank, answered := m.Health.rank(now, node), m.Answered(node)
-		if node == m.Route.Self {
+		if node.Is(m.Route.Self) {
 			rank = lastResort
 		}
 		if best == nil || answered && !bestAnswered || answered == bestAnswered && rank < bestRank {
@@ -127,7 +127,7 @@ func (m *Machine) mayHaveRoom(now time.Time, refusal *fault.Error) bool {
 
 // firstRefusal returns the refusal of the node whose job this is, if err is a spare's. That may only be too small for two.
 func (m *Machine) firstRefusal(err *fault.Error) error {
-	if first := m.wait.failures[m.Route.Nodes[0]]; first != nil && first.Code == fault.MemoryBudget && err.Code == first.Code {
+	if first := m.wait.failures[m.Route.Nodes[0].Name]; first != nil && first.Code == fault.MemoryBudget && err.Code == first.Code {
 		return first
 	}
 	return err
@@ -139,8 +139,8 @@ func (m *Machine) isHopeless(now time.Time) bool {
 		return c.isGone() || now.Sub(m.wait.began) >= minStuckWait && c.idle >= stuckTicks
 	}
 	hasHope := func(node *topology.Node) bool {
-		hadTurn := m.wait.failures[node] != nil || node == m.spare.node && isLost(m.spare)
-		return node != m.primary.node && !m.Barred(node) && !hadTurn
+		hadTurn := m.wait.failures[node.Name] != nil || node.Is(m.spare.node) && isLost(m.spare)
+		return !node.Is(m.primary.node) && !m.Barred(node) && !hadTurn
 	}
 	return isLost(m.primary) && !slices.ContainsFunc(m.Route.Nodes, hasHope)
 }
@@ -150,11 +150,11 @@ func (m *Machine) giveUp(now time.Time) error {
 	var causes []string
 	var reason fault.Reason
 	for _, node := range m.Route.Nodes {
-		switch err := m.wait.failures[node]; {
+		switch err := m.wait.failures[node.Name]; {
 		case err != nil && err.Code == fault.MemoryBudget, err != nil && err.Code == fault.ShardUnavailable && m.Route.Tier > 0:
 			return err
 		case m.Barred(node):
-		case err != nil && node != m.primary.node:
+		case err != nil && !node.Is(m.primary.node):
 			causes = append(causes, node.Name+": "+err.Message)
 			if err.Reason == fault.TooNew { // a plainer request may be served
 				reason = err.Reason

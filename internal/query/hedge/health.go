@@ -24,7 +24,7 @@ type Route struct {
 
 // Preferring returns r with node as its default.
 func (r Route) Preferring(node *topology.Node) Route {
-	if first := slices.Index(r.Nodes, node); first > 0 {
+	if first := slices.IndexFunc(r.Nodes, node.Is); first > 0 {
 		r.Nodes = slices.Concat(r.Nodes[first:], r.Nodes[:first])
 	}
 	return r
@@ -55,6 +55,7 @@ const suspectFor = 30 * time.Second
 // A Suspect is a node that new streams avoid for a while.
 type Suspect struct {
 	Node, Reason string
+	node         *topology.Node
 	until        time.Time
 	rank         rank
 }
@@ -69,14 +70,14 @@ type Health struct {
 	announce                   func(Suspect)
 
 	mu       sync.Mutex
-	suspects map[*topology.Node]Suspect
+	suspects map[string]Suspect
 }
 
 // NewHealth returns a Health that calls announce with each new suspect.
 func NewHealth(announce func(Suspect)) *Health {
 	return &Health{
 		silenceBudget: rate.NewLimiter(4, 16), trialBudget: rate.NewLimiter(0.5, 8),
-		announce: announce, suspects: make(map[*topology.Node]Suspect),
+		announce: announce, suspects: make(map[string]Suspect),
 	}
 }
 
@@ -99,24 +100,24 @@ func (h *Health) Failed(now time.Time, node *topology.Node, reason string) {
 func (h *Health) SilentNodes(now time.Time) (nodes []*topology.Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for node, suspect := range h.suspects {
+	for _, suspect := range h.suspects {
 		if suspect.rank == silent && now.Before(suspect.until) {
-			nodes = append(nodes, node)
+			nodes = append(nodes, suspect.node)
 		}
 	}
 	return nodes
 }
 
 func (h *Health) blame(now time.Time, node *topology.Node, rank rank, reason string) {
-	suspect := Suspect{Node: node.Name, Reason: reason, until: now.Add(suspectFor), rank: rank}
+	suspect := Suspect{Node: node.Name, Reason: reason, node: node, until: now.Add(suspectFor), rank: rank}
 	if rank == failed {
 		suspect.until = now.Add(2 * time.Second)
 	}
 	h.mu.Lock()
-	old := h.suspects[node]
+	old := h.suspects[node.Name]
 	isNew := !now.Before(old.until)
 	if isNew || rank >= old.rank {
-		h.suspects[node] = suspect
+		h.suspects[node.Name] = suspect
 	}
 	h.mu.Unlock()
 	if isNew {
@@ -133,15 +134,15 @@ func (h *Health) delivered(node *topology.Node) { h.clear(node, failed, silent, 
 func (h *Health) clear(node *topology.Node, ranks ...rank) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if slices.Contains(ranks, h.suspects[node].rank) {
-		delete(h.suspects, node)
+	if slices.Contains(ranks, h.suspects[node.Name].rank) {
+		delete(h.suspects, node.Name)
 	}
 }
 
 func (h *Health) rank(now time.Time, node *topology.Node) rank {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if suspect := h.suspects[node]; now.Before(suspect.until) {
+	if suspect := h.suspects[node.Name]; now.Before(suspect.until) {
 		return suspect.rank
 	}
 	return healthy

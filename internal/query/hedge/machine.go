@@ -100,7 +100,7 @@ type wait struct {
 	tried    []*topology.Node
 	rounds   int
 	retryAt  time.Time
-	failures map[*topology.Node]*fault.Error
+	failures map[string]*fault.Error
 	// failed lists the nodes that have ended a stream, in any round. The others have at most lost a turn.
 	failed []*topology.Node
 	// failedBefore is a node whose failure is about to be reported, but lies before this wait.
@@ -110,9 +110,9 @@ type wait struct {
 // note ends a node's turn in this round.
 func (w *wait) note(node *topology.Node, failure *fault.Error) {
 	if w.failures == nil {
-		w.failures = make(map[*topology.Node]*fault.Error)
+		w.failures = make(map[string]*fault.Error)
 	}
-	w.failures[node], w.tried = failure, append(w.tried, node)
+	w.failures[node.Name], w.tried = failure, append(w.tried, node)
 }
 
 // New returns a machine whose primary is the most promising node.
@@ -151,7 +151,7 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	m.countWaiting(now)
 	m.pace.delivered, m.pace.frameWork = mark{now, linkBytes}, 0
 	old := m.primary.node
-	if node != old {
+	if !node.Is(old) {
 		m.blameStuck(now)
 		m.primary, m.replaced = m.spare, true
 	} else if m.spare.onTrial {
@@ -189,11 +189,11 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if m.wait.worked {
 		m.wait.worked, m.wait.breaks = false, m.wait.breaks+1
 	}
-	if node == m.wait.failedBefore {
+	if node.Is(m.wait.failedBefore) {
 		m.wait.failedBefore = nil
 	} else {
 		m.wait.note(node, err)
-		if !slices.Contains(m.wait.failed, node) {
+		if !slices.ContainsFunc(m.wait.failed, node.Is) {
 			m.wait.failed = append(m.wait.failed, node)
 		}
 	}
@@ -201,7 +201,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if nodesFault {
 		m.Health.Failed(now, node, err.Message)
 	}
-	if node == m.primary.node {
+	if node.Is(m.primary.node) {
 		mayFit := err.Code == fault.MemoryBudget && (running || m.mayHaveRoom(now, err))
 		if !nodesFault && err.Code != fault.Cancelled && !mayFit {
 			return m.firstRefusal(err) // any other node would say the same

@@ -198,7 +198,7 @@ func (m *Machine) considerTrial(now time.Time) {
 	p, tier := &m.pace, m.Route.Tier
 	if node := p.revertTo; node != nil {
 		p.revertTo = nil
-		if node != m.primary.node && !m.Barred(node) {
+		if !node.Is(m.primary.node) && !m.Barred(node) {
 			m.compete(Trying, node)
 		}
 		return

@@ -42,7 +42,7 @@ func (m *Machine) endRounds(now time.Time) {
 	if m.Route.Tier == 0 || now.Sub(m.wait.began) < m.Patience {
 		return
 	}
-	if m.wait.tried = slices.Clone(m.wait.failed); slices.Contains(m.wait.failed, m.spare.node) {
+	if m.wait.tried = slices.Clone(m.wait.failed); slices.ContainsFunc(m.wait.failed, m.spare.node.Is) {
 		m.spare = candidate{}
 	}
 }
@@ -61,7 +61,7 @@ func (m *Machine) dismissSpare() {
 		return
 	}
 	failure := errNoAnswer
-	if earlier := m.wait.failures[m.spare.node]; earlier != nil && m.Route.Tier > 0 {
+	if earlier := m.wait.failures[m.spare.node.Name]; earlier != nil && m.Route.Tier > 0 {
 		failure = earlier // a server's turn may be shorter than it takes to fail again
 	}
 	m.wait.note(m.spare.node, failure)

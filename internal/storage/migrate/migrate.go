@@ -257,7 +257,7 @@ func (m *Migration) gatherReports(ctx context.Context) (all reports) {
 	defer cancel()
 	var calls sync.WaitGroup
 	for i, node := range m.nodes {
-		if node == m.cfg.Self {
+		if node.Is(m.cfg.Self) {
 			all[i] = m.report.Load()
 			continue
 		}

@@ -71,7 +71,7 @@ type request struct {
 
 // Suspect makes the replica greet a node at once, if that is a peer. So an idle shard soon fences one that has crashed.
 func (r *Replica) Suspect(node *topology.Node) {
-	if s := r.session.Load(); node == r.nodes[node.Replica] {
+	if s := r.session.Load(); node.Is(r.nodes[node.Replica]) {
 		s.suspected[node.Replica].Store(true)
 		s.wakeLoop()
 	}

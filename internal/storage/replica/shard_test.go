@@ -105,7 +105,7 @@ func newShard(t *testing.T, o options) *shard {
 	for _, node := range s.topology.Tier(1) {
 		e := s.newEndpoint(node)
 		s.plug(node, e)
-		cfg := write.Config{Topology: s.topology, Network: e, Ledger: s.newLedger()}
+		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger()}
 		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
 	}
