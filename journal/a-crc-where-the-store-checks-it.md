@@ -14,7 +14,7 @@ Figures are from one crowded Zen 5 machine of 32 cores, on loopback, with the be
 | **CRC-32C in a trailer,** after an `aws-chunked` body | 0.04 | Enforced | Enforced | Built |
 | No check, since TLS has one | 0 | | | Not built: a gateway ends TLS, and may then damage a part |
 
-A store that ignores a checksum answers just as one that checks it. So each job sends two parts of 64 KiB under the last part number of its first upload, which no file uses. The first must be taken, and the second, with a flipped bit, refused as damaged.
+A store that ignores a checksum answers just as one that checks it. So each job sends two parts of 64 KiB in an upload of their own, which it then aborts: [Ceph takes no upload with a spare part](bugs/ceph-refused-uploads-with-a-spare-part.md). The first must be taken, and the second, with a flipped bit, refused as damaged.
 Any other answer, or two seconds without one, means MD5. A test flips the first, a middle and the last byte of parts of up to 8 MiB on both stores, to show that the small probe speaks for real parts.
 
 Amazon S3 was not run. AWS's own libraries send parts with such a trailer by default. S3 then wants part numbers without a gap, which a resumed single file lacks, so only Parquet uses trailers. A worker of commit 3d8839f ignores the task's new field, and its MD5s are signed as before.

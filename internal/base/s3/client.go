@@ -61,7 +61,11 @@ func Open(ctx context.Context, name string, link Link) (*Bucket, error) {
 	if err != nil {
 		return nil, fault.New(fault.BadRequest, "the settings for S3: %v", err)
 	}
-	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
+	first, err := settings.Credentials.Retrieve(ctx)
+	if err == nil {
+		settings.Credentials, err = followFile(settings.Credentials, first)
+	}
+	if err != nil {
 		return nil, fault.New(fault.Unauthorized,
 			"there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY (%v)", err)
 	}

@@ -50,6 +50,21 @@ func TestCredentialsAreRenewed(t *testing.T) {
 		must(t, err)
 		requireEqual(t, "the token", signature.Token, "new")
 	})
+	t.Run("when their file is rewritten", func(t *testing.T) {
+		useEndpoint(t, nowhere)
+		file := filepath.Join(t.TempDir(), "credentials")
+		t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+		t.Setenv("AWS_PROFILE", "night")
+		t.Setenv("AWS_ACCESS_KEY_ID", "")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+		const profile = "[night]\naws_access_key_id = a\naws_secret_access_key = b\naws_session_token = "
+		must(t, os.WriteFile(file, []byte(profile+"old"), 0o600))
+		b := open(t, &s3test.Memory{Mishap: takesOnlyNew})
+		must(t, os.WriteFile(file, []byte(profile+"new"), 0o600))
+		tour(t, b, "night/")
+		must(t, os.Truncate(file, 0)) // as in the middle of the next rewrite
+		tour(t, b, "day/")
+	})
 	t.Run("when the store says that they have ended", func(t *testing.T) {
 		issue := useTokens(t)
 		issue("old", time.Hour)

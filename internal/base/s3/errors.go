@@ -80,13 +80,14 @@ func (r *refusal) isExpiry() bool {
 
 func (r *refusal) Is(target error) bool {
 	return target == ErrUploadLost &&
-		(r.code == noUpload || r.code == invalidPart || r.code == "InvalidPartOrder" || r.code == "EntityTooSmall")
+		(r.code == noUpload || r.code == invalidPart || r.code == "InvalidPartOrder" || r.code == tooSmall)
 }
 
 const (
 	// noUpload is the code for an upload that was completed or aborted.
 	noUpload     = "NoSuchUpload"
 	invalidPart  = "InvalidPart"
+	tooSmall     = "EntityTooSmall"
 	accessDenied = "AccessDenied"
 )
 

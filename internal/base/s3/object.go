@@ -178,8 +178,9 @@ func (b *Bucket) ifMatch(ctx context.Context, key, etag string, write func(condi
 			return err
 		}
 	}
-	return fmt.Errorf("%w, so %w", fault.New(fault.BadRequest,
-		"the store of %v refuses an If-Match that holds, with quotes and without", Location{b.name, key}), ErrUnfit)
+	return fmt.Errorf("%w, so %w; Ceph does that in a bucket with versioning or object lock, so use a bucket that has never had either",
+		fault.New(fault.BadRequest, "the store of %v refuses an If-Match that holds, with quotes and without", Location{b.name, key}),
+		ErrUnfit)
 }
 
 // List returns the names in the folder whose keys begin with prefix. Those of further folders end with a slash.

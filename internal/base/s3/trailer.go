@@ -1,15 +1,12 @@
 package s3
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
 	"strconv"
-	"time"
 )
 
 // A part may have a CRC-32C after its bytes, in place of an MD5 before them, which costs thirty times as much.
@@ -36,35 +33,4 @@ func announceTrailer(r *http.Request) {
 	r.Header.Set("X-Amz-Decoded-Content-Length", strconv.FormatInt(r.ContentLength, 10))
 	before, after := chunkAround(r.ContentLength, 0)
 	r.ContentLength += int64(len(before) + len(after))
-}
-
-// ChecksTrailers reports whether the store takes a sound part with a trailer, and refuses a damaged one.
-// The first call finds out, with the last part number of u, which its caller must not use.
-// Any other answer, or a slow one, means no: MD5 only costs time.
-func (b *Bucket) ChecksTrailers(ctx context.Context, u Upload) bool {
-	if !b.probing.Swap(true) {
-		b.checksTrailers = b.probeTrailers(ctx, u)
-		close(b.probed)
-	}
-	<-b.probed
-	return b.checksTrailers
-}
-
-func (b *Bucket) probeTrailers(ctx context.Context, u Upload) bool {
-	const probeBytes, probeTime = 64 << 10, 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, probeTime)
-	defer cancel()
-	content := make([]byte, probeBytes)
-	sum := crc32.Checksum(content, castagnoli)
-	signature, err := b.Signer(u)(ctx, Digest{Number: MaxParts, Bytes: probeBytes})
-	if err != nil {
-		return false
-	}
-	if _, err := b.link.put(ctx, signature, content, sum); err != nil {
-		return false
-	}
-	content[probeBytes/2] ^= 1
-	_, err = b.link.put(ctx, signature, content, sum)
-	r, answered := errors.AsType[*refusal](err)
-	return answered && r.isDamage()
 }

@@ -27,7 +27,8 @@ func TestTrailersAreUsedOnlyIfADamagedPartIsRefused(t *testing.T) {
 	checks := func(store *s3test.Memory) (does bool) {
 		synctest.Test(t, func(t *testing.T) {
 			b, began := open(t, store), time.Now()
-			does = b.ChecksTrailers(t.Context(), begin(t, b, "file"))
+			does = b.ChecksTrailers(t.Context(), "file")
+			requireEqual(t, "the uploads that are left", len(store.UploadIDs()), 0)
 			requireEqual(t, "whether the probe was short", time.Since(began) <= 2*time.Second, true)
 		})
 		return does
@@ -89,7 +90,7 @@ func requireTrailersAreEnforced(t *testing.T, b *s3.Bucket) {
 			return []int{framingBefore, length / 2, length - framingAfter - 1}
 		}}
 		link := b.Link()
-		link.Transport, link.Trailers = proxy, b.ChecksTrailers(t.Context(), u)
+		link.Transport, link.Trailers = proxy, b.ChecksTrailers(t.Context(), u.Key)
 		requireEqual(t, "whether the store checks trailers", link.Trailers, true)
 
 		w := s3.NewWriter(t.Context(), link, b.Signer(u), s3.NewBuffers(1, size), 1)
@@ -135,4 +136,17 @@ func TestAPartThatWasReplacedIsNotCompleted(t *testing.T) {
 	must(t, err)
 	requireLost(t, "checking", b.Check(t.Context(), u))
 	requireLost(t, "completing", b.Complete(t.Context(), u))
+}
+
+func TestTheProbeForAStoreThatWantsAllPartsLeavesNothing(t *testing.T) {
+	useEndpoint(t, nowhere)
+	for _, quirks := range []s3test.Quirks{{}, {TakesSmallParts: true}, {WantsAllParts: true}, {WantsAllParts: true, TakesSmallParts: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &s3test.Memory{Quirks: quirks}
+			wants, err := open(t, store).WantsAllParts(t.Context(), "file")
+			must(t, err)
+			requireEqual(t, fmt.Sprintf("the answer for %+v", quirks), wants, quirks.WantsAllParts)
+			requireEqual(t, "the objects and uploads that are left", len(store.Objects())+len(store.UploadIDs()), 0)
+		})
+	}
 }

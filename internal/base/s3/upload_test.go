@@ -59,6 +59,9 @@ func TestEachStore(t *testing.T) {
 	check := func(t *testing.T, b *s3.Bucket) {
 		tour(t, b, "a night+/ü/")
 		requireTrailersAreEnforced(t, b)
+		wantsAll, err := b.WantsAllParts(t.Context(), "large")
+		must(t, err)
+		requireEqual(t, "whether the store wants all parts", wantsAll, false)
 		u := sent(t, b, "large", make([]byte, 8*s3.MinPartBytes)) // more than a page of the store in memory
 		must(t, b.Check(t.Context(), u))
 		other := u

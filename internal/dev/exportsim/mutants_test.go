@@ -75,7 +75,7 @@ var mutations = map[string]mutation{
 	"work is saved at once": {work, "if wait <= 0 {", "if true {", "TestWorkIsSavedAtMostOnceASecond", "is saved"},
 
 	"a part's signature leaves out its digest": {"base/s3/sign.go", `"Content-MD5": s.Part.MD5, `, "", laxStore, "SignatureDoesNotMatch"},
-	"a store is trusted with trailers":         {"base/s3/trailer.go", "answered && r.isDamage()", "!answered || r.isDamage()", laxStore, "export"},
+	"a store is trusted with trailers":         {"base/s3/probe.go", "answered && r.isDamage()", "!answered || r.isDamage()", laxStore, "export"},
 	"an error under status 200 is believed":    {"base/s3/answer.go", ` || root == "Error"`, "", "TestRequestsThatGoWrongAreMadeAgain", "InvalidPart"},
 	"a silent worker is waited for":            {schedule, "now.Sub(a.heard) >= silentAfter", "false", "TestTheOnlyBusyWorkerIsReplacedOnceItIsSilent", "held up"},
 	"a slow worker is not raced":               {schedule, "a.rate(now) < least", "false && least > 0", "TestASlowWorkerIsRaced", "held up"},

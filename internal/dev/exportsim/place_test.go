@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,6 +107,46 @@ func TestWorkIsResumedOnAStoreThatListsNoUploads(t *testing.T) {
 	eachKind(t, func(w *world, job export.Job) {
 		w.bucket.ListsUploadsByKey = true
 		w.dieAt(job, hasWork)
+		if w.requireHolds(w.start(job, 20, nil).mustSucceed().want); w.events["going on after"] == 0 {
+			w.t.Errorf("the run started again")
+		}
+	})
+}
+
+func TestOnlyParquetIsResumedOnAStoreThatWantsAllParts(t *testing.T) {
+	eachKind(t, func(w *world, job export.Job) {
+		w.bucket.WantsAllParts = true
+		w.dieAt(job, hasWork)
+		w.requireHolds(w.start(job, 20, nil).mustSucceed().want)
+		if resumed := w.events["going on after"] > 0; resumed != (job.Format == "parquet") {
+			w.t.Errorf("the events are %v", w.events)
+		}
+	})
+}
+
+// A gateway loses the answer of a store that refuses a request before it has read all of it.
+func TestWritesThatAreMeantToBeRefusedAreShort(t *testing.T) {
+	eachKind(t, func(w *world, job export.Job) {
+		w.dieAt(job, hasWork)
+		w.spoilAll("PutObject", func(answer http.ResponseWriter, r *http.Request, store http.Handler) {
+			sound := httptest.NewRecorder()
+			if store.ServeHTTP(sound, r); sound.Code == http.StatusPreconditionFailed && r.ContentLength > 400 {
+				sound.Code, sound.Body = http.StatusBadGateway, new(bytes.Buffer)
+			}
+			maps.Copy(answer.Header(), sound.Header())
+			answer.WriteHeader(sound.Code)
+			_, _ = sound.Body.WriteTo(answer) // it is in memory
+		})
+		w.requireHolds(w.start(job, 20, nil).mustSucceed().want)
+	})
+}
+
+func TestWorkOutlastsAStoreThatIgnoresConditionsForAWhile(t *testing.T) {
+	eachKind(t, func(w *world, job export.Job) {
+		w.dieAt(job, hasWork)
+		w.bucket.IgnoresConditions = true
+		w.start(job, 20, nil).mustFail("ignores If-Match")
+		w.bucket.IgnoresConditions = false
 		if w.requireHolds(w.start(job, 20, nil).mustSucceed().want); w.events["going on after"] == 0 {
 			w.t.Errorf("the run started again")
 		}

@@ -22,7 +22,7 @@ var stores = map[string]s3test.Quirks{
 	"S3":                     {},
 	"S3 with SSE-KMS":        {OpaqueETags: true},
 	"MinIO":                  {IgnoresDeleteCondition: true, MatchesMissingKey: true, ListsUploadsByKey: true},
-	"Ceph":                   {BareETags: true, IgnoresDeleteCondition: true},
+	"Ceph":                   {BareETags: true, IgnoresDeleteCondition: true, WantsAllParts: true},
 	"R2":                     {EqualParts: true, OneWriteASecond: true, IgnoresDeleteCondition: true},
 	"no conditional DELETEs": {RefusesDeleteCondition: true},
 	"MD5 only":               {IgnoresTrailers: true},

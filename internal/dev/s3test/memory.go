@@ -70,6 +70,10 @@ type Quirks struct {
 	IgnoresTrailers bool
 	// EqualParts completes only an upload whose parts but the last have one size, as R2 does.
 	EqualParts bool
+	// WantsAllParts completes an upload only from a list of all its parts, as Ceph does.
+	WantsAllParts bool
+	// TakesSmallParts completes an upload whose parts are below S3's least size.
+	TakesSmallParts bool
 	// OneWriteASecond answers 429 to a PUT within a second of the key's last, as R2 does.
 	OneWriteASecond bool
 }

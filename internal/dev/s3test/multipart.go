@@ -68,7 +68,7 @@ func (m *Memory) serveUpload(w http.ResponseWriter, r *http.Request, key string,
 	case r.Method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
 	default:
-		object, refused := u.join(body.Content, m.EqualParts)
+		object, refused := u.join(body.Content, m.Quirks)
 		if refused != nil {
 			return refused
 		}
@@ -123,7 +123,7 @@ func (u *upload) put(w http.ResponseWriter, r *http.Request, body Object) *refus
 	return nil
 }
 
-func (u *upload) join(request []byte, equalParts bool) (whole Object, _ *refusal) {
+func (u *upload) join(request []byte, quirks Quirks) (whole Object, _ *refusal) {
 	var list struct {
 		Part []struct {
 			PartNumber int
@@ -133,6 +133,9 @@ func (u *upload) join(request []byte, equalParts bool) (whole Object, _ *refusal
 	if xml.Unmarshal(request, &list) != nil || len(list.Part) == 0 {
 		return whole, &refusal{http.StatusBadRequest, "MalformedXML"}
 	}
+	if quirks.WantsAllParts && len(list.Part) != len(u.parts) {
+		return whole, &refusal{http.StatusBadRequest, "InvalidPart"}
+	}
 	first := len(u.parts[list.Part[0].PartNumber].Content)
 	for i, listed := range list.Part {
 		switch part := u.parts[listed.PartNumber]; {
@@ -140,9 +143,9 @@ func (u *upload) join(request []byte, equalParts bool) (whole Object, _ *refusal
 			return whole, &refusal{http.StatusBadRequest, "InvalidPart"}
 		case i > 0 && listed.PartNumber <= list.Part[i-1].PartNumber:
 			return whole, &refusal{http.StatusBadRequest, "InvalidPartOrder"}
-		case i < len(list.Part)-1 && len(part.Content) < minPartBytes:
+		case i < len(list.Part)-1 && len(part.Content) < minPartBytes && !quirks.TakesSmallParts:
 			return whole, &refusal{http.StatusBadRequest, "EntityTooSmall"}
-		case equalParts && (len(part.Content) > first || i < len(list.Part)-1 && len(part.Content) < first):
+		case quirks.EqualParts && (len(part.Content) > first || i < len(list.Part)-1 && len(part.Content) < first):
 			return whole, &refusal{http.StatusBadRequest, "InvalidPart"}
 		default:
 			whole.Content = append(whole.Content, part.Content...)

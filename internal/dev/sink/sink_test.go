@@ -36,7 +36,7 @@ func TestOneSinkCompletesAnUploadWhosePartsWentToAnother(t *testing.T) {
 	u, err := drivers.Begin(t.Context(), "night/file")
 	must(t, err)
 	link := workers.Link()
-	if link.Trailers = drivers.ChecksTrailers(t.Context(), u); !link.Trailers {
+	if link.Trailers = drivers.ChecksTrailers(t.Context(), u.Key); !link.Trailers {
 		t.Error("the sink takes a damaged part")
 	}
 	w := s3.NewWriter(t.Context(), link, workers.Signer(u), s3.NewBuffers(2, s3.MinPartBytes), 1)

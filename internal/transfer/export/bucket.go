@@ -106,12 +106,7 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 	if err != nil {
 		return err
 	}
-	resumes, err := b.job.resumes(saved, found.Saved, b.at.String(), func() (lost, err error) {
-		if err = b.place.CheckUploads(ctx, saved.uploads()); errors.Is(err, s3.ErrUploadLost) {
-			return err, nil
-		}
-		return nil, err
-	})
+	resumes, err := b.job.resumes(saved, found.Saved, b.at.String(), func() (lost, err error) { return b.checkWork(ctx, saved) })
 	if err != nil {
 		return err
 	}
@@ -127,6 +122,22 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 		return err
 	}
 	return b.place.Start(ctx, found)
+}
+
+// checkWork says why the uploads of saved can never be completed, if that is so.
+func (b *bucketDestination) checkWork(ctx context.Context, saved *checkpoint) (lost, err error) {
+	if err = b.place.CheckUploads(ctx, saved.uploads()); errors.Is(err, s3.ErrUploadLost) {
+		return err, nil
+	}
+	if err != nil || b.format.folder || saved.uploads() == nil {
+		return nil, err
+	}
+	// The earlier run has sent parts since its checkpoint, or may yet, and this one would leave them out.
+	wantsAll, err := b.store.WantsAllParts(ctx, b.at.Key)
+	if wantsAll {
+		lost = errors.New("this store completes an upload only with every part that it was sent, so it can resume only Parquet")
+	}
+	return lost, err
 }
 
 // accept returns the checkpoint of found, if it has one. It fails if a job on that cluster must leave it alone.

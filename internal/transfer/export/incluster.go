@@ -63,7 +63,7 @@ func (o *driverOutput) Begin(lane, file int) (s3.Upload, s3.Signer, error) {
 }
 
 func (o *driverOutput) ChecksTrailers(upload s3.Upload) bool {
-	return o.bucket.store.ChecksTrailers(o.bucket.ctx, upload)
+	return o.bucket.store.ChecksTrailers(o.bucket.ctx, upload.Key)
 }
 
 func (o *driverOutput) Add(index int, file driver.File) {

@@ -38,7 +38,7 @@ func (s *partsSink) begin() (err error) {
 		return err
 	}
 	link := b.store.Link()
-	link.Trailers = b.store.ChecksTrailers(b.ctx, s.upload)
+	link.Trailers = b.store.ChecksTrailers(b.ctx, s.upload.Key)
 	parts := s3.NewWriter(b.ctx, link, b.store.Signer(s.upload), b.buffers, 1)
 	s.open, s.next = encode.NewParquetUpload(parts, b.format.columns), s.next+1
 	return nil

@@ -61,13 +61,15 @@ func (o *ownership) take(ctx context.Context, accept func(found record) error) e
 	return err
 }
 
-// checkConditions makes two writes whose conditions are false.
+// checkConditions makes two writes whose conditions are false. They carry a record without work, of a few
+// bytes: a store may refuse before it has read the body, and a gateway that is still sending then loses the answer.
 func (o *ownership) checkConditions(ctx context.Context) error {
 	for _, etag := range []string{"", `"00000000000000000000000000000000"`} {
-		switch err := o.put(ctx, etag); {
+		switch written, err := o.send(ctx, etag, &record{Sequence: o.record.Sequence}); {
 		case err == nil:
-			return fmt.Errorf("%w, so %w", fault.New(fault.BadRequest,
-				"the store of %v ignores If-Match or If-None-Match", o.at), s3.ErrUnfit)
+			o.etag = written
+			return errors.Join(fmt.Errorf("%w, so %w", fault.New(fault.BadRequest,
+				"the store of %v ignores If-Match or If-None-Match", o.at), s3.ErrUnfit), o.write(ctx)) // which puts the work back
 		case !errors.Is(err, s3.ErrChanged):
 			return err
 		}
@@ -84,7 +86,7 @@ func (o *ownership) write(ctx context.Context) error {
 // update stores the record. Each time that the store finds it changed, reread must get its ETag, or fail.
 func (o *ownership) update(ctx context.Context, reread func(context.Context) error) error {
 	for range contests {
-		if err := o.put(ctx, o.etag); !errors.Is(err, s3.ErrChanged) {
+		if err := o.put(ctx); !errors.Is(err, s3.ErrChanged) {
 			return err
 		}
 		if err := reread(ctx); err != nil {
@@ -94,17 +96,23 @@ func (o *ownership) update(ctx context.Context, reread func(context.Context) err
 	return restless(o.at.Key)
 }
 
-func (o *ownership) put(ctx context.Context, etag string) error {
-	o.record.Host, _ = os.Hostname() // only for messages
-	o.record.Owner, o.record.Sequence = o.run, o.record.Sequence+1
-	text, err := envelope.Marshal(recordVersion, o.record)
-	if err != nil {
-		return err
-	}
-	if etag, err = o.store.Replace(ctx, o.at.Key, etag, text); err == nil {
+func (o *ownership) put(ctx context.Context) error {
+	etag, err := o.send(ctx, o.etag, &o.record)
+	if err == nil {
 		o.etag, o.unwritten = etag, false
 	}
 	return err
+}
+
+// send signs r as the run's, and stores it if the present record has the given ETag. It returns the new one.
+func (o *ownership) send(ctx context.Context, etag string, r *record) (string, error) {
+	r.Host, _ = os.Hostname() // only for messages
+	r.Owner, r.Sequence = o.run, r.Sequence+1
+	text, err := envelope.Marshal(recordVersion, r)
+	if err != nil {
+		return "", err
+	}
+	return o.store.Replace(ctx, o.at.Key, etag, text)
 }
 
 // confirm fails unless the run has been the owner all along.

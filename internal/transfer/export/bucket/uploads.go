@@ -56,7 +56,7 @@ func (p *Place) remember(uploads ...s3.Upload) {
 // listUploads returns uploads of any run to the place that have not ended. One that it lacks may well be there:
 // MinIO lists only those whose whole key is the prefix.
 func (p *Place) listUploads(ctx context.Context) ([]s3.Upload, error) {
-	prefix, isOurs := p.config.At.Key, func(rest string) bool { return rest == "" }
+	prefix, isOurs := p.config.At.Key, func(rest string) bool { return rest == "" || strings.HasPrefix(rest, s3.ProbeSuffix) }
 	if p.config.Folder {
 		prefix, isOurs = p.config.At.Child(""), uploadName.MatchString
 	}
