@@ -77,14 +77,10 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 	amount := fmt.Sprintf("%s %s of %s series", humanize.Comma(found.Samples),
 		english.PluralWord(int(found.Samples), "sample", ""), humanize.Comma(found.Series))
 	fmt.Fprintf(cmd.OutOrStdout(), "%s would be deleted, from %s to %s\n", amount, rfc3339(start), rfc3339(end))
-	if cutoff := found.UncountedBefore; cutoff != nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "and so would any from before the retention cutoff, %s, "+
-			"which cannot be counted until every node is upgraded\n", rfc3339(*cutoff))
-	}
 	if isContested {
 		fmt.Fprintf(cmd.OutOrStdout(), "and so would any number of others, since counting has stopped here: %v\n", err)
 	}
-	if isNothing := found.Samples == 0 && found.UncountedBefore == nil && !isContested; f.dryRun || isNothing && !f.yes {
+	if isNothing := found.Samples == 0 && !isContested; f.dryRun || isNothing && !f.yes {
 		return nil
 	}
 	if !f.yes && !confirm(cmd, "Delete them for good?") {

@@ -52,7 +52,6 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 
 		// Repair.
 		newOverrideCommand(),
-		newSettleCommand(),
 
 		// The program itself.
 		newVersionCommand(),

@@ -43,7 +43,7 @@ func newQueryServer(n *node) *queryServer {
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	admin.Register(n.mux, admin.Config{
-		Topology: n.topology, Network: n.network, Coordinator: q.writer, Ledger: n.ledger, Log: n.Log,
+		Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log,
 	})
 	service := status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,

@@ -94,7 +94,7 @@ func (r *run) standIns(shard int) []*topology.Node {
 	return slices.DeleteFunc(servers, r.cfg.Self.Is)
 }
 
-// ask takes a refusal for an answer, with no replicas: the server may be busy, or of an older release.
+// ask takes a refusal for an answer, with no replicas: the server may be busy.
 func (r *run) ask(ctx context.Context, server *topology.Node, shard int) opinion {
 	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Lineage[0])
 	reply, err := r.cfg.Network.Call(ctx, server, reachMethod, request)

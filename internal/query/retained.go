@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -23,8 +22,8 @@ type retention struct {
 	mustCover int64
 	// isGiven says that the client has chosen the cutoff, and has had it checked.
 	isGiven bool
-	// overtaken is the refusal of a shard whose cutoff has passed this one. From then on, reads ask for Grace.
-	overtaken error
+	// isOvertaken says that a shard's cutoff has passed this one. From then on, reads ask for Grace.
+	isOvertaken bool
 	// probes are to be sent before the first read, if that may not meet the cutoffs that the others will.
 	probes []stream.Request
 }
@@ -57,7 +56,7 @@ func (r *retention) probe(first func(stream.Request) (series.Key, error)) error 
 		_, err := first(probe)
 		if err == nil {
 			r.probes = r.probes[1:]
-		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused || !r.follow(cutoff, err, false) {
+		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused || !r.follow(cutoff, false) {
 			return err
 		}
 	}
@@ -65,7 +64,7 @@ func (r *retention) probe(first func(stream.Request) (series.Key, error)) error 
 }
 
 // follow reports whether a read that a shard has refused for its cutoff should be tried again.
-func (r *retention) follow(cutoff int64, refusal error, hadGrace bool) bool {
+func (r *retention) follow(cutoff int64, hadGrace bool) bool {
 	switch {
 	case cutoff <= min(r.readFrom, r.mustCover):
 		r.cutoff = cutoff
@@ -75,7 +74,7 @@ func (r *retention) follow(cutoff int64, refusal error, hadGrace bool) bool {
 	case cutoff-calendar.Day <= r.readFrom:
 		r.cutoff = max(r.cutoff, cutoff-calendar.Day)
 	}
-	r.overtaken = refusal
+	r.isOvertaken = true
 	return true
 }
 
@@ -151,11 +150,9 @@ func (s *retainedRead) Next() (stream.Record, error) {
 		}
 		cutoff, isRefused := s.sent.PastCutoff(err)
 		switch {
-		case s.sent.Grace && fault.ReasonOf(err) == fault.TooNew:
-			return nil, kept.overtaken
 		case !isRefused:
 			return record, err
-		case !kept.follow(cutoff, err, s.sent.Grace):
+		case !kept.follow(cutoff, s.sent.Grace):
 			return nil, err
 		case s.begun:
 			return nil, errOvertaken
@@ -177,7 +174,7 @@ func (s *retainedRead) open() error {
 		}
 	}
 	s.sent = s.req
-	s.sent.Start, s.sent.Grace = max(s.req.Start, kept.cutoff), kept.overtaken != nil
+	s.sent.Start, s.sent.Grace = max(s.req.Start, kept.cutoff), kept.isOvertaken
 	if s.sent.Start > s.sent.End {
 		if len(s.absent) == 0 {
 			return io.EOF

@@ -39,7 +39,7 @@ type call struct {
 	// isFull says that it has left spans in the queue.
 	isFull bool
 
-	// pinned says that lastEdit stays as it is: as an attempt had it that got no reply, or as the request demands.
+	// pinned says that lastEdit stays as an attempt had it that got no reply.
 	pinned   bool
 	lastEdit uint64
 

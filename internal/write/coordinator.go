@@ -137,30 +137,10 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 	return c.Save(ctx, wire.Replace, sliceSource(samples), 0)
 }
 
-// ReplaceUnlessEdited is Replace for one series, on the condition that its shard has had no deletion or
-// replacement after lastEdit. Otherwise it fails with fault.Unavailable.
-func (c *Coordinator) ReplaceUnlessEdited(ctx context.Context, samples Series, lastEdit uint64) (Result, error) {
-	r := requestFrom(ctx, sliceSource([]Series{samples}))
-	r.lastEdit = &lastEdit
-	return c.save(ctx, wire.Replace, r, 0)
-}
-
-// LastEdit returns the last deletion or replacement that this server has heard of in the shard of a series.
-// A refusal by ReplaceUnlessEdited brings that up to date.
-func (c *Coordinator) LastEdit(key series.Key) uint64 {
-	s := &c.shards[c.cfg.Topology.Snapshot().Placement().Shard(key)]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.route.lastEdit
-}
-
 // Save is Write or Replace, for as much of source as fits the bytes that the caller has reserved for it.
 // Such a write has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
-	return c.save(ctx, kind, requestFrom(ctx, source), prepaid)
-}
-
-func (c *Coordinator) save(ctx context.Context, kind wire.Kind, r *request, prepaid int64) (Result, error) {
+	r := requestFrom(ctx, source)
 	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid, paid: prepaid}
 	defer memory.release()
 	defer r.close()

@@ -106,9 +106,6 @@ func (q *queue) next() *call {
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
 	c.replicas = q.server.cfg.Topology.Snapshot().Replicas(q.shard.number)
 	c.isFull = len(q.waiting) > 0
-	if edit := c.spans[0].request.lastEdit; edit != nil {
-		c.pinned, c.lastEdit = true, *edit
-	}
 	return c
 }
 
@@ -137,11 +134,8 @@ func (q *queue) pace() (linger time.Duration) {
 }
 
 // mayShare reports whether two spans may go in one call. A leader may refuse a withdrawal for its epoch,
-// or a request for its condition, and that must fail no other.
+// and that must fail no other.
 func (q *queue) mayShare(a, b span) bool {
-	if a.request.lastEdit != nil || b.request.lastEdit != nil {
-		return false
-	}
 	return q.kind != wire.Delete && (q.kind != wire.Withdraw || a.request.epoch == b.request.epoch)
 }
 

@@ -22,12 +22,10 @@ type request struct {
 	attempt withdrawal.Attempt
 	epoch   uint64
 	// watch is set for an edit that belongs to none.
-	watch *timing.Watch
-	// lastEdit, if set, is the last edit of its shard that the request may follow.
-	lastEdit *uint64
-	unsaved  atomic.Int32 // spans
-	arrived  time.Time
-	ended    chan error // keeps the first outcome
+	watch   *timing.Watch
+	unsaved atomic.Int32 // spans
+	arrived time.Time
+	ended   chan error // keeps the first outcome
 
 	mu     sync.Mutex
 	result Result

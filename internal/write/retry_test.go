@@ -44,27 +44,3 @@ func TestTheRestOfACutRetryDoesNotUndoADeletion(t *testing.T) {
 		}
 	})
 }
-
-func TestAConditionalReplacementFailsAloneAfterAnEdit(t *testing.T) {
-	withCluster(t, 1, func(f *fakeCluster) {
-		ctx, key := f.t.Context(), keyOf(1)
-		f.mustSave(one(key, 1, 1))
-		if _, err := f.ReplaceUnlessEdited(ctx, one(key, 1, 2), 0); err != nil {
-			t.Fatal(err)
-		}
-		var writes sync.WaitGroup
-		var errs [3]error
-		for i, replace := range []func() (Result, error){
-			func() (Result, error) { return f.Replace(ctx, []Series{one(key, 1, 3)}) },
-			func() (Result, error) { return f.ReplaceUnlessEdited(ctx, one(key, 1, 4), 1) },
-			func() (Result, error) { return f.Replace(ctx, []Series{one(key, 2, 5)}) },
-		} {
-			writes.Go(func() { _, errs[i] = replace() })
-			synctest.Wait()
-		}
-		writes.Wait()
-		if value, _ := f.held(key, 1); value != 3 || errs[0] != nil || errs[1] == nil || errs[2] != nil {
-			t.Errorf("the value is %v, and the errors are %v", value, errs)
-		}
-	})
-}

@@ -14,6 +14,8 @@ const (
 	TooNew Reason = "too_new"
 	// CertificateRefused means that the node runs, but one end of the link has refused the other's certificate.
 	CertificateRefused Reason = "certificate_refused"
+	// Incompatible means that the node runs, but its release and this one have no version of links in common.
+	Incompatible Reason = "incompatible"
 	// Upgrading means that a storage node is converting its disk.
 	Upgrading Reason = "upgrading"
 	// Twin means that the caller is not the process that answers at its address.

@@ -43,6 +43,16 @@ func Up(t testing.TB, flags ...string) *Cluster {
 	return c
 }
 
+// UpRelease is Up with the binary of an earlier commit, and without credentials.
+func UpRelease(t testing.TB, commit string, flags ...string) *Cluster {
+	t.Helper()
+	c := New(t)
+	up := append([]string{"up", "--dir", c.Dir, "--wait", Patience.String()}, flags...)
+	Finish(t, exec.Command(Release(t, commit), up...)).Succeeded()
+	c.URL, c.HTTP = c.State().URL, http.DefaultClient
+	return c
+}
+
 // New returns a folder for a cluster, without starting one.
 func New(t testing.TB) *Cluster {
 	t.Helper()

@@ -23,6 +23,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,12 +52,13 @@ func runTests(m *testing.M) error {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()/2, 2), 6))); err != nil {
 		return err
 	}
+	dir, err := os.MkdirTemp("", "sluice-e2e-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	releases.dir = dir
 	if os.Getenv(programVariable) == "" {
-		dir, err := os.MkdirTemp("", "sluice-e2e-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(dir)
 		program, err := cluster.Build(context.Background(), dir)
 		if err != nil {
 			return err
@@ -98,17 +100,32 @@ func Lacks(t testing.TB, format string, args ...any) {
 	t.Skipf(format, args...)
 }
 
+// LastRelease is the only earlier commit whose programs may run beside today's.
+const LastRelease = "fd531f7c"
+
+// releases keeps the binaries that Release has built, for all tests of the package.
+var releases struct {
+	sync.Mutex
+	dir string
+}
+
 // Release builds the binary of an earlier commit from the repository's history, and returns its path.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
+	releases.Lock()
+	defer releases.Unlock()
+	program := filepath.Join(releases.dir, "sluice-"+commit)
+	if _, err := os.Stat(program); err == nil {
+		return program
+	}
 	if out, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).CombinedOutput(); err != nil {
 		Lacks(t, "this copy of the repository lacks commit %s: %v: %s", commit, err, out)
 	}
+	// Without -trimpath, the build cache would not know the sources again in another folder.
 	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"
-		go -C "$1" build -o sluice ./cmd/sluice`
-	dir := t.TempDir()
-	Finish(t, exec.CommandContext(t.Context(), "sh", "-ec", script, commit, dir)).Succeeded()
-	return filepath.Join(dir, "sluice")
+		go -C "$1" build -trimpath -o "$2" ./cmd/sluice`
+	Finish(t, exec.CommandContext(t.Context(), "sh", "-ec", script, commit, t.TempDir(), program)).Succeeded()
+	return program
 }
 
 // Command returns a sluice command that is not started yet, and that is killed when the test ends.

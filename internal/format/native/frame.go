@@ -44,7 +44,7 @@ const (
 	ResendHeader = "Sluice-Resend"
 	// ClusterHeader, on a response, names the cluster.
 	ClusterHeader = "Sluice-Cluster"
-	// StepsHeader, on a response, says that the server follows tz and lookback_delta. Earlier releases ignore them.
+	// StepsHeader, on a response, says that the server follows tz and lookback_delta. Clients of fd531f7c demand it.
 	StepsHeader = "Sluice-Steps"
 	// ZoneHeader, on a response, has the digest of the rules that its zone follows.
 	ZoneHeader = "Sluice-Tz-Digest"

@@ -1,5 +1,4 @@
-// Package admin serves an operator's two ways to overrule a shard's replicas:
-// ending a wait for a peer, and settling a sample. It runs on query servers.
+// Package admin serves an operator's way to overrule a shard's replicas. It runs on query servers.
 package admin
 
 import (
@@ -16,14 +15,10 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/write"
 )
 
-// The routes. Each takes and gives JSON.
-const (
-	OverridePath = "/api/v1/admin/override"
-	SettlePath   = "/api/v1/admin/settle"
-)
+// OverridePath takes and gives JSON.
+const OverridePath = "/api/v1/admin/override"
 
 const (
 	// Replicas are asked maxCalls at a time, and those that are gone must not take long.
@@ -33,17 +28,15 @@ const (
 
 // Config is what the routes need.
 type Config struct {
-	Topology    *topology.Holder
-	Network     wire.Network
-	Coordinator *write.Coordinator
-	Ledger      *flow.Ledger
-	Log         *slog.Logger
+	Topology *topology.Holder
+	Network  wire.Network
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
 }
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
-	mux.Handle("POST "+SettlePath, handle(cfg.Ledger, cfg.settle))
 }
 
 func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {

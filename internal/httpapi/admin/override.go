@@ -99,7 +99,7 @@ func (cfg Config) callRoll(ctx context.Context, nodes []*topology.Node) (map[int
 	for i, node := range nodes {
 		why := "it is running, but this server cannot reach it; mend that, or stop it"
 		switch {
-		case fault.ReasonOf(errs[i]) == fault.Unserved:
+		case fault.ReasonOf(errs[i]) == fault.Unserved, fault.ReasonOf(errs[i]) == fault.Incompatible:
 			why = "it is still starting, or runs an older release; start it with this release, or stop it"
 		case fault.ReasonOf(errs[i]) == fault.CertificateRefused:
 			why = "it is running, but its certificate or this server's is refused; renew that, or stop it"

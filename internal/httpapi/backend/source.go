@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -129,18 +128,10 @@ func (open Opener) fromCutoff(ctx context.Context, req stream.Request, who query
 	}
 }
 
-// Stored opens all that the shards still have of req, whatever retention hides. Nodes of an earlier release cannot
-// serve that. If it needs those, it begins at the latest cutoff, so it returns where the result starts.
-func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
-	source, err := open.peek(ctx, req, who)
-	if _, isHidden := req.PastCutoff(err); isHidden {
-		all := req
-		all.Hidden = true
-		if source, err = open.peek(ctx, all, who); fault.ReasonOf(err) == fault.TooNew {
-			return open.fromCutoff(ctx, req, who, func(int64) error { return nil })
-		}
-	}
-	return source, req.Start, err
+// Stored opens all that the shards still have of req, whatever retention hides.
+func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+	req.Hidden = true
+	return open.peek(ctx, req, who)
 }
 
 // peek opens a query, and waits for its first frame or its end.

@@ -28,13 +28,11 @@ type Count struct {
 	Samples  int64        `json:"samples"`
 	Complete bool         `json:"complete,omitempty"`
 	Error    *fault.Error `json:"error,omitempty"`
-	// UncountedBefore is a retention cutoff that nodes of an earlier release cannot count past. A deletion does reach past it.
-	UncountedBefore *int64 `json:"uncounted_before,omitempty"`
 }
 
 func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	var c counter
-	source, err := s.openCount(w, r, &c.Count)
+	source, err := s.openCount(w, r)
 	if err != nil {
 		return err
 	}
@@ -61,8 +59,7 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// openCount notes in count what its source leaves out.
-func (s *server) openCount(w http.ResponseWriter, r *http.Request, count *Count) (backend.Source, error) {
+func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Source, error) {
 	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
 		return nil, err
@@ -77,11 +74,7 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request, count *Count)
 	}
 	req := stream.Request{Selectors: selector.Written(parsed.Selectors), Start: parsed.Start, End: parsed.End, ShardWait: parsed.ShardWait}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
-	source, start, err := s.open.Stored(r.Context(), req, who)
-	if err == nil && start > req.Start {
-		count.UncountedBefore = &start
-	}
-	return source, err
+	return s.open.Stored(r.Context(), req, who)
 }
 
 // A counter adds up the summaries of pieces, and decodes none.

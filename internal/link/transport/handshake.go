@@ -50,6 +50,12 @@ func (r versionRange) agree(other versionRange) uint32 {
 	return 0
 }
 
+func incompatible(peer, self string) error {
+	return fault.New(fault.Unavailable, "the release on %s cannot run beside that on %s, which upgrades node by node "+
+		"only from fd531f7c; from an earlier one, stop every node, install the new binary, and start them all",
+		peer, self).Because(fault.Incompatible)
+}
+
 // Version returns the version of the link for calls to a peer, once that is connected.
 // The peer may restart at any time, so a request that needs a version must still be safe without it.
 func (n *Network) Version(ctx context.Context, peer *topology.Node) (uint32, error) {
@@ -126,7 +132,11 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	if err = writeHello(conn, 0, greeting); err == nil {
 		version, refusal, err = readHello(conn)
 	}
-	if err == nil && len(refusal) > 0 {
+	switch {
+	case err != nil:
+	case version == 0: // an earlier release's own words would not say what to do
+		err = incompatible(l.peer.Name, n.cfg.Self.Name)
+	case len(refusal) > 0:
 		err = decodeError(refusal)
 	}
 	if err != nil {
@@ -243,8 +253,7 @@ func (n *Network) Accept(conn net.Conn) {
 // admit finds or makes the link that a connection belongs to.
 func (n *Network) admit(h hello) (*link, error) {
 	if supported.agree(h.Versions) == 0 {
-		return nil, fault.New(fault.Unavailable, "%s speaks protocols %v and %s %v; upgrade the older node",
-			h.From, h.Versions, n.cfg.Self.Name, supported)
+		return nil, incompatible(h.From, n.cfg.Self.Name)
 	}
 	if self := n.identify(n.cfg.Self); h.To != self {
 		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v",

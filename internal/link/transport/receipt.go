@@ -12,7 +12,6 @@ import (
 const receiptEvery = 250 * time.Millisecond
 
 // LastReceipt returns when a node was last known to be reading this node's calls, or zero.
-// A node of version 2 sends no receipts.
 func (n *Network) LastReceipt(from *topology.Node) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -112,7 +112,9 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		supported:                newest,
 		{newest, newest + 1}:     newest, // the next release
 		{newest + 1, newest + 2}: 0,
-		{}:                       0, // the first release sends no range
+		{2, Version3}:            Version3, // fd531f7c
+		{2, 2}:                   0,        // the two releases before it
+		{}:                       0,        // the first release sends no range
 	} {
 		dialler, listener := net.Pipe()
 		defer dialler.Close()
@@ -124,7 +126,7 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		r := reader{in: dialler}
 		h, _ := r.header()
 		refusal, err := r.payload(h)
-		if err != nil || h.a != want || bytes.Contains(refusal, []byte("upgrade the older node")) != (want == 0) {
+		if err != nil || h.a != want || bytes.Contains(refusal, []byte("stop every node")) != (want == 0) {
 			t.Errorf("%v: got version %d and %q, %v", theirs, h.a, refusal, err)
 		}
 	}

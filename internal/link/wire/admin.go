@@ -2,23 +2,8 @@ package wire
 
 import (
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
-
-// A PeekRequest asks what a replica holds for one sample.
-type PeekRequest struct {
-	Key  series.Key `json:"key"`
-	Time int64      `json:"time"`
-}
-
-// A PeekReply gives the sample's value as IEEE 754 bits, if the replica holds one.
-type PeekReply struct {
-	// LastEdit is the last deletion or replacement that the answer is sure to show. Earlier releases name none.
-	LastEdit *uint64 `json:"last_edit,omitempty"`
-	Held     bool    `json:"held"`
-	Bits     uint64  `json:"bits"`
-}
 
 // A RollCallReply says which of a replica's peers it can call.
 type RollCallReply struct {
@@ -51,6 +36,10 @@ func IsTwin(err error) bool { return fault.ReasonOf(err) == fault.Twin }
 
 // IsRunning reports whether a call's outcome shows that the node runs, or may. An override must not give it up.
 func IsRunning(err error) bool {
-	reason := fault.ReasonOf(err)
-	return err == nil || reason == fault.Unserved || reason == fault.CertificateRefused || fault.Is(err, fault.MemoryBudget)
+	switch fault.ReasonOf(err) {
+	case fault.Unserved, fault.CertificateRefused, fault.Incompatible:
+		return true
+	default:
+		return err == nil || fault.Is(err, fault.MemoryBudget)
+	}
 }

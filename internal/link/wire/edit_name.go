@@ -1,7 +1,5 @@
 package wire
 
-import "cmp"
-
 // An override gives indexes out again, so an index does not name an edit. The number that query servers are told,
 // and repeat in their calls, also has the era, and a hash of the leap that began it: two overrides that did not
 // know of each other begin the same era. Before any override, the number is the index.
@@ -31,9 +29,6 @@ func IsSameEra(a, b uint64) bool {
 	}
 	return a>>editIndexBits == b>>editIndexBits
 }
-
-// CompareEdits orders names by their era and index.
-func CompareEdits(a, b uint64) int { return cmp.Compare(a&^leapHashMask, b&^leapHashMask) }
 
 // MayFollow reports whether an edit may have come after another. An override can lower the name.
 func MayFollow(edit, other uint64) bool {

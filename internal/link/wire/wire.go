@@ -14,7 +14,6 @@ import (
 
 // The calls. A change of encoding needs a new name, unless both ends are known to read it.
 const (
-	Peek     = "shard.peek"     // PeekRequest → PeekReply
 	RollCall = "shard.rollcall" // nothing → RollCallReply
 	Override = "shard.override" // OverrideRequest → OverrideReply
 	Lineage  = "shard.lineage"  // nothing → nothing, once the disk has begun a new lineage

@@ -3,7 +3,6 @@ package selector
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -26,15 +25,6 @@ func (m Matcher) isNegated() bool {
 
 // A Selector picks the series that meet all its matchers.
 type Selector []Matcher
-
-// Text returns s as PromQL.
-func (s Selector) Text() string {
-	texts := make([]string, len(s))
-	for i, m := range s {
-		texts[i] = (&labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}).String()
-	}
-	return "{" + strings.Join(texts, ",") + "}"
-}
 
 // Everything selects every series, also those without a name, which PromQL cannot say.
 const Everything = "*"

@@ -35,7 +35,7 @@ func (m *Migration) logContested(p *plan, key series.Key, t int64, votes []vote)
 	for _, v := range votes {
 		held = append(held, m.nodes[p.sources[v.input]].Name+": "+series.DescribeBits(v.bits))
 	}
-	m.cfg.Log.Warn("a sample is contested; choose its value with `sluice settle`",
+	m.cfg.Log.Warn("a sample is contested; choose its value with `sluice import --replace`",
 		"series", key.String(), "timestamp", t, "held", held)
 }
 

@@ -151,7 +151,6 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(tallyCall, (*session).answerTally)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
-	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)
 	wire.HandleJSON(cfg.Network, wire.Override, r.override)
 	go func() { r.done <- r.run(ctx) }()

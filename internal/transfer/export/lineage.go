@@ -3,13 +3,11 @@ package export
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func (j Job) isBackup() bool { return !j.streams() && j.Query.Step == 0 && j.Query.PromQL == "" }
@@ -23,15 +21,12 @@ func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
 }
 
 // noteLineage records the cluster's lineage if the export can serve as a backup. The export is whole
-// without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
+// without it, so a failure is only recorded.
 func (r *run) noteLineage(ctx context.Context) {
 	if !r.isBackup() {
 		return
 	}
 	lineage, err := r.Client.Lineage(ctx)
-	if errors.Is(err, fetch.ErrOldServer) {
-		return
-	}
 	c := &r.checkpoint
 	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
 	c.History = c.history(lineage)

@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // parallelChecks is how many lanes are compared with the cluster at once. Each opens a scan on most storage nodes.
@@ -31,7 +29,7 @@ func (r *run) recheck(ctx context.Context) error {
 	}
 	changed, err := r.changedLanes(ctx)
 	switch {
-	case errors.Is(err, fetch.ErrOldServer), r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable):
+	case r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable):
 		return r.keepUnchecked(ctx, err.Error())
 	case err != nil:
 		return err

@@ -2,7 +2,6 @@ package export
 
 import (
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -107,21 +106,13 @@ func TestResumeComparesASeriesUpToItsLastSavedSample(t *testing.T) {
 
 func TestResumeSaysWhatItCannotCompare(t *testing.T) {
 	data := pastData(120)
-	oldRelease := func(next http.Handler) http.Handler {
-		mux := http.NewServeMux()
-		mux.Handle("/", next)
-		mux.Handle("/api/v1/export/trailer", http.NotFoundHandler())
-		return mux
-	}
-	for reason, end := range map[string]int64{"had not ended": series.MaxTime, "older release": overBy} {
-		job := interruptThrough(t, apitest.Options{Data: data}, "out.native", 1, end)
-		began := savedBy(t, job).Began
-		notices := requireResumed(t, job, apitest.Options{Data: corrected(data, 0, 0), Wrap: oldRelease}, data)
-		m, err := files.LoadManifest(files.ManifestPath(job.Out))
-		if err != nil || m.BeganMillis != began.UnixMilli() ||
-			!strings.Contains(notices, reason) || !strings.Contains(notices, began.Format(time.RFC3339)) {
-			t.Errorf("the manifest is as of %v, and the notices are %q: %v", m.Began, notices, err)
-		}
+	job := interruptThrough(t, apitest.Options{Data: data}, "out.native", 1, series.MaxTime)
+	began := savedBy(t, job).Began
+	notices := requireResumed(t, job, apitest.Options{Data: corrected(data, 0, 0)}, data)
+	m, err := files.LoadManifest(files.ManifestPath(job.Out))
+	if err != nil || m.BeganMillis != began.UnixMilli() ||
+		!strings.Contains(notices, "had not ended") || !strings.Contains(notices, began.Format(time.RFC3339)) {
+		t.Errorf("the manifest is as of %v, and the notices are %q: %v", m.Began, notices, err)
 	}
 }
 

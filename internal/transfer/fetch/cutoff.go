@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -21,7 +18,7 @@ const briefShardWait = time.Second
 
 // Cutoff returns the retention cutoff that all of query's steps are to be computed from. The times of points do not
 // show which samples lie behind them, so a query with steps keeps to one cutoff, where one of raw samples follows it.
-// It is nil for the latter, and if the server runs an older release. isProvisional is for Query's field of that name.
+// It is nil for the latter. isProvisional is for Query's field of that name.
 func (c *Client) Cutoff(ctx context.Context, query Query) (cutoff *int64, isProvisional bool, err error) {
 	if query.Step == 0 {
 		return nil, false, nil
@@ -34,8 +31,6 @@ func (c *Client) Cutoff(ctx context.Context, query Query) (cutoff *int64, isProv
 		millis, err = c.askCutoff(ctx, query.values(), fault.From(err).Shards)
 	}
 	switch {
-	case errors.Is(err, ErrOldServer):
-		return nil, false, nil
 	case err != nil:
 		return nil, false, err
 	case millis > query.Start && !query.canFollow(millis):
@@ -50,7 +45,7 @@ func (c *Client) askCutoff(ctx context.Context, values url.Values, skip []int) (
 	}
 	var cutoff result.Cutoff
 	err := c.ask(ctx, 0, Form(result.CutoffPath, values), &cutoff)
-	return cutoff.Millis, orOldServer(err)
+	return cutoff.Millis, err
 }
 
 // ofAllShards returns q for a question that no shard may miss.
@@ -98,9 +93,6 @@ func (c *Client) CheckSkipped(ctx context.Context, query Query, wholeFrom int64,
 	if err == nil && len(absent) < len(named) {
 		err = c.checkCutoff(ctx, query, cutoff, absent)
 	}
-	if errors.Is(err, ErrOldServer) {
-		return c.surveySkipped(ctx, query, cutoff)
-	}
 	return err
 }
 
@@ -115,53 +107,6 @@ func (c *Client) checkCutoff(ctx context.Context, query Query, cutoff int64, ski
 		return result.ExpiredMidway(present)
 	}
 	return err
-}
-
-// surveySkipped is CheckSkipped for a server of an older release. Each shard lists its series from its own cutoff,
-// which around midnight may be a day behind.
-func (c *Client) surveySkipped(ctx context.Context, query Query, cutoff int64) error {
-	skipped := Query{
-		Start: query.Start, End: min(query.End, cutoff-calendar.Day-1), After: query.After, Through: query.Through,
-		Shards: query.Shards, AllowPartial: query.AllowPartial, ShardWait: query.ShardWait, Cluster: query.Cluster,
-	}
-	if query.PromQL != "" || skipped.End < skipped.Start {
-		return nil
-	}
-	has := func(match ...string) (bool, error) {
-		skipped.Match = match
-		survey, err := c.Survey(ctx, skipped, 1)
-		return survey.Series > 0, err
-	}
-	if isKept, err := has(query.Match...); !isKept {
-		return err
-	}
-	hasGenerated, err := has(fmt.Sprintf("{%s=%q}", series.GeneratedLabel, series.GeneratedValue))
-	if err != nil {
-		return err
-	}
-	if hasGenerated { // those never expire
-		written, err := writtenOf(query.Match)
-		if err != nil {
-			return err
-		}
-		if isKept, err := has(written...); !isKept {
-			return err
-		}
-	}
-	return fault.New(fault.BadRequest, "one shard's retention cutoff is %s or later, but others keep samples from days before it, "+
-		"which the result would lack; give all storage nodes the same retention, or ask for a later range", result.FormatTime(cutoff))
-}
-
-// writtenOf is selector.Written for text, which cannot pick those of all series that have no name.
-func writtenOf(match []string) (texts []string, _ error) {
-	if slices.Contains(match, selector.Everything) {
-		match = []string{`{__name__!=""}`}
-	}
-	selectors, err := selector.Parse(match...)
-	for _, written := range selector.Written(selectors) {
-		texts = append(texts, written.Text())
-	}
-	return texts, err
 }
 
 // OrOvertaken returns err, or a result.ErrExpiredMidway if it says that q's Cutoff can no longer be read from.

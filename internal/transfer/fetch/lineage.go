@@ -18,7 +18,7 @@ func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) 
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryFor+lineagePatience)
 	defer cancel()
 	err := c.ask(ctx, 0, lineageRequest(), &lineage)
-	return lineage, orOldServer(err)
+	return lineage, err
 }
 
 // LineageAtStart is Lineage for an export that is about to begin. It returns zero if the servers answer, but cannot tell.

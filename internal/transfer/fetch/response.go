@@ -83,11 +83,6 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 		return nil, err
 	}
 	r.zoneDigest = answer.Header.Get(native.ZoneHeader)
-	if answer.Header.Get(native.StepsHeader) == "" && needsSteps(values) || r.zoneDigest == "" && needsZoneAtAnyStep(values) {
-		r.cancel(errOlderServer)
-		answer.Body.Close()
-		return nil, errOlderServer
-	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
 	r.pacer.meter.Began = r.client.now()

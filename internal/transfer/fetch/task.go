@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/http"
 	"net/url"
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/task"
 )
 
@@ -99,9 +97,6 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
 	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
-	if err == nil && outcome.ZoneDigest == "" && needsZoneAtAnyStep(t.Parameters) {
-		return task.Outcome{}, errOlderServer
-	}
 	r.root.client.Warn(outcome.Warnings)
 	return outcome, err
 }
@@ -126,9 +121,6 @@ func (r Route) ask(ctx context.Context, path string, silence time.Duration, mess
 	refusal, hasStatus := errors.AsType[*StatusError](err)
 	if answered := err == nil || hasStatus && refusal.fromServer; !answered && ctx.Err() == nil {
 		r.root.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
-	}
-	if hasStatus && refusal.Status == http.StatusNotFound {
-		return fault.New(fault.Unavailable, "the server runs an older release, which has no in-cluster exports")
 	}
 	return err
 }

@@ -2,23 +2,11 @@ package fetch
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"strconv"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
-
-// ErrOldServer says that a server does not know a request yet.
-var ErrOldServer = errors.New("the server runs an older release")
-
-func orOldServer(err error) error {
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
-		return ErrOldServer
-	}
-	return err
-}
 
 // Trailer asks for the trailer that query has now, without the shards in skip. Unless last is zero, the result
 // ends there. The request begins at the lane-th server.
@@ -37,7 +25,7 @@ func (c *Client) Trailer(ctx context.Context, query Query, last series.Cursor, s
 			values.Set("skip_shards", list(skip))
 		}
 		var trailer result.Trailer
-		err := orOldServer(c.ask(ctx, lane, Form("/api/v1/export/trailer", values), &trailer))
+		err := c.ask(ctx, lane, Form("/api/v1/export/trailer", values), &trailer)
 		var moved bool
 		if err != nil {
 			cutoff, moved = c.FollowCutoff(query, cutoff, err)

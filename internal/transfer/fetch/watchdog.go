@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"net/textproto"
 	"sync/atomic"
 	"time"
 
@@ -77,16 +76,9 @@ func (w *watchdog) awaitSilence(ctx context.Context, limit time.Duration) (signs
 // The response's body reports to w.
 func (w *watchdog) send(ctx context.Context, c *Client, server string, request Request) (*http.Response, error) {
 	request.Header.Set(native.HeartbeatHeader, native.HeartbeatsInBody)
-	var processing atomic.Bool
-	trace := &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { w.signs.Add(1) },
-		// During an upgrade, servers of the release before send these instead.
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.signs.Add(1); processing.Store(true); return nil },
-	}
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { w.signs.Add(1) }}
 	response, err := c.send(httptrace.WithClientTrace(ctx, trace), server, request)
-	if err != nil && processing.Load() {
-		return nil, brokenAnswerError{err}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	response.Body = watchedBody{response.Body, w}

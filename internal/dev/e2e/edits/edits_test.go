@@ -320,22 +320,6 @@ func TestReplacementsAreLogged(t *testing.T) {
 	}
 }
 
-func TestSettleChangesNoSavedValue(t *testing.T) {
-	c := oneShard(t)
-	sample := []string{"--series", "meter", "--timestamp", "1000"}
-	requireHoldings := func(want string) {
-		t.Helper()
-		if shown := c.Sluice("settle", sample...).Succeeded().Stdout; strings.Count(shown, ": "+want+"\n") < 2 {
-			t.Errorf("want %s, but the replicas hold:\n%s", want, shown)
-		}
-	}
-	requireHoldings("nothing")
-	c.Sluice("settle", append(sample, "--value", "230")...).Succeeded()
-	c.Sluice("settle", append(sample, "--value", "230")...).Succeeded()
-	c.Sluice("settle", append(sample, "--value", "110")...).Exited(1, "already saved")
-	requireHoldings("230")
-}
-
 func TestDeletedBytesLeaveTheDisks(t *testing.T) {
 	if !*slow {
 		t.Skip("it takes minutes; add -slow")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -13,15 +12,13 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestQueriesReachPastTheCutoffAtEachStageOfAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c, old := e2e.New(t), e2e.Release(t, lastRelease)
-	e2e.Finish(t, exec.Command(old, "up", "--dir", c.Dir, "--wait", e2e.Patience.String(),
-		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--retention", "30d")).Succeeded()
-	c.URL, c.HTTP = c.State().URL, http.DefaultClient
+	old := e2e.Release(t, e2e.LastRelease)
+	c := e2e.UpRelease(t, e2e.LastRelease,
+		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--retention", "30d")
 	now := time.Now().UnixMilli()
 	c.Save(e2e.Samples{{Name: "m", Time: now - 5*day}: 3, {Name: "m", Time: now - 4*day}: 4})
 	e2e.Eventually(t, func() error {
@@ -56,10 +53,8 @@ func TestQueriesReachPastTheCutoffAtEachStageOfAnUpgrade(t *testing.T) {
 
 // upWithRetention starts the last release with old samples, and returns a function that makes one shard expire them.
 func upWithRetention(t *testing.T) (_ *e2e.Cluster, retain func(shard int)) {
-	c, old := e2e.New(t), e2e.Release(t, lastRelease)
-	e2e.Finish(t, exec.Command(old, "up", "--dir", c.Dir, "--wait", e2e.Patience.String(),
-		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--synthetic-series", "10")).Succeeded()
-	c.URL, c.HTTP = c.State().URL, http.DefaultClient
+	c := e2e.UpRelease(t, e2e.LastRelease,
+		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--synthetic-series", "10")
 	now, samples := time.Now().UnixMilli(), e2e.Samples{}
 	for i := range 10 {
 		samples[e2e.Point{Name: fmt.Sprint("m", i), Time: now - 9*day}] = 1
@@ -88,29 +83,16 @@ func upWithRetention(t *testing.T) (_ *e2e.Cluster, retain func(shard int)) {
 	}
 }
 
-func TestOneShardsCutoffCutsNoPromQLBehindARootOfTheLastRelease(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "lacks samples that the second shard keeps", func(t *testing.T) {
-		c, retain := upWithRetention(t)
-		var terms []string // since a function drops the names that tell the series apart
-		for i := range 10 {
-			terms = append(terms, fmt.Sprintf("sum_over_time(m%d[30d])", i))
-		}
-		job := []string{"--query", strings.Join(terms, " + "), "--step", "1d", "--day", "today"}
-		retain(0)
-		if out := c.Sluice("export", job...); strings.Contains(out.Stdout, "[20]") {
-			t.Errorf("the export lacks samples that the second shard keeps: %s", out.Stdout)
-		} else {
-			out.Exited(1, "others keep samples")
-		}
-	})
-}
-
 func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
 	t.Parallel()
 	c, retain := upWithRetention(t)
 	const meters = `{__name__=~"m[0-9]"}`
+	var terms []string // since a function drops the names that tell the series apart
+	for i := range 10 {
+		terms = append(terms, fmt.Sprintf("sum_over_time(m%d[30d])", i))
+	}
 	jobs := [][]string{
+		{"--query", strings.Join(terms, " + "), "--step", "1d", "--day", "today"},
 		{"--match", meters, "--all-time"},
 		{"--match", meters, "--all-time", "--step", "1d", "--agg", "sum"},
 		{"--match", "*", "--start", "0", "--end", "yesterday", "--format", "none"},

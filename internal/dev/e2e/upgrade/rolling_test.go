@@ -15,9 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
-// The commits from which clusters upgrade node by node.
-const secondRelease, lastRelease = "a9136c6", "3d8839f"
-
 // A fleet is a cluster of two shards and two of each query server, under traffic. Each node runs either release.
 type fleet struct {
 	*e2e.Cluster
@@ -28,12 +25,11 @@ type fleet struct {
 }
 
 // upOld starts a fleet that the last release has made, and that runs it.
-func upOld(t *testing.T, old string) *fleet {
+func upOld(t *testing.T) *fleet {
 	t.Parallel()
-	f := &fleet{Cluster: e2e.New(t), t: t, old: old, new: e2e.Program(t), history: batches(2)}
-	e2e.Finish(t, exec.Command(old, "up", "--dir", f.Dir, "--wait", e2e.Patience.String(),
-		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")).Succeeded()
-	f.URL, f.HTTP = f.State().URL, http.DefaultClient
+	c := e2e.UpRelease(t, e2e.LastRelease,
+		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")
+	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
 	f.Save(f.history)
 	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new})
 	f.traffic.awaitRounds()
@@ -80,13 +76,10 @@ func (f *fleet) refill(name, program string) {
 }
 
 // mend damages a file of a replica, and requires that it is mended without a refill.
-// The last release mends only between edits, so those pause.
 func (f *fleet) mend(name, program string) {
 	f.t.Helper()
 	f.t.Log(name, "is mended")
 	defer f.traffic.awaitRounds()
-	f.traffic.editing.Lock()
-	defer f.traffic.editing.Unlock()
 	refills := strings.Count(f.Log(name), "refilling the store")
 	f.restart(name, program, f.damage)
 	e2e.Eventually(f.t, func() error {
@@ -122,17 +115,17 @@ func (f *fleet) damage(name string) {
 	must(f.t, os.WriteFile(path, largest, 0o644))
 }
 
-// requireVersion waits until the shards of upgraded replicas use a version.
-func (f *fleet) requireVersion(version float64, names ...string) {
+// lastVersion is that of the last release's disks, and of its replicas' messages.
+const lastVersion = 4
+
+// tryGoingBack starts the last release on an upgraded disk, which it must either serve, or refuse and leave as it is.
+func (f *fleet) tryGoingBack(name string) {
 	f.t.Helper()
-	e2e.Eventually(f.t, func() error {
-		for _, name := range names {
-			if used := f.Metric(name, "sluice_replica_version"); used != version {
-				return fmt.Errorf("%s uses version %v, want %v", name, used, version)
-			}
-		}
-		return nil
-	})
+	if f.Metric(name, "sluice_replica_version") == lastVersion {
+		f.move(f.old, name)
+	} else {
+		f.restart(name, f.new, f.requireRefused)
+	}
 }
 
 // requireRefused requires that the last release refuses a stopped node's disk, and loses nothing of it.
@@ -171,94 +164,56 @@ var (
 	servers = []string{"leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
 )
 
-// requireWithdrawal withdraws an attempt through a server, and requires a status and a phrase in the answer.
-func (f *fleet) requireWithdrawal(server string, status int, phrase string) {
+// requireWithdrawal withdraws an attempt through one server, and requires that the other then refuses it.
+func (f *fleet) requireWithdrawal(through, other string) {
 	f.t.Helper()
-	reply := e2e.Post(f.t, f.Node(server).URL+"/api/v1/write/withdraw", http.Header{}, []byte(`{"attempt":"held"}`))
-	if reply.Status != status || !strings.Contains(reply.Text, phrase) {
-		f.t.Fatalf("a withdrawal through %s got %d %s", server, reply.Status, reply.Text)
+	reply := e2e.Post(f.t, f.Node(through).URL+"/api/v1/write/withdraw", http.Header{}, fmt.Appendf(nil, `{"attempt":%q}`, through))
+	if reply.Status != http.StatusNoContent {
+		f.t.Fatalf("a withdrawal through %s got %d %s", through, reply.Status, reply.Text)
+	}
+	reply = e2e.Post(f.t, f.Node(other).URL+"/api/v1/admin/tsdb/delete_series",
+		http.Header{"X-Sluice-Attempt": {through}, "Content-Type": {"application/x-www-form-urlencoded"}},
+		[]byte(url.Values{"match[]": {`{__name__=~".+"}`}}.Encode()))
+	if !strings.Contains(reply.Text, "withdrawn this request") {
+		f.t.Fatalf("a withdrawn deletion through %s got %d %s", other, reply.Status, reply.Text)
 	}
 }
 
-// requireLateDeletionRefused requires that a server refuses the withdrawn attempt, and says why.
-func (f *fleet) requireLateDeletionRefused(server, phrase string) {
+// requireExactDeletion deletes by a pattern that ignores case in only a part, which the last release sends in a form of its own.
+func (f *fleet) requireExactDeletion(server string) {
 	f.t.Helper()
-	reply := e2e.Post(f.t, f.Node(server).URL+"/api/v1/admin/tsdb/delete_series",
-		http.Header{"X-Sluice-Attempt": {"held"}, "Content-Type": {"application/x-www-form-urlencoded"}},
-		[]byte(url.Values{"match[]": {`{__name__=~".+"}`}}.Encode()))
-	if !strings.Contains(reply.Text, phrase) {
-		f.t.Fatalf("a withdrawn deletion through %s got %d %s", server, reply.Status, reply.Text)
-	}
+	kept := e2e.Samples{{Name: "B", Time: newYear}: 1}
+	f.Save(kept.With(e2e.Samples{{Name: "A", Time: newYear}: 2, {Name: "b", Time: newYear}: 3}))
+	e2e.Run(f.t, "delete", "--server", f.Node(server).URL, "--match", `{__name__=~"[aA]|b"}`, "--all-time", "--yes").Succeeded()
+	f.history = f.history.With(kept) // finish compares
 }
 
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	old := e2e.Release(t, lastRelease)
-
 	t.Run("query servers first, and back once", func(t *testing.T) {
-		f := upOld(t, old)
-		f.move(f.new, "root-0")
-		f.requireWithdrawal("root-1", http.StatusServiceUnavailable, "root-0 has not confirmed it")
-		f.move(f.new, "root-1", "mid-0", "mid-1", "leaf-0", "leaf-1")
-		f.move(f.new, storage[:4]...)
-		f.requireVersion(3, storage...)
-		f.requireWithdrawal("root-0", http.StatusBadRequest, "until every storage node is upgraded")
-		f.move(f.old, replicaA)
-		f.move(f.new, replicaA, storage[4], storage[5])
-		f.requireVersion(4, storage...)
-		f.requireWithdrawal("root-0", http.StatusNoContent, "")
-		f.requireLateDeletionRefused("root-1", "withdrawn this request")
-		f.restart(replicaB, f.new, f.requireRefused)
-		f.finish()
-	})
-	t.Run("storage first", func(t *testing.T) {
-		f := upOld(t, old)
-		f.move(f.new, storage...)
-		f.requireVersion(4, storage...)
-		f.move(f.new, "root-1")
-		f.traffic.sendTo(f.Node("root-1").URL)
-		f.requireWithdrawal("root-1", http.StatusNoContent, "")
-		f.requireLateDeletionRefused("root-0", "upgrade it")
-		header, body := e2e.Samples{{Name: "late", Time: newYear}: 1}.RemoteWrite()
-		if reply := e2e.Post(t, f.Node("root-0").URL+"/api/v1/write", header, body); reply.Status != http.StatusServiceUnavailable {
-			t.Fatalf("a write that may have been withdrawn got %d %s, want one that is sent again", reply.Status, reply.Text)
-		}
-		f.move(f.new, servers[:5]...)
-		f.finish()
-	})
-}
-
-func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
-	t.Parallel()
-	old := e2e.Release(t, secondRelease)
-
-	t.Run("storage first", func(t *testing.T) {
-		f := upOld(t, old)
-		f.move(f.new, storage[:4]...)
-		f.requireVersion(2, storage[:4]...)
-		f.move(f.new, storage[4:]...)
-		f.requireVersion(4, storage...)
+		f := upOld(t)
 		f.move(f.new, servers...)
-		f.restart(replicaB, f.new, f.requireRefused)
+		f.requireExactDeletion("root-0")
+		f.requireWithdrawal("root-0", "root-1")
+		f.move(f.new, storage[:4]...)
+		f.move(f.old, replicaA, "root-1")
+		f.move(f.new, replicaA, storage[4], storage[5])
+		f.tryGoingBack(replicaB)
 		f.finish()
 	})
-	t.Run("roots first", func(t *testing.T) {
-		f := upOld(t, old)
-		f.move(f.new, "root-0", "root-1", "mid-0", "mid-1", "leaf-0", "leaf-1")
+	t.Run("storage first", func(t *testing.T) {
+		f := upOld(t)
 		f.move(f.new, storage...)
-		f.finish()
-	})
-	t.Run("back while each shard has an old replica", func(t *testing.T) {
-		f := upOld(t, old)
-		upgraded := append([]string{"mid-0", "root-1", "leaf-1", "root-0"}, storage[:4]...)
-		f.move(f.new, upgraded...)
-		f.move(f.new, storage[:4]...) // so that the new release has opened a disk that it wrote, and each has led
-		f.move(f.old, upgraded...)
+		f.requireExactDeletion("root-0")
+		f.move(f.new, "root-1")
+		f.requireWithdrawal("root-1", "root-0") // from now on the shards refuse writes that list no attempts
+		f.move(f.new, servers[:5]...)
+		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
 	})
 	t.Run("repair between releases", func(t *testing.T) {
-		f := upOld(t, old)
-		f.move(f.new, "leaf-0", "root-1", replicaA)
+		f := upOld(t)
+		f.move(f.new, "leaf-0", "root-1")
 		f.refill(replicaA, f.new) // both of its peers are old
 		f.mend(replicaA, f.new)
 		f.move(f.new, replicaB)

@@ -30,9 +30,8 @@ type traffic struct {
 	// balancer guards server, and is held for reading by each request.
 	balancer sync.RWMutex
 	server   string
-	// editing is held for each round of edits, and guards edited.
-	editing sync.Mutex
-	edited  e2e.Samples
+	// edited belongs to the editor, until the traffic has stopped.
+	edited e2e.Samples
 	// These count the rounds that each has finished.
 	writes, edits, exports atomic.Int64
 }
@@ -137,8 +136,6 @@ func (tr *traffic) export(round int64) error {
 
 // edit writes three samples, replaces one, and deletes another or the whole series. Then it looks at the result.
 func (tr *traffic) edit(round int64) error {
-	tr.editing.Lock()
-	defer tr.editing.Unlock()
 	name, at := fmt.Sprint("edited", round%5), newYear+round*day/4
 	replaced, deleted := e2e.Point{Name: name, Time: at + 1000}, e2e.Point{Name: name, Time: at + 2000}
 	written := e2e.Samples{{Name: name, Time: at}: 1, replaced: 2, deleted: 3}

@@ -161,17 +161,15 @@ func TestAFencedReplica(t *testing.T) {
 func TestAContestedSampleIsAnErrorUntilItIsSettled(t *testing.T) {
 	settle := func(t *testing.T, c *e2e.Cluster, want e2e.Samples) {
 		c.Up()
-		c.ExportFrom(allTime).Exited(1, `raced\"} at `+fmt.Sprint(raced.Time), "contested", "sluice settle")
+		c.ExportFrom(allTime).Exited(1, `raced\"} at `+fmt.Sprint(raced.Time), "contested", "sluice import --replace")
 		c.RequireHolds(newYear+1, want.Only(func(p e2e.Point) bool { return p.Time > newYear }))
 		if log := c.Log(replicaA); !strings.Contains(log, "storage-0-a: 110") || !strings.Contains(log, ": 230") {
 			t.Errorf("the rival values are not logged:\n%s", log)
 		}
-		sample := []string{"--series", raced.Name, "--timestamp", fmt.Sprint(raced.Time)}
-		if shown := c.Sluice("settle", sample...).Succeeded().Stdout; strings.Count(shown, ": contested\n") != 3 {
-			t.Errorf("the replicas hold:\n%s", shown)
-		}
-		c.Sluice("settle", append(sample, "--value", "230")...).Succeeded()
-		c.Sluice("settle", append(sample, "--value", "110")...).Exited(1, "already saved")
+		chosen := filepath.Join(t.TempDir(), "chosen.ndjson")
+		const line = `{"metric":{"__name__":%q},"timestamps":[%d],"values":[230]}` + "\n"
+		must(t, os.WriteFile(chosen, fmt.Appendf(nil, line, raced.Name, raced.Time), 0o644))
+		c.Sluice("import", "--replace", "--unchecked", chosen).Succeeded()
 		requireWhole(t, c, allTime, want.With(e2e.Samples{raced: 230}))
 	}
 	t.Run("before the upgrade", func(t *testing.T) { settle(t, oldCluster(t, "contested"), batch(0)) })

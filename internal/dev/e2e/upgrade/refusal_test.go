@@ -1,0 +1,47 @@
+package upgrade_test
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+// a9136c6 greets as 3d8839f does. The links' own tests have the greeting of dc8c9cd.
+func TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	const older, advice = "3d8839f", "only from fd531f7c; from an earlier one, stop every node"
+	c := e2e.UpRelease(t, older, "--shards", "1", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB")
+	c.Save(batch(0))
+	awaitAdvice := func(tell func() string) {
+		t.Helper()
+		e2e.Eventually(t, func() error {
+			if told := tell(); !strings.Contains(told, advice) {
+				return fmt.Errorf("the upgrade's path is not named in: %s", told)
+			}
+			return nil
+		})
+	}
+
+	t.Log("an upgraded root reaches no older replica, and gives none up")
+	c.Restart(root)
+	awaitAdvice(func() string { return c.Sluice("status").Stdout })
+	c.Sluice("export", "--match", "long", "--all-time", "--shard-wait", "1s", "--retry-for", "1s").Exited(1, advice)
+	c.Sluice("override", "--all", "--accept-data-loss").Exited(1)
+
+	t.Log("an upgraded replica joins no older peer, and serves no older root")
+	c.RestartWith(root, e2e.Release(t, older))
+	c.Kill(replicaA)
+	c.Start(replicaA)
+	awaitAdvice(func() string { return c.Log(replicaA) })
+	awaitAdvice(func() string {
+		return e2e.Finish(t, exec.Command(e2e.Release(t, older), "status", "--server", c.URL)).Stdout
+	})
+	c.Save(batch(1))
+
+	c.Down()
+	c.Up()
+	c.RequireEveryPairHolds(allTime, batches(2))
+}
