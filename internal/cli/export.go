@@ -70,7 +70,7 @@ it is partial. The output has its final name only once it is verified.`,
 		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 2)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
-	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export of another cluster, or of another query")
+	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export of another cluster or query, or of a longer range of time")
 	flags.StringVar(&job.Name, "name", "",
 		"`name` of a job that runs every day, under which the servers show its last success to Prometheus")
 	flags.BoolVar(&c.quiet, "quiet", false,

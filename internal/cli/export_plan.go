@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 )
 
@@ -25,7 +26,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 	}
 	query.AllowPartial = c.job.Query.AllowPartial
 	c.job.Query, c.job.Planned, c.job.JobMinimum, c.day = query, plan.Made, plan.Minimum, plan.Day
-	c.job.DateZone = plan.DateZone
+	c.job.DateZone, c.job.JobKeys = plan.DateZone, files.KeyRange{After: plan.Query.After, Through: plan.Query.Through}
 	return nil
 }
 

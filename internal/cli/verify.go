@@ -27,7 +27,8 @@ plan and join with no gap or overlap, and prints the one trailer of the whole. T
 must not be empty, nor below the --min-series or --min-samples of the job's plan.
 
 Exit status: 0 complete, 1 damaged, cut short or too small,
-3 sound but not whole: shards are missing, or it is one part of a split job.`,
+3 sound but not whole: shards are missing, it is one part of a split job,
+or the parts' manifests cannot prove that they join.`,
 		Example: `  sluice verify night.parquet
   sluice verify night-part-*.parquet
   sluice verify s3://lake/night/2027-01-03`,
@@ -38,7 +39,10 @@ Exit status: 0 complete, 1 damaged, cut short or too small,
 				return err
 			}
 			trailers, err := trailersOf(verified, minimum)
-			if err != nil {
+			if errors.Is(err, files.ErrUnproven) {
+				cmd.PrintErrln("sluice:", err)
+				return exitPartial
+			} else if err != nil {
 				return err
 			}
 			for _, trailer := range trailers {
@@ -102,11 +106,11 @@ func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []re
 		if v.IsPart() && len(verified) > 1 || v.IsPlanned() && !v.IsPart() || len(job) > 1 { // a plan may have one part
 			trailer, err = joinParts(job, minimum)
 			_, joinErr := files.Join(job)
-			someJoin = someJoin || joinErr == nil
+			someJoin = someJoin || joinErr == nil || errors.Is(joinErr, files.ErrUnproven)
 		}
 		if err == nil {
 			trailers = append(trailers, trailer)
-		} else if first == nil {
+		} else if first == nil || errors.Is(first, files.ErrUnproven) { // damage matters more
 			first = fmt.Errorf("%s: %w", v.Name, err)
 		}
 	}
@@ -119,7 +123,7 @@ func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []re
 // joinParts also applies the guards that no single part could, since any one may rightly be empty.
 func joinParts(parts []files.Verified, minimum files.Minimum) (result.Trailer, error) {
 	whole, err := files.Join(parts)
-	if err != nil {
+	if err != nil && !errors.Is(err, files.ErrUnproven) {
 		return whole, err
 	}
 	for _, part := range parts {
@@ -128,5 +132,5 @@ func joinParts(parts []files.Verified, minimum files.Minimum) (result.Trailer, e
 	if minimum.IsZero() && whole.Samples == 0 {
 		return whole, errors.New("the job is empty: no series matches in its range (--min-samples 0 accepts that)")
 	}
-	return whole, minimum.Check(whole.Totals)
+	return whole, cmp.Or(minimum.Check(whole.Totals), err)
 }

@@ -1,6 +1,6 @@
 # Parts of the last release join although their steps had different cutoffs
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** a model that tested import and exports independently, as a lead.
 
@@ -8,6 +8,6 @@
 
 **Cause.** That release records no cutoff, and no point shows which samples lie behind it.
 
-**Fix.** None, but for [jobs of mixed releases that span a midnight](a-part-that-met-no-cutoff-vouched-for-later-ones.md). The same rule for jobs that the last release made alone would refuse sound archives, also of clusters without retention, which may be too old to be exported again.
+**Fix.** `verify` exits with 3, "not proven", if a part has steps that look back and records no cutoff. That is no claim of damage, so sound archives stay usable. It replaces [the rule that guessed from the parts' times](a-part-that-met-no-cutoff-vouched-for-later-ones.md).
 
-**Test.** `TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin` in `internal/transfer/upload`, which is expected to fail.
+**Test.** `TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin` in `internal/transfer/upload`, and `TestPartsWithStepsAndNoCutoffAreNotProven` in `internal/dev/e2e/nightly`.

@@ -1,6 +1,6 @@
 # The parts of a plan for a range of keys do not verify
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested the nightly export independently, as a lead. Another repeated it.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The parts must cover all keys, since no manifest records the bounds of its plan.
 
-**Fix.** None was tried. The manifest and the checkpoint could carry those bounds. To refuse such a plan would be simpler, but would take away an export that is right.
+**Fix.** Each part's manifest records the plan's bounds, as `job_keys`. To refuse such a plan would be simpler, but would take away an export that is right.
 
-**Test.** `TestThePartsOfAPlanForARangeOfKeysVerify` in `internal/dev/e2e/nightly`, which is expected to fail.
+**Test.** `TestThePartsOfAPlanForARangeOfKeysVerify` in `internal/dev/e2e/nightly`.

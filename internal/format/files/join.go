@@ -13,9 +13,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// IsPart reports whether v holds only a range of keys of its query.
+// ErrUnproven marks parts that meet, but whose manifests cannot show that they are one result.
+var ErrUnproven = errors.New("not proven")
+
+// IsPart reports whether v holds only a range of its job's keys.
 func (v Verified) IsPart() bool {
-	return v.Manifest != nil && (len(v.Manifest.Query.After) > 0 || len(v.Manifest.Query.Through) > 0)
+	m := v.Manifest
+	return m != nil && (!bytes.Equal(m.Query.After, m.JobKeys.After) || !bytes.Equal(m.Query.Through, m.JobKeys.Through))
 }
 
 // IsPlanned reports whether v is a part of a split job, even the only one.
@@ -27,7 +31,8 @@ func (v Verified) IsPlanned() bool {
 // and returns the trailer that the job would have had in one piece.
 //
 // Each part was checked to lie within its range of keys and to match its trailer.
-// So it remains to show that the ranges, laid end to end, cover all keys.
+// So it remains to show that the ranges, laid end to end, cover the job's keys.
+// With ErrUnproven, the trailer is valid.
 func Join(parts []Verified) (whole result.Trailer, err error) {
 	if len(parts) == 0 {
 		return whole, errors.New("there is no part")
@@ -45,11 +50,11 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 	return whole, cmp.Or(CheckNoGap(parts), checkUnexpired(parts), checkOneCutoff(parts))
 }
 
-// CheckNoGap fails if some keys lie in none of the parts, which have manifests and may overlap.
+// CheckNoGap fails if some of the job's keys lie in none of the parts, which have manifests and may overlap.
 func CheckNoGap(parts []Verified) error {
 	parts = inKeyOrder(parts)
 	furthest := parts[0]
-	if after := furthest.Manifest.Query.After; len(after) > 0 {
+	if after := furthest.Manifest.Query.After; !bytes.Equal(after, furthest.Manifest.JobKeys.After) {
 		return fmt.Errorf("gap: no part holds the series up to %v, where %s begins", after, furthest.Name)
 	}
 	for _, part := range parts[1:] {
@@ -62,7 +67,7 @@ func CheckNoGap(parts []Verified) error {
 			furthest = part
 		}
 	}
-	if end := furthest.Manifest.Query.Through; len(end) > 0 {
+	if end := furthest.Manifest.Query.Through; !bytes.Equal(end, furthest.Manifest.JobKeys.Through) {
 		return fmt.Errorf("gap: no part holds the series after %v, where %s ends", end, furthest.Name)
 	}
 	return nil
@@ -100,7 +105,7 @@ func checkOneCutoff(parts []Verified) error {
 		return nil
 	}
 	if latest.cutoff() == series.MinTime {
-		return checkNoLaterCutoff(parts)
+		return checkCutoffsRecorded(parts)
 	}
 	for _, part := range parts {
 		switch {
@@ -116,21 +121,12 @@ func checkOneCutoff(parts []Verified) error {
 	return nil
 }
 
-// checkNoLaterCutoff is for parts of which some met no cutoff, and others, of an earlier release, do not say.
-// The former vouch for the latter only until midnight, when cutoffs move.
-func checkNoLaterCutoff(parts []Verified) error {
-	recorded := slices.DeleteFunc(slices.Clone(parts), func(v Verified) bool { return v.Manifest.Cutoff == nil })
-	if len(recorded) == 0 {
-		return nil
-	}
-	const day = 24 * time.Hour
-	last := slices.MaxFunc(recorded, func(a, b Verified) int { return a.Manifest.Began.Compare(b.Manifest.Began) })
-	midnight := last.Manifest.Began.Truncate(day).Add(day)
+// checkCutoffsRecorded is for the manifests of 3d8839f and the releases before it.
+func checkCutoffsRecorded(parts []Verified) error {
 	for _, part := range parts {
-		if part.Manifest.Cutoff == nil && !part.Manifest.Finished.Before(midnight) {
-			return fmt.Errorf("%s may lack samples that %s counts, if they expired at %s; an earlier release did not record that, "+
-				"so export the first of the two again, with an upgraded client and server",
-				part.Name, last.Name, result.FormatTime(midnight.UnixMilli()))
+		if part.Manifest.Query.Step != 0 && part.Manifest.Cutoff == nil {
+			return fmt.Errorf("%w: an earlier release did not record the retention cutoff of %s, "+
+				"so the parts' steps may count different days; export that part again", ErrUnproven, part.Name)
 		}
 	}
 	return nil

@@ -53,6 +53,14 @@ type Manifest struct {
 	Planned time.Time `json:"planned,omitzero"`
 	// JobMinimum is what the parts of a split job must hold together.
 	JobMinimum Minimum `json:"job_minimum,omitzero"`
+	// JobKeys is what they must cover together.
+	JobKeys KeyRange `json:"job_keys,omitzero"`
+}
+
+// A KeyRange is the series after one key, up to and with another. An empty key is no bound.
+type KeyRange struct {
+	After   series.Key `json:"after,omitempty"`
+	Through series.Key `json:"through,omitempty"`
 }
 
 // A Query is what an export was asked for. Times are in milliseconds.

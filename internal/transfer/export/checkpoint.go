@@ -40,6 +40,7 @@ type checkpoint struct {
 	DateZone       string         `json:"-"`
 	Planned        time.Time      `json:"planned,omitzero"`
 	JobMinimum     files.Minimum  `json:"job_minimum,omitzero"`
+	JobKeys        files.KeyRange `json:"-"`
 
 	// PartLimit lies above all part numbers that a run may have used for a single file in a bucket.
 	PartLimit int32 `json:"part_limit,omitempty"`
@@ -163,7 +164,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
-		Planned: c.Planned, JobMinimum: c.JobMinimum, Cutoff: c.Cutoff,
+		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff,
 	}
 }
 

@@ -69,10 +69,11 @@ type Job struct {
 	// Minimum is the least that may be published. If it is zero, an empty
 	// result is published too, but not in place of one that has data.
 	Minimum files.Minimum
-	// Planned and JobMinimum go into the manifest of a split job's part, for the check of all parts together.
+	// Planned, JobMinimum and JobKeys go into the manifest of a split job's part, for the check of all parts together.
 	Planned    time.Time
 	JobMinimum files.Minimum
-	// Overwrite allows replacing an export of another cluster or query.
+	JobKeys    files.KeyRange
+	// Overwrite allows replacing an export of another cluster or query, or of a longer range of time.
 	Overwrite bool
 	// Notify, if set, is told of warnings, and of what Resume does.
 	Notify func(message string)
@@ -206,7 +207,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 }
 
 func (r *run) produce(ctx context.Context) (err error) {
-	r.checkpoint.JobMinimum, r.checkpoint.DateZone = r.JobMinimum, r.DateZone
+	r.checkpoint.JobMinimum, r.checkpoint.JobKeys, r.checkpoint.DateZone = r.JobMinimum, r.JobKeys, r.DateZone
 	if r.earlier, err = r.destination.earlier(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
@@ -66,7 +67,7 @@ func (r *run) checkReplaces(replaced earlier) error {
 	case replaced.holdsData && zonesDiffer(was.DateZone, r.DateZone, was.Query, r.checkpoint.Spec.Query):
 		other = fmt.Sprintf("days in another time zone, %.64s", was.DateZone)
 	case replaced.holdsData:
-		other = cmp.Or(otherQuery(was.Query, r.checkpoint.Spec.Query), r.otherPart(was))
+		other = cmp.Or(otherQuery(was.Query, r.checkpoint.Spec.Query), r.otherPart(was), longerRange(was, r.checkpoint.Spec.Query))
 	}
 	if other == "" {
 		return nil
@@ -114,6 +115,16 @@ func (r *run) otherPart(was *files.Manifest) string {
 		return "another part of this job"
 	}
 	return ""
+}
+
+// longerRange says that was covers clearly more time than now. A job's days and months differ by less.
+// Only the time from 1970 until was finished counts, so that a range from the beginning until now may replace all time.
+func longerRange(was *files.Manifest, now files.Query) string {
+	from, to := max(was.Query.Start, 0), min(was.Query.End, cmp.Or(was.Finished, time.Now()).UnixMilli())
+	if length := max(now.End-max(now.Start, 0), 0); length >= (to-from)/4*3 {
+		return ""
+	}
+	return fmt.Sprintf("a longer range of time, %s to %s", result.FormatTime(from), result.FormatTime(to))
 }
 
 // zonesDiffer reports whether two zones' clocks differ at a bound of some query. Names do not tell: UTC is also Etc/UTC.

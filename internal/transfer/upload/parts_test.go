@@ -1,11 +1,11 @@
 package upload
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -104,25 +104,15 @@ func partsAround(t *testing.T, after time.Duration) []files.Verified {
 	return parts
 }
 
-func TestAPartThatMetNoCutoffVouchesForOthersUntilMidnight(t *testing.T) {
-	for _, c := range []struct {
-		after    time.Duration
-		recorded int
-		joins    bool
-	}{{time.Hour - time.Second, 0, true}, {time.Hour, 0, false}, {48 * time.Hour, 1, true}} {
-		parts := partsAround(t, c.after)
-		parts[c.recorded].Manifest.Cutoff = new(series.MinTime)
-		if _, err := files.Join(parts); (err == nil) != c.joins || err != nil && !strings.Contains(err.Error(), "earlier release") {
-			t.Errorf("%+v: %v", c, err)
-		}
-	}
-}
-
 // Nothing tells these from the sound parts of a cluster that has no retention.
 func TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin(t *testing.T) {
-	knownbug.Expect(t, "the parts join", func(t *testing.T) {
-		if _, err := files.Join(partsAround(t, 2*time.Hour)); err == nil {
-			t.Error("the parts join, although a day may have expired between them")
+	for recorded := range 3 {
+		parts := partsAround(t, time.Second)
+		for _, part := range parts[:recorded] {
+			part.Manifest.Cutoff = new(series.MinTime)
 		}
-	})
+		if _, err := files.Join(parts); recorded < 2 && !errors.Is(err, files.ErrUnproven) || recorded == 2 && err != nil {
+			t.Errorf("with %d cutoffs recorded: %v", recorded, err)
+		}
+	}
 }

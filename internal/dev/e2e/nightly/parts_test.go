@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/format/files"
 )
 
 func TestVerifyPassesOnlyAWholeJob(t *testing.T) {
@@ -29,9 +29,25 @@ func TestVerifyPassesOnlyAWholeJob(t *testing.T) {
 
 func TestThePartsOfAPlanForARangeOfKeysVerify(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "gap: no part holds the series up to", func(t *testing.T) {
-		c := up(t, "--synthetic-series", "10")
-		parts := split(t, c, generated("--after", `{"__name__":"a"}`), nil)
-		e2e.Run(t, "verify", parts[0], parts[1]).Succeeded()
-	})
+	c := up(t, "--synthetic-series", "10")
+	parts := split(t, c, generated("--after", `{"__name__":"a"}`, "--through", `{"__name__":"z"}`), nil)
+	e2e.Run(t, "verify", parts[0], parts[1]).Succeeded()
+	e2e.Run(t, "verify", parts[1]).Exited(3, "name all parts")
+}
+
+func TestPartsWithStepsAndNoCutoffAreNotProven(t *testing.T) {
+	t.Parallel()
+	c := up(t, "--synthetic-series", "10")
+	parts := split(t, c, generated("--step", "1h"), nil)
+	e2e.Run(t, "verify", parts[0], parts[1]).Succeeded()
+	path := files.ManifestPath(parts[0])
+	manifest, err := files.LoadManifest(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	manifest.Cutoff = nil // as 3d8839f leaves it
+	if err := manifest.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	e2e.Run(t, "verify", parts[0], parts[1]).Exited(3, "not proven")
 }
