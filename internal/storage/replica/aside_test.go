@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
 // The store that A could not open has the only sound copy of what is given up.
@@ -28,7 +29,7 @@ func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		s.giveUpWhatAHasSetAside()
 		time.Sleep(time.Hour)
-		if !s.has(A, damagedDir) {
+		if !s.has(A, datadir.DamagedDir) {
 			s.t.Error("the folder is gone")
 		}
 	})
@@ -46,7 +47,7 @@ func TestAStoreThatWasSetAsideBeforeAnOverrideOfDamageMakesNoRoomForARefill(t *t
 		s.machines[A].leaveFree(300 << 10)
 		s.start(A)
 		time.Sleep(10 * time.Minute)
-		if kept, _ := s.machines[A].disk.List("/data/" + damagedDir); len(kept) != 2 || s.live(A).Ready() {
+		if kept, _ := s.machines[A].disk.List("/data/" + datadir.DamagedDir); len(kept) != 2 || s.live(A).Ready() {
 			s.t.Fatalf("A has kept %v; it is %v that it is ready", kept, s.live(A).Ready())
 		}
 		s.machines[A].repair()

@@ -12,6 +12,8 @@ type borrower struct {
 	stop func()
 }
 
+type borrowers struct{ refill, mend borrower }
+
 // borrow runs one attempt of b, which must not wait for the loop.
 func (s *session) borrow(b *borrower, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -29,7 +31,7 @@ func (s *session) borrow(b *borrower, attempt func(context.Context) error) error
 
 // stopBorrowing ends the attempts that are under way, and tells the node where they have left the store.
 func (s *session) stopBorrowing() {
-	for _, b := range []borrower{s.applier.borrower, s.mending.borrower} {
+	for _, b := range []borrower{s.borrowers.refill, s.borrowers.mend} {
 		if b.stop != nil {
 			b.stop()
 		}

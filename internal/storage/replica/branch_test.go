@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -78,7 +79,7 @@ func (s *shard) expectHalt() {
 	s.t.Helper()
 	time.Sleep(time.Minute)
 	for i := range raft.Size {
-		if status := s.status(i); !status.Halted || s.has(i, overriddenDir) {
+		if status := s.status(i); !status.Halted || s.has(i, datadir.OverriddenDir) {
 			s.t.Fatalf("%s %s: %+v", letter(i), wentOn, status)
 		}
 	}
@@ -90,7 +91,7 @@ func (s *shard) expectSetAsideOnly(replica int, written values) {
 	maps.Copy(written, s.fill("later", 2))
 	s.expect(written, A, B, C)
 	for i := range raft.Size {
-		if aside := s.has(i, overriddenDir); aside != (i == replica) {
+		if aside := s.has(i, datadir.OverriddenDir); aside != (i == replica) {
 			s.t.Errorf("%s has set its disk aside: %t", letter(i), aside)
 		}
 	}
@@ -140,7 +141,7 @@ func TestADiskIsNotSetAsideOnTheWordOfAReplicaThatItGaveUp(t *testing.T) {
 		s.crash(A, B)
 		s.healAll()
 		s.start(A, B)
-		if time.Sleep(time.Minute); s.has(A, overriddenDir) || s.has(B, overriddenDir) {
+		if time.Sleep(time.Minute); s.has(A, datadir.OverriddenDir) || s.has(B, datadir.OverriddenDir) {
 			s.t.Error("the writes of the last override are set aside")
 		}
 	})
@@ -342,7 +343,7 @@ func TestAReplicaIsNotGivenUpOnTheWordOfABlankDisk(t *testing.T) {
 		s.start(A, B)
 		time.Sleep(noticeTime)
 		heal()
-		if time.Sleep(time.Minute); s.has(C, overriddenDir) {
+		if time.Sleep(time.Minute); s.has(C, datadir.OverriddenDir) {
 			s.t.Fatal("the only disk with the last writes is set aside")
 		}
 		s.wipe(A, B)

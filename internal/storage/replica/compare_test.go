@@ -5,19 +5,22 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		// The first step ends inside the last of these days.
-		for n := stepSlices; n > 1; n-- {
+		for n := scrub.StepSlices; n > 1; n-- {
 			s.sealDay(newMeterDay(daysAgo(10+n), 1, 1), A, B, C)
 		}
-		s.sealDay(newMeterDay(daysAgo(11), 3*slicePieces, 1), A, B, C)
+		s.sealDay(newMeterDay(daysAgo(11), 3*scrub.SlicePieces, 1), A, B, C)
 		saves := 0
-		for range 5 * minRest / scrubStep {
-			time.Sleep(scrubStep)
-			if slice := loadProgress[comparison](s.live(A).session.Load(), compareFile).Slice; slice != nil {
+		for range 5 * scrub.MinRest / scrub.Step {
+			time.Sleep(scrub.Step)
+			if slice := datadir.ReadNote[struct{ Slice *store.Slice }](s.live(A).dir, "compare").Slice; slice != nil {
 				if saves++; len(slice.After)+len(slice.Through) > 0 {
 					s.t.Fatalf("the file names %v", slice)
 				}
@@ -37,7 +40,7 @@ func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
 		}
 		s.awaitWhole(want, A, B)
-		time.Sleep(10 * minRest)
+		time.Sleep(10 * scrub.MinRest)
 		if s.status(C).DamagedFiles == 0 {
 			s.t.Fatal("C has mended its store, so this tests nothing")
 		}

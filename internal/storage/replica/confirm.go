@@ -49,7 +49,7 @@ func (r *Replica) Confirm(ctx context.Context) {
 	replies := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
-			encoded, _ := s.cfg.Network.Call(ctx, s.nodes[peer], fencedCall, nil) // none, if it fails
+			encoded, _ := s.peers.Call(ctx, peer, fencedCall, nil) // none, if it fails
 			replies <- encoded
 		}()
 	}

@@ -5,24 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
-)
-
-// The folders in a node's data folder.
-const (
-	storeDir = "store"
-	logDir   = "log"
-	// refillDir receives a copy of a peer's store, which then takes the place of storeDir.
-	refillDir = "refill"
 )
 
 func identity(t *topology.Topology, node *topology.Node) store.Identity {
@@ -33,7 +24,7 @@ func identity(t *topology.Topology, node *topology.Node) store.Identity {
 
 func logOptions(fs vfs.FS, t *topology.Topology, node *topology.Node) wal.Options {
 	owner := fmt.Sprintf("cluster %s shard %d replica %d", t.Cluster, node.Shard, node.Replica)
-	return wal.Options{FS: fs, Dir: fs.PathJoin(node.DataDir, logDir), Owner: owner}
+	return wal.Options{FS: fs, Dir: fs.PathJoin(node.DataDir, datadir.LogDir), Owner: owner}
 }
 
 // Init formats a node's disk for a new cluster. A disk that replaces a lost one
@@ -41,7 +32,7 @@ func logOptions(fs vfs.FS, t *topology.Topology, node *topology.Node) wal.Option
 func Init(t *topology.Topology, node *topology.Node) error { return format(vfs.Default, t, node) }
 
 func format(fs vfs.FS, t *topology.Topology, node *topology.Node) error {
-	dir, id, opts := fs.PathJoin(node.DataDir, storeDir), identity(t, node), logOptions(fs, t, node)
+	dir, id, opts := fs.PathJoin(node.DataDir, datadir.StoreDir), identity(t, node), logOptions(fs, t, node)
 	err := store.Format(fs, dir, id)
 	if errors.Is(err, store.ErrLocked) {
 		return fmt.Errorf("%w; stop the node first", err)
@@ -84,13 +75,12 @@ func Adopt(t *topology.Topology, node *topology.Node, index uint64, fenced int) 
 
 // mount opens the disk and begins a session on it.
 func (r *Replica) mount(ctx context.Context) error {
-	s := newSession(ctx, r)
 	// The store comes first: it holds the lock, and refuses another node's disk.
-	opened, err := s.openStore()
+	s, err := newSession(ctx, r)
 	if err != nil {
-		s.end(err)
 		return err
 	}
+	opened := s.store.Load()
 	log, contents, err := r.openLog()
 	if err != nil {
 		s.end(err)
@@ -103,12 +93,12 @@ func (r *Replica) mount(ctx context.Context) error {
 			return errors.Join(err, closeErr)
 		}
 		r.cfg.Log.Error("the store is set aside", "error", err)
-		if err := r.setAside(overriddenDir, storeDir); err != nil {
+		if err := r.dir.SetAside(datadir.OverriddenDir, datadir.StoreDir); err != nil {
 			return err
 		}
 		return r.mount(ctx)
 	}
-	s.begin(opened, eras, log, contents)
+	s.begin(eras, log, contents)
 	r.session.Store(s)
 	return nil
 }
@@ -116,67 +106,13 @@ func (r *Replica) mount(ctx context.Context) error {
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {
 	if errors.Is(cause, errOverridden) {
-		r.discard(refillDir) // it may be a copy of what was given up
+		r.dir.Discard(datadir.RefillDir) // it may be a copy of what was given up
 		// The log goes last, since it shows the divergence again after a crash.
-		if err := r.setAside(overriddenDir, storeDir, logDir); err != nil {
+		if err := r.dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
 			return err
 		}
 	}
 	return r.mount(ctx)
-}
-
-// A disk that seems damaged is opened openAttempts times, openPause apart, since a read error may pass.
-const (
-	openAttempts = 3
-	openPause    = 300 * time.Millisecond
-)
-
-// persistently calls open until that does not find damage, or has done so every time.
-func persistently(open func() error) error {
-	err := open()
-	for attempt := 1; attempt < openAttempts && errors.Is(err, disk.ErrCorrupt); attempt++ {
-		time.Sleep(openPause)
-		err = open()
-	}
-	return err
-}
-
-// openStore opens the store. One that is blank or cannot be opened becomes an empty one, which the log or a peer fills.
-func (s *session) openStore() (opened *store.Store, _ error) {
-	cfg := &s.cfg
-	id := identity(cfg.Topology, cfg.Self)
-	selectors, err := selector.Parse(cfg.Topology.Colocate...)
-	if err != nil {
-		return nil, err
-	}
-	colocate, err := selector.Compile(selectors)
-	if err != nil {
-		return nil, err
-	}
-	open := func() (err error) {
-		opened, err = store.Open(s.path(storeDir), id, store.Options{
-			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
-			OnDurable: s.wakeLoop, OnDamage: s.onDamage,
-			Colocate: colocate, Version3: func() bool { return s.uses(version3) }, Replicated: s.replicated,
-		})
-		return err
-	}
-	switch err := persistently(open); {
-	case errors.Is(err, store.ErrCorrupt):
-		s.noteDamage(err)
-	case !errors.Is(err, store.ErrUnformatted):
-		return opened, err
-	}
-	err = store.Format(cfg.fs, s.path(storeDir), id)
-	if errors.Is(err, os.ErrExist) { // files without a manifest that can be read
-		if err = s.setAside(damagedDir, storeDir); err == nil {
-			err = store.Format(cfg.fs, s.path(storeDir), id)
-		}
-	}
-	if err == nil {
-		err = open()
-	}
-	return opened, err
 }
 
 // openLog opens the log. One that is blank or cannot be opened becomes an empty one that knows that it is lost.
@@ -187,16 +123,16 @@ func (r *Replica) openLog() (log *wal.Log, contents wal.Contents, _ error) {
 		log, contents, err = wal.Open(opts)
 		return err
 	}
-	err := persistently(open)
+	err := datadir.Persistently(open)
 	if errors.Is(err, disk.ErrCorrupt) {
 		r.noteDamage(err)
-		opts.SalvageDir = r.path(damagedDir)
+		opts.SalvageDir = r.dir.Path(datadir.DamagedDir)
 		err = open()
 	}
 	if !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, wal.ErrBlank) {
 		return log, contents, err
 	}
-	if err := r.setAside(damagedDir, logDir); err != nil {
+	if err := r.dir.SetAside(datadir.DamagedDir, datadir.LogDir); err != nil {
 		return nil, wal.Contents{}, err
 	}
 	if err = wal.Create(opts, raft.NewState(true)); err == nil {
@@ -209,5 +145,3 @@ func (r *Replica) noteDamage(err error) {
 	r.cfg.Log.Error("the disk is damaged, and will be mended from the peers", "error", err)
 	r.damages.Add(1)
 }
-
-func (r *Replica) path(name string) string { return r.cfg.fs.PathJoin(r.cfg.Self.DataDir, name) }

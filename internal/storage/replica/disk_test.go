@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
 // failReads makes so many reads of the files whose paths end in suffix fail, and returns how many are left.
@@ -59,7 +60,7 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 					if s.start(i); left.Load() > 0 {
 						s.t.Fatal("no read has failed")
 					}
-					if s.has(i, damagedDir) {
+					if s.has(i, datadir.DamagedDir) {
 						s.t.Errorf("%s takes its disk for damaged", letter(i))
 					}
 				}
@@ -120,12 +121,12 @@ func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
 		s.must(s.machines[A].disk.Remove("/data/store/MANIFEST"))
 		s.start(A)
 		time.Sleep(time.Hour)
-		if kept := strings.Replace(files[0], "/data", damagedDir, 1); !s.has(A, kept) {
+		if kept := strings.Replace(files[0], "/data", datadir.DamagedDir, 1); !s.has(A, kept) {
 			s.t.Errorf("%s is gone", kept)
 		}
 		s.start(B, C)
 		s.expect(written, A)
-		s.await("cleared away", func() bool { return !s.has(A, damagedDir) })
+		s.await("cleared away", func() bool { return !s.has(A, datadir.DamagedDir) })
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -32,7 +33,7 @@ type storeEras struct {
 }
 
 func (r *Replica) readStoreEras() (eras storeEras, _ error) {
-	names, err := r.cfg.fs.List(r.path(storeDir))
+	names, err := r.cfg.fs.List(r.dir.Path(datadir.StoreDir))
 	for _, name := range names {
 		eras.latest = max(eras.latest, numberAfter(eraPrefix, name))
 		if term := numberAfter(termPrefix, name); term > 0 {
@@ -94,7 +95,7 @@ func (s *session) markEra() {
 	if next.era == 0 || next == s.marked {
 		return
 	}
-	if next.write(s.cfg.fs, s.path(storeDir)) != nil {
+	if next.write(s.cfg.fs, s.dir.Path(datadir.StoreDir)) != nil {
 		return // the disk is full, or the store is being replaced
 	}
 	s.marked = next
@@ -105,14 +106,14 @@ func (s *session) markEra() {
 
 // markCopy gives the copy of a peer's store that peer's era, before it becomes this replica's store.
 // After a crash it would otherwise pass for one from before the override.
-func (s *session) markCopy(c *partialCopy) {
+func (s *session) markCopy(source int, dir string) {
 	v := s.view.Load()
-	mark := v.eras[c.source]
+	mark := v.eras[source]
 	if own := markOf(v.Status); own.era > mark.era {
 		mark = own
 	}
 	if mark.era > 0 {
-		_ = mark.write(s.cfg.fs, c.dir) // on a full disk, markEra tries again
+		_ = mark.write(s.cfg.fs, dir) // on a full disk, markEra tries again
 	}
 }
 
@@ -138,7 +139,7 @@ func (r *Replica) checkEra(opened *store.Store, log *wal.Log, contents wal.Conte
 		return storeEras{}, errOverridden
 	case log.IsMarked():
 		return reached, nil
-	case era > 0 && (eraMark{era: era}).write(r.cfg.fs, r.path(storeDir)) != nil:
+	case era > 0 && (eraMark{era: era}).write(r.cfg.fs, r.dir.Path(datadir.StoreDir)) != nil:
 		return reached, nil // the disk is full
 	default:
 		reached.latest = max(reached.latest, era)

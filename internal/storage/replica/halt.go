@@ -38,7 +38,7 @@ func (s *session) haltPeer(ctx context.Context, peer int) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	incarnation := binary.LittleEndian.AppendUint64(nil, s.view.Load().Incarnation)
-	_, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Halt, incarnation)
+	_, err := s.peers.Call(ctx, peer, wire.Halt, incarnation)
 	return err
 }
 
@@ -58,10 +58,10 @@ func (s *session) answerHalt(ctx context.Context, from int, request []byte) ([]b
 	return nil, nil
 }
 
-func (s *session) isForked() bool {
-	cause := context.Cause(s.ctx)
+func (l *loop) isForked() bool {
+	cause := context.Cause(l.ctx)
 	return errors.Is(cause, errContradicted) || errors.Is(cause, errPeerHalted)
 }
 
 // isHalted reports whether the session has ended for a reason that starting again does not remove.
-func (s *session) isHalted() bool { return s.isForked() || wire.IsTwin(context.Cause(s.ctx)) }
+func (l *loop) isHalted() bool { return l.isForked() || wire.IsTwin(context.Cause(l.ctx)) }

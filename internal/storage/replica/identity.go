@@ -43,7 +43,7 @@ func (s *session) recognise(ctx context.Context, sender raft.Header) error {
 
 // identify returns the incarnation that answers at a peer's address.
 func (s *session) identify(ctx context.Context, peer int) (uint64, error) {
-	reply, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Identify, nil)
+	reply, err := s.peers.Call(ctx, peer, wire.Identify, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -66,7 +66,7 @@ func (s *session) identifyByGreeting(ctx context.Context, peer int) (uint64, err
 
 // askStatus greets a peer apart from the loop, and returns the status that it has now.
 func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) {
-	greeting, err := ask(ctx, s, func() func() []byte {
+	greeting, err := ask(ctx, s.loop, func() func() []byte {
 		return func() []byte {
 			hello := raft.Header{Kind: raft.Hello, Status: s.node.Status()}
 			return s.encode(envelope{Message: raft.Message{Header: hello}}, false)
@@ -75,7 +75,7 @@ func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) 
 	if err != nil {
 		return raft.Status{}, err
 	}
-	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, greeting)
+	encoded, err := s.peers.Call(ctx, peer, wire.Raft, greeting)
 	if err != nil {
 		return raft.Status{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -49,7 +50,7 @@ func TestAReplacedMachineThatBootsIsRefused(t *testing.T) {
 			s.healAll()
 			s.expect(written, A, B, C)
 			for i := range raft.Size {
-				if s.has(i, overriddenDir) {
+				if s.has(i, datadir.OverriddenDir) {
 					s.t.Errorf("%s has set its disk aside", letter(i))
 				}
 			}
@@ -102,7 +103,7 @@ func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 			for i := range raft.Size {
 				status := s.status(i)
-				if status.Ready || !strings.Contains(status.Waiting, "halted") || s.read(i, 0) != nil || s.has(i, overriddenDir) {
+				if status.Ready || !strings.Contains(status.Waiting, "halted") || s.read(i, 0) != nil || s.has(i, datadir.OverriddenDir) {
 					s.t.Errorf("%s says %+v", letter(i), status)
 				}
 			}

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
 
 func TestKnownDamageOutlastsARestart(t *testing.T) {
@@ -15,7 +17,7 @@ func TestKnownDamageOutlastsARestart(t *testing.T) {
 		for _, replica := range []int{A, B} {
 			s.damage(replica, paths[replica], 10, 1)
 		}
-		time.Sleep(2 * minRest)
+		time.Sleep(2 * scrub.MinRest)
 		s.await("damaged", func() bool { return s.status(A).DamagedFiles > 0 && s.status(B).DamagedFiles > 0 })
 
 		s.stop(A)

@@ -15,7 +15,7 @@ const stuckAfter = 2 * time.Second
 func (s *session) lead() {
 	shard := leadership.Shard{
 		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Fitness: s.fitness(),
-		Proposing: len(s.rounds.waiting) > 0, Applying: s.applier.pending.Load() > 0, Unmended: s.mending.lacksRoom(),
+		Proposing: s.applier.IsExpecting(), Applying: s.applier.IsBusy(), Unmended: s.mender.LacksRoom(),
 	}
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
@@ -79,8 +79,8 @@ func (s *session) reportProgress() {
 }
 
 func (s *session) fitness() leadership.Fitness {
-	failing := s.applier.failure.Load() != nil || s.stuckReads.Load() > 0
-	return leadership.Fitness{Unfit: failing || s.lacksRoom(), Stuck: failing || s.refilling.Load() != nil}
+	failing := s.applier.Failure() != nil || s.stuckReads.Load() > 0
+	return leadership.Fitness{Unfit: failing || s.room.isLacking(), Stuck: failing || s.refiller.Progress() != nil}
 }
 
 // watchStore makes the replica unfit to lead if a read of its store takes too long to call done.

@@ -46,5 +46,5 @@ func (s *session) flushForClose() {
 		s.cfg.Log.Warn("the next start will replay the log", "error", err)
 	}
 	// One more step has the log note how far the store is, so that it can do without those entries.
-	_, _ = ask(ctx, s, func() func() bool { return func() bool { return true } })
+	_, _ = ask(ctx, s.loop, func() func() bool { return func() bool { return true } })
 }

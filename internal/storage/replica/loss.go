@@ -1,13 +1,17 @@
 package replica
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -20,77 +24,102 @@ import (
 
 const lossFile = "LOSS"
 
+// losses is a replica's part in them.
+type losses struct {
+	allowed atomic.Pointer[store.Losses] // the store's Losses as they would be after the next attempt
+	// witnessed says that the replica has told a peer that it cannot read some samples.
+	witnessed atomic.Bool
+	// own is the store's Losses as they are with the last in which this replica took part.
+	own     atomic.Pointer[store.Losses]
+	marking sync.Mutex
+}
+
+// A peerStore is a peer's store during one attempt at a mend, which may give up samples.
+type peerStore struct {
+	mend.Source
+	session *session
+	// passed counts the losses from before this attempt. It may log one itself, before both peers are marked.
+	passed uint64
+}
+
+func (s *session) withLosses(source mend.Source) store.Peer {
+	p := peerStore{source, s, s.store.Load().Losses().Count}
+	if s.holdsUpPeers() {
+		return &stalledPeer{peerStore: p}
+	}
+	return p
+}
+
+// Supply implements store.Peer.
+func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	claim := mend.LossClaim{Losses: p.passed}
+	if w.SkipLost {
+		claim.Loss = *p.session.losses.allowed.Load()
+	}
+	if err := cmp.Or(p.session.markLoss(claim.Loss), p.Peers.Check(p.Slot)); err != nil {
+		return store.Page{}, p.Named(err)
+	}
+	page, err := p.Fetch(ctx, w, bytes, claim)
+	return page, p.Named(err)
+}
+
 // giveUpDamage is an operator's override of a mend that has failed, and reports whether there is one.
 // It is not taken while a peer is away or behind, since that may have the samples, or get them from the log.
 // During an adoption, each stalledPeer sees to that.
 func (s *session) giveUpDamage(through *topology.Node) bool {
-	failure, loss := s.mending.failure.Load(), s.unmendable()
+	failure, loss := s.mender.Failure(), s.mender.Unmendable()
 	lacksPeer := slices.Contains(s.view.Load().sources[:], raft.None) && !s.holdsUpPeers()
-	if failure == nil || loss == "" || !errors.Is(*failure, store.ErrLostEverywhere) || lacksPeer {
+	if loss == "" || !errors.Is(failure, store.ErrLostEverywhere) || lacksPeer {
 		return false
 	}
 	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)
-	s.mending.allowed.Store(&store.Losses{Count: s.store.Load().Losses().Count + 1, Last: s.cfg.now().UnixMilli()})
-	s.mending.acceptLoss.Store(true)
-	_ = s.post(s.ctx, func() { s.mending.job.notBefore = time.Time{} }) // fails only if the session has ended
+	s.losses.allowed.Store(&store.Losses{Count: s.store.Load().Losses().Count + 1, Last: s.cfg.now().UnixMilli()})
+	s.mender.AcceptLoss()
 	return true
 }
 
 // markLoss notes in the store's folder that it takes part in a loss, unless it says so already.
 func (s *session) markLoss(loss store.Losses) error {
-	s.mending.marking.Lock()
-	defer s.mending.marking.Unlock()
-	if loss.Count <= s.mending.own.Load().Count {
+	s.losses.marking.Lock()
+	defer s.losses.marking.Unlock()
+	if loss.Count <= s.losses.own.Load().Count {
 		return nil
 	}
 	text, _ := json.Marshal(loss) // it is plain data
-	if err := disk.Replace(s.cfg.fs, s.path(storeDir), lossFile, disk.Seal(text)); err != nil {
+	if err := disk.Replace(s.cfg.fs, s.dir.Path(datadir.StoreDir), lossFile, disk.Seal(text)); err != nil {
 		return err
 	}
-	s.mending.own.Store(&loss)
+	s.losses.own.Store(&loss)
 	s.wakeLoop()
 	return nil
 }
 
-// witnessDamage returns the answer to a peer that wants samples which this store cannot read either.
-func (s *session) witnessDamage(cause error) error {
-	s.mending.witnessed.Store(true)
-	answer := fault.New(fault.Unavailable, "%v", cause)
-	answer.Damaged = true
-	return answer
-}
-
-// peerDamage is such an answer, as the asking store sees it.
-type peerDamage struct{ error }
-
-func (peerDamage) Is(target error) bool { return target == store.ErrCorrupt }
-
 // recallLoss reads the mark of a store that has just been opened.
 func (s *session) recallLoss() {
-	s.mending.own.Store(new(loadProgress[store.Losses](s, s.cfg.fs.PathJoin(storeDir, lossFile))))
+	s.losses.own.Store(new(datadir.ReadNote[store.Losses](s.dir, s.cfg.fs.PathJoin(datadir.StoreDir, lossFile))))
 }
 
 // isAheadByALoss reports whether the store took part in a loss whose entry it has not applied.
 func (s *session) isAheadByALoss() bool {
-	return s.mending.own.Load().Count > s.store.Load().Losses().Count
+	return s.losses.own.Load().Count > s.store.Load().Losses().Count
 }
 
 // countLosses returns how many the store has passed, or takes part in.
 func (s *session) countLosses() uint64 {
-	return max(s.mending.own.Load().Count, s.store.Load().Losses().Count)
+	return max(s.losses.own.Load().Count, s.store.Load().Losses().Count)
 }
 
 // logLoss makes a leader log the loss in which it took part.
 func (s *session) logLoss() {
 	if s.rounds.current && !s.decided.Pause && s.uses(version4) && s.isAheadByALoss() {
-		s.proposeFirst(store.LossCommand(s.mending.own.Load().Last))
+		s.proposeFirst(store.LossCommand(s.losses.own.Load().Last))
 	}
 }
 
 // hasMissedLoss reports whether the store's next entry is a loss, and the store may still hold what was given up.
 // One that has said that it cannot read some samples does not, and may meet the entry just before it is marked.
 func (s *session) hasMissedLoss(e raft.Entry) bool {
-	return store.IsLoss(e.Data) && !s.isAheadByALoss() && !s.mending.witnessed.Load()
+	return store.IsLoss(e.Data) && !s.isAheadByALoss() && !s.losses.witnessed.Load()
 }
 
 // LastLoss returns when the shard last gave up damaged samples, in milliseconds, or 0.

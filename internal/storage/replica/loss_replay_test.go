@@ -100,8 +100,8 @@ func TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog(t *testing.T) {
 func (c *doomedChunk) saveUnanswered() (leader int) {
 	leader, _, _ = c.leader()
 	session := c.live(leader).session.Load()
-	session.applier.unlogged.logging.Store(true)
-	defer session.applier.unlogged.logging.Store(false)
+	session.unlogged.logging.Store(true)
+	defer session.unlogged.logging.Store(false)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 	defer cancel()
 	if result, err := c.writers[1].Write(ctx, []write.Series{point{"meter0000", c.Times[3]}.with(666)}); err == nil {
@@ -202,7 +202,7 @@ func TestTheConflictsOfAnEarlierReleaseTakeLittleMemory(t *testing.T) {
 		s.awaitReady(A, B, C)
 		time.Sleep(time.Second)
 		for i := range s.machines {
-			u := &s.live(i).session.Load().applier.unlogged
+			u := &s.live(i).session.Load().unlogged
 			u.mu.Lock()
 			if bytes := u.samples.Bytes(); bytes > 2*maxRefusedMemory {
 				s.t.Errorf("%s holds %d bytes", letter(i), bytes)

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -238,7 +239,7 @@ func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
 		s.start(C)
 		path := s.files(A, "store/*.samples")[0]
 		s.damage(A, path, len(s.contents(A, path))-1, 1)
-		time.Sleep(4 * minRest)
+		time.Sleep(4 * scrub.MinRest)
 		end()
 		s.awaitWhole(want, A, B, C)
 	})
@@ -275,7 +276,7 @@ func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testin
 		s.damage(C, otherPaths[C], 10, 1)
 		s.start(C)
 		s.damage(A, otherPaths[A], 10, 1)
-		time.Sleep(4 * minRest)
+		time.Sleep(4 * scrub.MinRest)
 		end()
 		s.awaitWhole(want, A, B, C)
 	})

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -182,7 +183,7 @@ func TestALeaderWhoseDiskFailsBlamesNoPeer(t *testing.T) {
 		s.damage(leader, paths[leader], 10, 1)
 		s.await("found", func() bool { return s.status(leader).Unmendable != "" })
 		end()
-		s.live(leader).session.Load().mending.failure.Store(new(error(syscall.EIO)))
+		s.live(leader).session.Load().mender.Fail(syscall.EIO)
 		if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err != nil {
 			s.t.Errorf("beside two sound peers, the write gets %v", err)
 		}
@@ -220,7 +221,7 @@ func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
 		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
 			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
 		}
-		time.Sleep(supplyTimeout / 2)
+		time.Sleep(mend.SupplyTimeout / 2)
 		reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
 		if err != nil || reply.Taken || !strings.Contains(reply.Waiting, "giving up") {
 			s.t.Errorf("A answers a second override with %+v, %v", reply, err)

@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -310,7 +311,7 @@ func (s *shard) wipe(replicas ...int) {
 // files lists a replica's files whose names match a pattern such as "log/*.log".
 func (s *shard) files(replica int, pattern string) (paths []string) {
 	synctest.Wait()
-	for _, dir := range []string{logDir, storeDir} {
+	for _, dir := range []string{datadir.LogDir, datadir.StoreDir} {
 		names, _ := s.machines[replica].disk.List("/data/" + dir) // a blank disk has none
 		for _, name := range names {
 			if ok, _ := path.Match(pattern, dir+"/"+name); ok {

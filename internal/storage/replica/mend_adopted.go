@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -43,32 +44,32 @@ func (p *stalledPeer) Supply(ctx context.Context, w store.Want, bytes int) (stor
 	}
 	switch {
 	case !errors.Is(err, store.ErrOutOfStep):
-		return page, p.named(err)
+		return page, p.Named(err)
 	case w.SkipLost:
 		return store.Page{}, nil
 	default:
-		return store.Page{}, p.named(stalledError{})
+		return store.Page{}, p.Named(stalledError{})
 	}
 }
 
 func (p *stalledPeer) ask(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
 	v := p.session.view.Load()
 	isChecked := w.Durable == 0 && w.AnyEdit // against the file's own sums
-	isOfThisHistory := raft.Era(v.Override.Term) == 1 || p.check() == nil
+	isOfThisHistory := raft.Era(v.Override.Term) == 1 || p.Peers.Check(p.Slot) == nil
 	switch {
 	case !p.session.holdsUpPeers():
 		return store.Page{}, errAdopted
 	case p.failure != nil:
 		return store.Page{}, p.failure
-	case p.replica == v.Override.Absent:
+	case p.Slot == v.Override.Absent:
 		return store.Page{}, store.ErrOutOfStep
-	case v.away[p.replica] != nil:
-		p.failure = v.away[p.replica]
+	case v.away[p.Slot] != nil:
+		p.failure = v.away[p.Slot]
 		return store.Page{}, p.failure
 	case !isChecked && !isOfThisHistory:
 		return store.Page{}, store.ErrOutOfStep
 	}
-	page, err := p.supply(ctx, w, bytes, store.Losses{})
+	page, err := p.Fetch(ctx, w, bytes, mend.LossClaim{Losses: p.passed})
 	if !isChecked && page.Reach > v.adopting { // it shows entries that the override has given up
 		return store.Page{}, store.ErrOutOfStep
 	}

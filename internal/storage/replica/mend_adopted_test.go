@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -61,13 +62,13 @@ func (a *damagedAdoption) adopt(replicas ...int) {
 		_, err := a.live(i).override(a.topology.Tier(1)[0], wire.OverrideRequest{})
 		a.must(err)
 	}
-	time.Sleep(2 * mendTimeout)
+	time.Sleep(2 * apply.MendTimeout)
 }
 
 func (a *damagedAdoption) overrideDamage() (isTaken bool) {
 	reply, err := a.live(C).override(a.topology.Tier(1)[0], wire.OverrideRequest{})
 	a.must(err)
-	time.Sleep(2 * mendTimeout)
+	time.Sleep(2 * apply.MendTimeout)
 	return reply.Taken
 }
 

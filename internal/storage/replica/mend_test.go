@@ -81,7 +81,7 @@ func (s *shard) leaveCBehind(all values) {
 
 func ownLoop[T any](s *shard, replica int, read func(*session) T) T {
 	r := s.live(replica).session.Load()
-	value, err := ask(s.t.Context(), r, func() func() T { return func() T { return read(r) } })
+	value, err := ask(s.t.Context(), r.loop, func() func() T { return func() T { return read(r) } })
 	s.must(err)
 	return value
 }

@@ -137,3 +137,8 @@ func (s *session) checkConflict() {
 		s.end(errOverridden)
 	}
 }
+
+// hasHadOverride reports whether an operator has ever given up entries of the shard, or damaged samples.
+func (s *session) hasHadOverride() bool {
+	return s.view.Load().Override.Term > 0 || s.countLosses() > 0
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -18,7 +19,7 @@ var borrowings = map[string]func(s *shard, written values) (last func(errorfs.Op
 	"a refill": func(s *shard, written values) func(errorfs.Op) bool {
 		s.leaveCBehind(written)
 		return func(op errorfs.Op) bool {
-			return op.Kind == errorfs.OpRemoveAll && strings.HasSuffix(op.Path, "/"+storeDir)
+			return op.Kind == errorfs.OpRemoveAll && strings.HasSuffix(op.Path, "/"+datadir.StoreDir)
 		}
 	},
 	"a mend": func(s *shard, written values) func(errorfs.Op) bool {

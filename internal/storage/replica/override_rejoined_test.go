@@ -14,7 +14,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
 
 // A rejoining is a shard that has once given up A, which has long been back and has all that was written.
@@ -52,7 +55,7 @@ const lastWritesAreGone = "the only store with the last writes is set aside"
 // loseAllButItsStore leaves the last writes only in A's store. All three are down then.
 func (r *rejoining) loseAllButItsStore(logOfA, diskOfB *vfs.MemFS) {
 	r.crash(A, B, C)
-	r.replaceFolder(A, logDir, logOfA)
+	r.replaceFolder(A, datadir.LogDir, logOfA)
 	r.restore(B, diskOfB)
 	r.wipe(C)
 }
@@ -61,7 +64,7 @@ func (r *rejoining) loseAllButItsStore(logOfA, diskOfB *vfs.MemFS) {
 func (r *rejoining) overrideBesideItsStore() {
 	r.start(A, B, C)
 	r.override(C)
-	if r.awaitReady(A, B, C); r.has(A, overriddenDir+"/"+storeDir+".2") {
+	if r.awaitReady(A, B, C); r.has(A, datadir.OverriddenDir+"/"+datadir.StoreDir+".2") {
 		r.t.Fatal(lastWritesAreGone)
 	}
 	r.write("fresh", A, B, C)
@@ -111,7 +114,7 @@ func TestARefilledStoreShowsItsBranchAtOnce(t *testing.T) {
 		s.wipe(A)
 		s.start(A)
 		s.machines[A].intercept(func(op errorfs.Op) error {
-			if strings.Contains(op.Path, storeDir+"/"+eraPrefix) {
+			if strings.Contains(op.Path, datadir.StoreDir+"/"+eraPrefix) {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -143,7 +146,7 @@ func (s *shard) refillAfterTwoOverrides(starts int) {
 	r.write("last", A, B, C)
 	r.loseAllButItsStore(nil, r.earlyB)
 	s.start(A, B, C)
-	if time.Sleep(time.Minute); s.has(A, overriddenDir) {
+	if time.Sleep(time.Minute); s.has(A, datadir.OverriddenDir) {
 		s.t.Fatal(lastWritesAreGone)
 	}
 	s.crash(A, B, C)
@@ -162,7 +165,7 @@ func TestARefilledStoreShowsAnEarlierOverrideThatTheLogsHaveForgotten(t *testing
 	})
 }
 
-const termFiles = storeDir + "/" + termPrefix + "*"
+const termFiles = datadir.StoreDir + "/" + termPrefix + "*"
 
 // forgetTerms leaves a store as an override of an earlier release does.
 func (s *shard) forgetTerms(replica int) {
@@ -208,7 +211,7 @@ func (s *shard) branchInOneEra(writes int) (other *vfs.MemFS, written values) {
 	s.wipe(B)
 	s.goOnWithout(A)
 	maps.Copy(written, s.fill("new", 3))
-	s.replaceFolder(A, logDir, nil)
+	s.replaceFolder(A, datadir.LogDir, nil)
 	return s.backup(A), written
 }
 
@@ -293,8 +296,8 @@ func TestAStoreOfAnotherBranchIsSetAsideThoughItsReplicaWasNeverGivenUp(t *testi
 			t.Run(fmt.Sprintf("log %t, %d writes", hasLog, writes), func(t *testing.T) {
 				inShard(t, options{}, func(s *shard) {
 					other, written := s.branchBesideItsReplica(writes)
-					if s.replaceFolder(A, storeDir, other); !hasLog {
-						s.replaceFolder(A, logDir, nil)
+					if s.replaceFolder(A, datadir.StoreDir, other); !hasLog {
+						s.replaceFolder(A, datadir.LogDir, nil)
 					}
 					s.start(A)
 					s.expectSetAsideOnly(A, written)
@@ -310,7 +313,7 @@ func TestAStoreOfAnotherBranchHaltsAShardThatStarts(t *testing.T) {
 		other, _ := s.branchBesideItsReplica(longerBranch)
 		s.crash(B, C)
 		s.restore(A, other)
-		s.replaceFolder(A, logDir, nil)
+		s.replaceFolder(A, datadir.LogDir, nil)
 		s.start(A, B, C)
 		s.expectHalt()
 	})
@@ -325,7 +328,7 @@ func TestAnAdoptedStoreGoesOnInALaterEra(t *testing.T) {
 				r := s.giveUpAndRejoin()
 				before := s.live(A).Era()
 				s.crash(A, B, C)
-				s.replaceFolder(A, logDir, nil)
+				s.replaceFolder(A, datadir.LogDir, nil)
 				s.wipe(B, C)
 				s.start(A, B, C)
 				for _, replica := range overridden {
@@ -372,7 +375,7 @@ func TestACopyFromBeforeAnAdoptionSetsNoSoundDiskAside(t *testing.T) {
 		s.start(B)
 		time.Sleep(noticeTime)
 		heal()
-		if time.Sleep(time.Minute); s.has(B, overriddenDir+"/"+storeDir+".2") {
+		if time.Sleep(time.Minute); s.has(B, datadir.OverriddenDir+"/"+datadir.StoreDir+".2") {
 			s.t.Fatal(lastWritesAreGone)
 		}
 		s.override(A)
@@ -385,7 +388,7 @@ func TestAStoreFromBeforeAnAdoptionHaltsNoShard(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		r, old := s.adoptAfterOverrides(A, 1)
 		s.restore(C, old)
-		s.replaceFolder(C, logDir, nil)
+		s.replaceFolder(C, datadir.LogDir, nil)
 		s.start(A, B, C)
 		s.awaitReady(A, B, C)
 		r.write("end", A, B, C)
@@ -408,8 +411,8 @@ func TestAStoreThatEntersItsErasAgainStays(t *testing.T) {
 		}
 		s.crash(A)
 		for range 2 {
-			s.replaceFolder(A, logDir, nil)
-			for _, path := range s.files(A, storeDir+"/"+eraPrefix+"[0-9]*") {
+			s.replaceFolder(A, datadir.LogDir, nil)
+			for _, path := range s.files(A, datadir.StoreDir+"/"+eraPrefix+"[0-9]*") {
 				s.must(s.machines[A].disk.Remove(path))
 			}
 			goOnFromA()
@@ -420,7 +423,7 @@ func TestAStoreThatEntersItsErasAgainStays(t *testing.T) {
 		s.start(A, B, C)
 		s.awaitReady(A, B, C)
 		r.write("end", A, B, C)
-		if era := raft.Era(s.status(A).Term); era != first || s.has(A, overriddenDir+"/"+storeDir+".2") {
+		if era := raft.Era(s.status(A).Term); era != first || s.has(A, datadir.OverriddenDir+"/"+datadir.StoreDir+".2") {
 			s.t.Errorf("the store is set aside, or era %d is not %d", era, first)
 		}
 	})
@@ -444,13 +447,13 @@ func TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill(t *testing.T) {
 			s.override(A)
 			overridesHelp := func() bool {
 				for range 3 {
-					time.Sleep(2 * minRest)
+					time.Sleep(2 * scrub.MinRest)
 					for i := range s.machines {
 						_, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
 						s.must(err)
 					}
 				}
-				time.Sleep(2 * mendTimeout)
+				time.Sleep(2 * apply.MendTimeout)
 				return s.areReady([]int{A, B, C})
 			}
 			if overridesHelp() {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
@@ -83,7 +83,7 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 					}
 					s.start(A, B, C)
 					s.expect(written, A, B, C)
-					if s.has(ahead, overriddenDir) {
+					if s.has(ahead, datadir.OverriddenDir) {
 						s.t.Error("the only store with the writes was set aside")
 					}
 				})
@@ -103,7 +103,7 @@ func TestAStoreThatWasAwayAtAnOverrideIsSetAside(t *testing.T) {
 		written[x] = 1
 		s.start(ahead)
 		s.expect(written, A, B, C)
-		if !s.has(ahead, overriddenDir+"/"+storeDir) {
+		if !s.has(ahead, datadir.OverriddenDir+"/"+datadir.StoreDir) {
 			s.t.Error("the only store with the lost writes is gone")
 		}
 	})
@@ -118,14 +118,14 @@ func TestAStoreThatAnOverrideHasGivenUpWinsNoLaterOne(t *testing.T) {
 			s.expect(written, A, B, C)
 			blank := raft.Peers(ahead)[0]
 			s.restore(ahead, before)
-			s.replaceFolder(ahead, logDir, nil)
+			s.replaceFolder(ahead, datadir.LogDir, nil)
 			s.wipe(blank)
 			s.start(ahead, blank)
 			s.override(ahead)
 			s.awaitReady(ahead) // the same consent covers its blank disk
 			maps.Copy(written, s.fill("later", 40))
 			s.expect(written, A, B, C)
-			if !s.has(ahead, overriddenDir+"/"+storeDir) {
+			if !s.has(ahead, datadir.OverriddenDir+"/"+datadir.StoreDir) {
 				s.t.Error("the store that was given up is gone")
 			}
 		})
@@ -224,13 +224,13 @@ func TestADiskFromBeforeAnOverrideIsSetAsideAndRefilled(t *testing.T) {
 			for _, kept := range []string{"/log", "/log.2"} {
 				s.restore(leader, before)
 				if kept == "/log.2" { // what an earlier time left
-					s.must(s.machines[leader].disk.MkdirAll("/data/"+overriddenDir+"/log", 0o750))
+					s.must(s.machines[leader].disk.MkdirAll("/data/"+datadir.OverriddenDir+"/log", 0o750))
 				}
 				s.start(leader)
 				s.awaitReady(leader)
 				maps.Copy(written, s.fill("fresh", 1))
 				s.expect(written, A, B, C)
-				if time.Sleep(10 * time.Minute); !s.has(leader, overriddenDir+kept+"/state") {
+				if time.Sleep(10 * time.Minute); !s.has(leader, datadir.OverriddenDir+kept+"/state") {
 					s.t.Errorf("the old disk is not kept as %s", kept)
 				}
 			}
@@ -260,10 +260,10 @@ func TestAStoreAloneFromBeforeAnOverrideIsSetAside(t *testing.T) {
 		ahead, before, written := s.giveUpWrites()
 		maps.Copy(written, s.fill("fresh", 40))
 		s.crash(ahead)
-		s.replaceFolder(ahead, storeDir, before)
+		s.replaceFolder(ahead, datadir.StoreDir, before)
 		s.start(ahead)
 		s.expect(written, A, B, C)
-		if !s.has(ahead, storeDir+"/"+eraFile(raft.Era(s.status(ahead).Term))) {
+		if !s.has(ahead, datadir.StoreDir+"/"+eraFile(raft.Era(s.status(ahead).Term))) {
 			s.t.Error("broken promise: the new store does not name its era, and would be set aside too")
 		}
 	})
@@ -275,10 +275,9 @@ func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 		ahead, blank, behind := s.loseWrites()
 		s.start(A, B, C)
 		s.await("blocked", func() bool { return s.status(blank).Blocked })
-		request, err := json.Marshal(snapshotRequest{ID: 1, Bytes: 100})
-		s.must(err)
+		request := []byte(`{"ID": 1, "Bytes": 100}`)
 		for source, lends := range map[int]bool{ahead: false, behind: true} {
-			_, err := s.live(source).session.Load().answerSnapshot(s.t.Context(), blank, request)
+			_, err := s.live(source).session.Load().lender.Answer(s.t.Context(), blank, request)
 			if lends != (err == nil) {
 				s.t.Errorf("%s answers %v, and should lend: %t", letter(source), err, lends)
 			}
@@ -298,7 +297,7 @@ func TestAStoreFromBeforeAnOverrideIsSetAsideBesideALogThatNamesNoEra(t *testing
 		log, _, err := wal.Open(logOptions(m.disk, s.topology, m.node))
 		s.must(err)
 		s.must(errors.Join(log.SetStoreEra(0), log.Close()))
-		s.replaceFolder(ahead, storeDir, before)
+		s.replaceFolder(ahead, datadir.StoreDir, before)
 		s.start(ahead)
 		s.expect(written, A, B, C)
 	})
@@ -314,7 +313,7 @@ func TestARefilledStoreOutlastsACrashAfterAnOverride(t *testing.T) {
 		peers := raft.Peers(refilled)
 		s.flush(peers[:]...)
 		s.machines[refilled].intercept(func(op errorfs.Op) error { // as if the crash came first
-			if strings.Contains(op.Path, storeDir+"/"+eraPrefix) {
+			if strings.Contains(op.Path, datadir.StoreDir+"/"+eraPrefix) {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -322,7 +321,7 @@ func TestARefilledStoreOutlastsACrashAfterAnOverride(t *testing.T) {
 		s.start(refilled)
 		s.expect(written, refilled)
 		s.crash(refilled)
-		if s.start(refilled); s.has(refilled, overriddenDir) || s.count(wire.Snapshot) == 0 {
+		if s.start(refilled); s.has(refilled, datadir.OverriddenDir) || s.count(wire.Snapshot) == 0 {
 			s.t.Errorf("after %d calls for a snapshot, the store is set aside", s.count(wire.Snapshot))
 		}
 	})
@@ -356,7 +355,7 @@ func TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit(t *testing.T) {
 			s.override(A)
 			s.override(B)
 			s.expect(written, A, B)
-			if s.has(B, overriddenDir) {
+			if s.has(B, datadir.OverriddenDir) {
 				s.t.Error("the copy was set aside")
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
@@ -18,10 +19,8 @@ const (
 	greetEvery = 10 * time.Second
 	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
 	callTimeout = 2 * time.Second
-	slowestLink = 512 << 10
+	slowestLink = peer.SlowestLink
 	longCall    = callTimeout + time.Second
-	// An entry counts as damaged once it could not be read so many times, since a read error may pass.
-	readAttempts = 3
 	// patientFetch is how long one peer gets to send entries, before the other is asked too.
 	patientFetch = 250 * time.Millisecond
 	// After a call that has failed, a peer gets 1/2^maxHalvings of a batch in the next. That doubles after each
@@ -87,7 +86,7 @@ func (s *session) greet() {
 		if s.self > peer {
 			wait += greetEvery / 10
 		}
-		suspected := s.suspected[peer].Swap(false) && !s.isAway(peer)
+		suspected := s.suspected[peer].Swap(false) && !s.contacts[peer].isAway()
 		if suspected || s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
 			c.greeted = s.now
 			s.node.Greet(peer)
@@ -100,7 +99,7 @@ func (s *session) greet() {
 	case !s.due(r.probed.Add(greetEvery)):
 	case r.synced.After(r.probed): // it is not idle
 		r.probed = r.synced
-		s.checkRoom()
+		s.room.check()
 		s.due(r.probed.Add(greetEvery))
 	default:
 		s.probeDisk()
@@ -110,7 +109,7 @@ func (s *session) greet() {
 // probeDisk syncs, since a device that hangs still takes writes into the page cache.
 func (s *session) probeDisk() {
 	s.readiness.probed = s.now
-	s.checkRoom()
+	s.room.check()
 	if err := s.log.Probe(); err != nil {
 		s.end(err)
 	}
@@ -128,7 +127,7 @@ func (s *session) callPeers() {
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
 		if c.calling {
-			s.checkFollower(peer)
+			s.pinger.checkFollower(peer)
 			continue
 		}
 		m, ok := s.node.Request(peer)
@@ -162,16 +161,16 @@ func (s *session) isFetchingFrom(peer int) bool {
 // encode returns a message with its entries and this replica's notes.
 func (s *session) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
-		e.Entries = s.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
+		e.Entries = s.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
 	}
 	if !e.Trimmed && e.Override.Term == 0 {
 		e.Leaps = raft.Leaps{} // the peer has no use for them
 	}
 	e.notes = notes{
-		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.lacksRoom(), room: s.log.Room(),
-		spare: len(e.Entries) > 0 && s.isSpare(e.to, &e),
+		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room(),
+		spare: len(e.Entries) > 0 && s.room.isSpare(e.to, &e),
 	}
-	e.Fitness, e.Damaged = s.fitness(), s.mending.wanted.Load() || s.mending.job.running
+	e.Fitness, e.Damaged = s.fitness(), s.mender.IsBusy()
 	return e.encode()
 }
 
@@ -184,35 +183,11 @@ func (s *session) decode(from int, encoded []byte) (envelope, error) {
 	return e, s.checkVersion(e)
 }
 
-// read returns a batch of the entries from first to last, or none if the first cannot be read.
-func (s *session) read(first, last uint64) []raft.Entry {
-	return s.readUpTo(first, last, s.cfg.limits.batchBytes)
-}
-
-func (s *session) readUpTo(first, last uint64, bytes int) []raft.Entry {
-	entries, err := s.log.Entries(first, last, bytes)
-	for attempt := 1; attempt < readAttempts && err != nil; attempt++ {
-		entries, err = s.log.Entries(first, last, bytes)
-	}
-	damage, damaged := errors.AsType[*wal.DamageError](err)
-	switch {
-	case damaged && damage.Index <= s.node.Status().Commit.Index:
-		if damage.Index != s.trimming.damaged {
-			s.noteDamage(err)
-			s.wakeLoop()
-		}
-		s.trimming.damaged = damage.Index
-	case err != nil:
-		s.end(err)
-	}
-	return entries
-}
-
 func (s *session) call(peer int, request []byte, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	var reply envelope
-	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, request)
+	encoded, err := s.peers.Call(ctx, peer, wire.Raft, request)
 	if err == nil {
 		reply, err = s.decode(peer, encoded)
 	}
@@ -283,10 +258,10 @@ func (s *session) hear(e *envelope) {
 	}
 	c.heard, c.notes, c.failures = s.now, e.notes, 0
 
-	if len(e.Entries) > 0 || s.lacksRoom() {
-		s.checkRoom()
+	if len(e.Entries) > 0 || s.room.isLacking() {
+		s.room.check()
 	}
-	if len(e.Entries) > 0 && !s.hasRoomFor(e) {
+	if len(e.Entries) > 0 && !s.room.takes(e) {
 		e.Entries = nil
 	}
 	if e.Kind == raft.Fetch {
@@ -304,7 +279,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return ask(ctx, s, func() func() []byte {
+	return ask(ctx, s.loop, func() func() []byte {
 		if e.Leaving && e.Kind == raft.Hello && e.Absent != raft.Third(s.self, from) { // a fence will try the disk
 			s.timeDisk() // the peer will need this disk to recover, so it must not take a hung one for present
 		}
@@ -313,9 +288,9 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		if asked == raft.Append {
 			s.leadership.Served()
 		}
-		if asked == raft.PreVote && s.defendsLeader(from) {
+		if asked == raft.PreVote && s.pinger.defendsLeader(from) {
 			s.leadership.HeardComplaint(s.now)
-			s.checkLeader()
+			s.pinger.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
 		reply := envelope{Message: s.node.Answer(e.Message), to: from, extended: min(e.Knows, s.cfg.knows) >= version3}
@@ -324,5 +299,5 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 	})
 }
 
-// isAway reports whether the last call to a peer has failed, and nothing has been heard of it since.
-func (s *session) isAway(peer int) bool { return s.contacts[peer].failures > 0 }
+// isAway reports whether the last call to the peer has failed, and nothing has been heard of it since.
+func (c *contact) isAway() bool { return c.failures > 0 }

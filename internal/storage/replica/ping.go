@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -23,8 +24,6 @@ const (
 	silentAfter = 250 * time.Millisecond
 	// pingBytes travel each way in a padded ping.
 	pingBytes = 16 << 10
-	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
-	stallAfter = 2 * time.Second
 )
 
 var errAlone = fault.New(fault.Unavailable, "it reaches no follower").Because(fault.Alone)
@@ -34,172 +33,170 @@ var pingPadding [pingBytes]byte
 
 // A pinger runs one ping at a time to each peer.
 type pinger struct {
+	loop  *loop
+	self  int
+	peers *peerSet
+	view  *atomic.Pointer[view]
+	uses  func(version uint64) bool
+
+	// Only the loop may use these.
+	node       *raft.Node
+	leadership *leadership.Machine
+	contacts   *[raft.Size]contact
+	miss       func(peer int, began time.Time, err error)
+
 	running [raft.Size]atomic.Bool
 	// last is when the leader was last pinged.
 	last atomic.Pointer[time.Time]
 }
 
 // checkLeader pings the leader in the background, and has the loop start an election if it is silent or slow.
-func (s *session) checkLeader() {
-	v := s.view.Load()
-	if v.leader == raft.None || v.leader == s.self {
+func (p *pinger) checkLeader() {
+	v := p.view.Load()
+	if v.leader == raft.None || v.leader == p.self {
 		return
 	}
-	last := s.pinger.last.Load()
+	last := p.last.Load()
 	isHeard := last != nil && v.leaderHeard.After(*last) && time.Since(v.leaderHeard) < silentAfter
 	if isHeard && time.Since(*last) < recheckEvery {
 		return
 	}
-	s.startPing(v.leader, s.pingLeader)
+	p.startPing(v.leader, p.pingLeader)
 }
 
-func (s *session) startPing(peer int, ping func(peer int)) {
-	running := &s.pinger.running[peer]
+func (p *pinger) startPing(peer int, ping func(peer int)) {
+	running := &p.running[peer]
 	if !running.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		ping(peer)
 		began := time.Now()
-		timing.Sleep(s.ctx, pingEvery)
+		timing.Sleep(p.loop.ctx, pingEvery)
 		late := time.Since(began) - pingEvery
 		running.Store(false)
-		s.tell(func() {
-			s.leadership.WasLate(s.now, late)
-			if peer == s.node.Leader() && !s.isAway(peer) && s.uses(version3) && s.leadership.Doubts() {
-				s.startPing(raft.Third(s.self, peer), s.pingFollower)
-				s.startPing(peer, s.pingLeader)
+		p.loop.tell(func() {
+			p.leadership.WasLate(p.loop.now, late)
+			if peer == p.node.Leader() && !p.contacts[peer].isAway() && p.uses(version3) && p.leadership.Doubts() {
+				p.startPing(raft.Third(p.self, peer), p.pingFollower)
+				p.startPing(peer, p.pingLeader)
 			}
 		})
 	}()
 }
 
-func (s *session) pingLeader(leader int) {
+func (p *pinger) pingLeader(leader int) {
 	request := pingPadding[:binary.MaxVarintLen64]
 	var slowAfter time.Duration
-	timeout, err := ask(s.ctx, s, func() func() time.Duration {
-		if s.leadership.PadsPing(s.now) {
+	timeout, err := ask(p.loop.ctx, p.loop, func() func() time.Duration {
+		if p.leadership.PadsPing(p.loop.now) {
 			request = pingPadding[:]
 		}
-		slowAfter = s.leadership.SlowAfter(s.now, leader)
-		return func() time.Duration { return s.leadership.PingTimeout(s.now, leader) }
+		slowAfter = p.leadership.SlowAfter(p.loop.now, leader)
+		return func() time.Duration { return p.leadership.PingTimeout(p.loop.now, leader) }
 	})
 	if err != nil {
 		return
 	}
 	began := time.Now()
-	s.pinger.last.Store(&began)
+	p.last.Store(&began)
 	var isOver atomic.Bool
 	watch := time.AfterFunc(slowAfter, func() {
-		s.tell(func() {
+		p.loop.tell(func() {
 			if !isOver.Load() {
-				s.leadership.Outstanding(s.now, leader, slowAfter)
+				p.leadership.Outstanding(p.loop.now, leader, slowAfter)
 			}
 		})
 	})
-	reply, err := s.ping(leader, wire.Ping, request, timeout)
+	reply, err := p.ping(leader, wire.Ping, request, timeout)
 	isOver.Store(true)
 	watch.Stop()
 	took := time.Since(began)
 	stall, _ := binary.Uvarint(reply) // 0 from version 2
-	s.tell(func() {
+	p.loop.tell(func() {
 		switch {
 		case err == nil, fault.Is(err, fault.MemoryBudget):
-			s.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
+			p.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
-			s.leadership.WasLate(s.now, min(took-timeout, timeout))
+			p.leadership.WasLate(p.loop.now, min(took-timeout, timeout))
 		default:
 			if fault.ReasonOf(err) == fault.Alone {
-				s.leadership.Refused(s.now)
+				p.leadership.Refused(p.loop.now)
 			}
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
-				s.leadership.TimedOut(began.Add(took), leader, took)
+				p.leadership.TimedOut(began.Add(took), leader, took)
 			}
-			if s.contacts[leader].heard.Before(began) {
-				s.miss(leader, began, err)
+			if p.contacts[leader].heard.Before(began) {
+				p.miss(leader, began, err)
 			}
 		}
 	})
 }
 
-func (s *session) pingFollower(peer int) {
+func (p *pinger) pingFollower(peer int) {
 	began := time.Now()
-	if _, err := s.ping(peer, wire.Echo, pingPadding[:], callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if _, err := p.ping(peer, wire.Echo, pingPadding[:], callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		took := time.Since(began)
-		s.tell(func() { s.leadership.Pinged(s.now, peer, took, 0) })
+		p.loop.tell(func() { p.leadership.Pinged(p.loop.now, peer, took, 0) })
 	}
 }
 
 // checkFollower pings a follower that has yet to answer a large round. That call may take seconds more to fail,
 // and until a dead follower is fenced, the shard cannot survive a crash of another replica.
 // On a slow link the ping waits behind the round, so receipts count as an answer. Earlier releases send none.
-func (s *session) checkFollower(peer int) {
-	c, third := &s.contacts[peer], &s.contacts[raft.Third(s.self, peer)]
-	mayFence := s.node.Leader() == s.self && s.node.Excluded() == raft.None && third.answered.After(c.answered)
-	if !c.isLong || !mayFence || !s.uses(version4) || !s.due(c.called.Add(longCall-callTimeout)) {
+func (p *pinger) checkFollower(peer int) {
+	c, third := &p.contacts[peer], &p.contacts[raft.Third(p.self, peer)]
+	mayFence := p.node.Leader() == p.self && p.node.Excluded() == raft.None && third.answered.After(c.answered)
+	if !c.isLong || !mayFence || !p.uses(version4) || !p.loop.due(c.called.Add(longCall-callTimeout)) {
 		return
 	}
 	c.isLong = false
 	called := c.called
-	s.workers.Go(func() {
+	p.loop.workers.Go(func() {
 		began := time.Now()
-		_, err := s.ping(peer, wire.Echo, nil, callTimeout)
+		_, err := p.ping(peer, wire.Echo, nil, callTimeout)
 		wasHeldUp := time.Since(began) > callTimeout+callTimeout/10
-		isReading := s.cfg.Network.LastReceipt(s.nodes[peer]).After(began)
-		s.tell(func() {
+		isReading := p.peers.lastReceipt(peer).After(began)
+		p.loop.tell(func() {
 			switch {
 			case !errors.Is(err, context.DeadlineExceeded), c.heard.After(called):
 			case wasHeldUp, isReading: // the next ping decides
 				c.isLong = c.isLong || c.called.Equal(called)
 			default:
-				s.miss(peer, called, err) // for the round
-				s.miss(peer, began, err)
+				p.miss(peer, called, err) // for the round
+				p.miss(peer, began, err)
 			}
 		})
 	})
 }
 
-func (s *session) ping(peer int, method string, request []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+func (p *pinger) ping(peer int, method string, request []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(p.loop.ctx, timeout)
 	defer cancel()
-	return s.cfg.Network.Call(ctx, s.nodes[peer], method, request)
+	return p.peers.Call(ctx, peer, method, request)
 }
 
-// answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.
+// answer does not go through the loop, so that a leader with a busy disk is not taken for dead.
 // It returns the request, and at its start how long the loop has been in its step.
-func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, error) {
-	switch v := s.view.Load(); {
-	case s.ctx.Err() != nil:
-		return nil, s.ended()
-	case s.isStalled():
+func (p *pinger) answer(request []byte) ([]byte, error) {
+	switch v := p.view.Load(); {
+	case p.loop.ctx.Err() != nil:
+		return nil, p.loop.ended()
+	case p.loop.isStalled():
 		return nil, fault.New(fault.Unavailable, "its disk hangs")
-	case v.leader != s.self:
+	case v.leader != p.self:
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
 		return nil, errAlone
 	case len(request) >= binary.MaxVarintLen64:
-		binary.PutUvarint(request, uint64(s.stall()))
+		binary.PutUvarint(request, uint64(p.loop.stall()))
 	}
 	return request, nil
 }
-
-func (*session) answerEcho(_ context.Context, _ int, request []byte) ([]byte, error) {
-	return request, nil
-}
-
-// stall returns how long the loop has been in its step.
-func (s *session) stall() time.Duration {
-	if since := s.busySince.Load(); since != nil {
-		return time.Since(*since)
-	}
-	return 0
-}
-
-func (s *session) isStalled() bool { return s.stall() > stallAfter }
 
 // defendsLeader reports whether to refuse a peer's pre-vote, because this replica has no complaint about the leader.
 // It takes both followers to depose one.
-func (s *session) defendsLeader(from int) bool {
-	leader := s.node.Leader()
-	return leader != raft.None && leader != from && !s.isAway(leader) && s.leadership.Trusts(s.now)
+func (p *pinger) defendsLeader(from int) bool {
+	leader := p.node.Leader()
+	return leader != raft.None && leader != from && !p.contacts[leader].isAway() && p.leadership.Trusts(p.loop.now)
 }

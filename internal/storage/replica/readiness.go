@@ -20,11 +20,11 @@ func (s *session) isReady() bool {
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.
 func (s *session) isCurrent() bool {
 	v := s.view.Load()
-	if !v.caughtUp || v.behind || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refilling.Load() != nil {
+	if !v.caughtUp || v.behind || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refiller.Progress() != nil {
 		return false
 	}
 	applied := s.store.Load().Applied()
-	return applied >= v.needed && (s.applier.failure.Load() == nil || applied >= v.Commit.Index)
+	return applied >= v.needed && (s.applier.Failure() == nil || applied >= v.Commit.Index)
 }
 
 // readiness is what the loop remembers of the way from a start to being ready.
@@ -50,7 +50,7 @@ func (s *session) isCaughtUp(v *view) bool {
 	if !r.caughtUp && r.readable && s.store.Load().Applied() >= min(r.commit, known) {
 		peers := raft.Peers(s.self)
 		fenced := v.excluded == s.self
-		awaitsLeader := v.leader == raft.None && (s.counts(peers[0]) || s.counts(peers[1]))
+		awaitsLeader := v.leader == raft.None && (counts(s.node, peers[0]) || counts(s.node, peers[1]))
 		r.caughtUp = v.blocked || !fenced && !awaitsLeader
 	}
 	return r.caughtUp

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
 // Operators take readiness as leave to empty the next disk.
@@ -87,7 +88,7 @@ func TestAReplicaThatFallsBehindIsNoLongerReady(t *testing.T) {
 			heal := s.impose(false, func(r route) bool { return r.from == node || r.to == node })
 			s.fill("missed", 30)
 			s.flush(A, B, C)
-			s.machines[i].failWrites(refillDir)
+			s.machines[i].failWrites(datadir.RefillDir)
 			heal()
 			s.await("refilling", func() bool { return s.count(wire.Snapshot) > 0 })
 			return func() { s.machines[i].intercept(nil) }

@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/refill"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -43,7 +46,7 @@ func TestARefillResumes(t *testing.T) {
 				s.start(C)
 				first := s.live(C)
 				s.await("mostly copied", func() bool { return first.fetchedBytes.Load() > size*2/3 })
-				interrupt(s, first.refilling.Load().peer)
+				interrupt(s, first.session.Load().refiller.Progress().Source)
 				s.awaitReady(C)
 				fetched := first.fetchedBytes.Load()
 				if second := s.live(C); second != first {
@@ -76,7 +79,7 @@ func mostlyRefill(t *testing.T, distance time.Duration, test func(s *shard, sour
 		for s.live(C).fetchedBytes.Load() < size*3/4 {
 			time.Sleep(distance)
 		}
-		test(s, s.live(C).refilling.Load().peer, size)
+		test(s, s.live(C).session.Load().refiller.Progress().Source, size)
 	})
 }
 
@@ -84,7 +87,7 @@ func mostlyRefill(t *testing.T, distance time.Duration, test func(s *shard, sour
 func TestARefillResumesAfterReadingMuchAgain(t *testing.T) {
 	mostlyRefill(t, 50*time.Millisecond, func(s *shard, source int, size int64) {
 		s.machines[C].intercept(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, refillDir) {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, datadir.RefillDir) {
 				time.Sleep(3 * time.Second)
 			}
 			return nil
@@ -120,11 +123,11 @@ func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
 				crashed := time.Now()
 				time.Sleep(3 * time.Second)
 				said := s.status(C).Waiting
-				for progress := (*refillProgress)(nil); progress == nil || progress.peer == source; {
+				for progress := (*refill.Progress)(nil); progress == nil || progress.Source == source; {
 					if time.Sleep(time.Millisecond); time.Since(crashed) > c.most {
 						s.t.Fatalf("it still waits after %v, and says %q", c.most, s.status(C).Waiting)
 					}
-					progress = s.live(C).refilling.Load()
+					progress = s.live(C).session.Load().refiller.Progress()
 				}
 				if waited := time.Since(crashed); waited < c.least || !strings.HasPrefix(said, "waits up to") {
 					s.t.Errorf("it has waited %v, and said %q", waited, said)
@@ -149,7 +152,7 @@ func TestACopyThatCannotFitTakesNoRoom(t *testing.T) {
 			return nil
 		})
 		session := s.live(C).session.Load()
-		session.mending.needsCopy.Store(true)
+		session.applier.SetNeedsCopy(true)
 		session.wakeLoop()
 		time.Sleep(time.Minute)
 		if s.machines[C].intercept(nil); tight.Load() || s.count(wire.Snapshot) == 0 {
@@ -232,7 +235,7 @@ func TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch(t *testing.T) {
 		s.flush(A, C)
 		s.machines[C].leaveFree(300 << 10)
 		held, session := s.files(C, "store/*.samples"), s.live(C).session.Load()
-		session.mending.needsCopy.Store(true)
+		session.applier.SetNeedsCopy(true)
 		session.wakeLoop()
 		time.Sleep(time.Minute)
 		if s.count(wire.Snapshot) == 0 || len(held) == 0 || strings.Contains(s.trace.String(), "no room for two stores") {
@@ -252,7 +255,7 @@ func TestAReplicaThatWaitsForARefillAnswersReads(t *testing.T) {
 		s.expect(values{x: 1}, C)
 		s.flush(A, B, C)
 		s.machines[C].stickStore()
-		for range 2 * maxTasks {
+		for range 2 * apply.MaxTasks {
 			s.save(x.with(1)) // which the store compares with its file
 			time.Sleep(100 * time.Millisecond)
 		}

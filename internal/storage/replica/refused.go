@@ -29,7 +29,7 @@ type unlogged struct {
 
 // noteRefused follows the application of an entry.
 func (s *session) noteRefused(e raft.Entry, outcome store.Result) {
-	u := &s.applier.unlogged
+	u := &s.unlogged
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if outcome.Conflicts != nil && s.uses(version4) && !outcome.Unsure {
@@ -43,10 +43,10 @@ func (s *session) noteRefused(e raft.Entry, outcome store.Result) {
 
 // forgetRefused follows a refill, whose store may be of another history.
 func (s *session) forgetRefused() {
-	u := &s.applier.unlogged
+	u := &s.unlogged
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.samples, s.applier.ahead = store.Refused{}, lookahead{}
+	u.samples, s.ahead = store.Refused{}, lookahead{}
 }
 
 // next returns the command that logs the first samples, or nil once none of wanted is left.
@@ -62,7 +62,7 @@ func (u *unlogged) next(wanted *store.Refused) ([]byte, error) {
 // logRefused returns once the log records a write's conflicts and all earlier ones, or the replica cannot log them.
 // The write is answered then too, or a mere handover would fail it. The next record has its conflicts.
 func (s *session) logRefused(ctx context.Context, conflicts *store.Refused) error {
-	u := &s.applier.unlogged
+	u := &s.unlogged
 	if s.await(ctx, func() bool { return u.logging.CompareAndSwap(false, true) }) != nil {
 		return ctx.Err()
 	}
@@ -89,7 +89,7 @@ type lookahead struct {
 // refusedAhead returns what the log records after an entry, or nil if the store has given up nothing before its time.
 // It reads uncommitted entries too, since after a restart the replica may not know how far the commit is.
 func (s *session) refusedAhead(index uint64) (*store.Refused, error) {
-	ahead := &s.applier.ahead
+	ahead := &s.ahead
 	if !s.isAheadByALoss() && !s.holdsUpPeers() {
 		*ahead = lookahead{}
 		return nil, nil
@@ -113,8 +113,8 @@ func (s *session) refusedAhead(index uint64) (*store.Refused, error) {
 
 // readAfter has the loop read a batch of the entries after an index, if the log has any.
 func (s *session) readAfter(index uint64) ([]raft.Entry, error) {
-	return ask(s.ctx, s, func() func() []raft.Entry {
-		entries := s.read(max(index, s.node.Base())+1, s.node.Status().Last.Index)
+	return ask(s.ctx, s.loop, func() func() []raft.Entry {
+		entries := s.entries.Read(max(index, s.node.Base())+1, s.node.Status().Last.Index)
 		return func() []raft.Entry { return entries }
 	})
 }

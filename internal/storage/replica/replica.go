@@ -2,7 +2,7 @@
 // peers, and applies it to the store. docs/replication.md says how, and why.
 //
 // Package raft orders the log, package leadership decides who should lead, and package wal keeps the log on disk.
-// This package joins them to the store, the network and the clock.
+// Packages apply, refill, mend and scrub look after the store. This package joins them all to the network and the clock.
 // The clock only decides when things are tried, retention aside.
 package replica
 
@@ -24,8 +24,10 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
 
 // A Network carries calls, and says when a node was last known to be reading them.
@@ -95,6 +97,7 @@ const remountPause = time.Second
 // A Replica is one copy of one shard.
 type Replica struct {
 	cfg   Config
+	dir   datadir.Dir
 	self  int
 	nodes [raft.Size]*topology.Node
 
@@ -131,6 +134,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard), done: make(chan error, 1),
+		dir: datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
@@ -144,11 +148,21 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
-	r.handlePeer(wire.Ping, (*session).answerPing)
-	r.handlePeer(wire.Echo, (*session).answerEcho)
-	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
-	r.handlePeer(wire.Supply, (*session).answerSupply)
-	r.handlePeer(tallyCall, (*session).answerTally)
+	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {
+		return s.pinger.answer(request)
+	})
+	r.handlePeer(wire.Echo, func(_ *session, _ context.Context, _ int, request []byte) ([]byte, error) {
+		return request, nil
+	})
+	r.handlePeer(wire.Snapshot, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
+		return s.lender.Answer(ctx, from, request)
+	})
+	r.handlePeer(wire.Supply, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
+		return s.supplier.Answer(ctx, request)
+	})
+	r.handlePeer(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
+		return s.comparer.Answer(ctx, request)
+	})
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)

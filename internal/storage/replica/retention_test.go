@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -146,7 +147,7 @@ func TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain(t *testing.T) {
 		s.awaitCutoff(daysAgo(3), series.MinTime)
 		s.reset(0, 0, A)
 		s.awaitCutoff(series.MinTime, series.MinTime)
-		time.Sleep(holdFor + time.Hour)
+		time.Sleep(retention.HoldFor + time.Hour)
 		s.reset(0, 3*day, A)
 		time.Sleep(time.Hour)
 		s.awaitCutoff(daysAgo(3), series.MinTime)
@@ -193,23 +194,4 @@ func TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat(t *testing.T) {
 		s.awaitCutoff(series.MinTime, series.MinTime)
 		s.expect(written, A, B, C)
 	})
-}
-
-func TestEachStepIsHeldForItsOwnDay(t *testing.T) {
-	var h holds
-	start := time.Now()
-	for _, c := range []struct {
-		after                 time.Duration
-		cutoff, oldest, final int64
-	}{
-		{0, 10, 0, series.MinTime},
-		{23 * time.Hour, 11, 0, series.MinTime},
-		{24 * time.Hour, 11, 0, 10},
-		{46 * time.Hour, 11, 10, series.MinTime},
-		{47 * time.Hour, 12, 10, 11},
-	} {
-		if h.count(start.Add(c.after), c.cutoff, 0, c.oldest); h.final(0) != c.final {
-			t.Errorf("after %v, the steps up to %d are final, want %d", c.after, h.final(0), c.final)
-		}
-	}
 }

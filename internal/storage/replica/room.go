@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
@@ -13,30 +14,47 @@ import (
 // out again: deletions, elections and fences. So a full leader appends no samples, nor does one whose followers are
 // full, and a full follower takes samples only if the shard cannot do without it.
 
-// checkRoom looks again whether the disk is full.
-func (s *session) checkRoom() {
-	if s.log.Full() {
-		s.log.Reserve(0)
-	}
-	s.storeIsFull = s.store.Load().Full()
+// room says what a replica's disk, and its shard's, still take. It belongs to the loop.
+type room struct {
+	self     int
+	log      *wal.Log
+	store    *datadir.Store
+	node     *raft.Node
+	contacts *[raft.Size]contact
+	peers    *peerSet
+	// The log is crowded beyond maxEntries, and may use logMemory bytes.
+	maxEntries int
+	logMemory  int64
+
+	storeIsFull bool
 }
 
-// hasRoomToLead reports whether the first entry of a term fits the log.
-func (s *session) hasRoomToLead() bool {
+// check looks again whether the disk is full.
+func (r *room) check() {
+	if r.log.Full() {
+		r.log.Reserve(0)
+	}
+	r.storeIsFull = r.store.Load().Full()
+}
+
+// fitsATerm reports whether the first entry of a term fits the log.
+func (r *room) fitsATerm() bool {
 	bytes := wal.RecordBytes(raft.Entry{})
-	if !s.log.Fits(bytes) {
-		s.log.Reserve(0)
+	if !r.log.Fits(bytes) {
+		r.log.Reserve(0)
 	}
-	return s.log.Fits(bytes)
+	return r.log.Fits(bytes)
 }
 
-func (s *session) diskIsFull() bool { return s.log.Full() || s.storeIsFull }
+func (r *room) isFull() bool { return r.log.Full() || r.storeIsFull }
 
-// lacksRoom also counts memory. A crowded log is trimmed long before its places fill its share of that,
+// isLacking also counts memory. A crowded log is trimmed long before its places fill its share of that,
 // unless the store takes or seals no entries.
-func (s *session) lacksRoom() bool {
-	return s.diskIsFull() || s.isCrowded() && s.log.MemoryBytes() >= s.cfg.Memory/logShare
+func (r *room) isLacking() bool {
+	return r.isFull() || r.isCrowded() && r.log.MemoryBytes() >= r.logMemory
 }
+
+func (r *room) isCrowded() bool { return r.log.Len() > r.maxEntries }
 
 // errNoRoom names a replica that lacks room. A peer's notes do not tell a full disk from a log that is too long.
 func errNoRoom(name string, mayBeStuck bool) error {
@@ -51,62 +69,62 @@ func hasSamples(e raft.Entry) bool {
 	return kind == command.Write || kind == command.Replace
 }
 
-// hasRoomFor reports whether to take the entries of a peer's message.
-func (s *session) hasRoomFor(e *envelope) bool {
+// takes reports whether to take the entries of a peer's message.
+func (r *room) takes(e *envelope) bool {
 	bytes, commands := 0, false
 	for _, entry := range e.Entries {
 		bytes += wal.RecordBytes(entry)
 		commands = commands || entry.Kind == raft.Command
 	}
-	fits := s.log.Reserve(bytes)
+	fits := r.log.Reserve(bytes)
 	switch {
 	case !commands:
-		return s.log.Fits(bytes) // the log keeps its last bytes for these
-	case !s.lacksRoom() || !slices.ContainsFunc(e.Entries, hasSamples):
+		return r.log.Fits(bytes) // the log keeps its last bytes for these
+	case !r.isLacking() || !slices.ContainsFunc(e.Entries, hasSamples):
 		return fits
 	default:
-		return !e.spare && s.log.LeavesRoomForDeletions(bytes)
+		return !e.spare && r.log.LeavesRoomForDeletions(bytes)
 	}
 }
 
 // isSpare reports whether a leader can do without a full follower's copy of the entries in a message.
 // If both followers are full, one that is close behind is needed, so that it gets the deletions too.
-func (s *session) isSpare(peer int, e *envelope) bool {
-	third := raft.Third(s.self, peer)
+func (r *room) isSpare(peer int, e *envelope) bool {
+	third := raft.Third(r.self, peer)
 	isCloseBehind := e.Prev.Index+uint64(len(e.Entries)) >= e.Last.Index
-	return e.Role == raft.Leader && s.counts(third) && (!s.contacts[third].notes.full || !isCloseBehind)
+	return e.Role == raft.Leader && counts(r.node, third) && (!r.contacts[third].notes.full || !isCloseBehind)
 }
 
 // counts reports whether a peer is there, and takes part in quorums.
-func (s *session) counts(peer int) bool {
-	status, reachable := s.node.Peer(peer)
-	return reachable && status.Role != raft.Recovering && peer != s.node.Excluded()
+func counts(node *raft.Node, peer int) bool {
+	status, reachable := node.Peer(peer)
+	return reachable && status.Role != raft.Recovering && peer != node.Excluded()
 }
 
-// refuseForRoom returns why the shard has no room for a round of so many bytes, or nil.
+// refuseRound returns why the shard has no room for a round of so many bytes, or nil.
 // frees says that its last command may free space.
-func (s *session) refuseForRoom(bytes int, frees bool) error {
-	if !s.log.Reserve(bytes) || !frees && s.lacksRoom() {
-		return errNoRoom(s.cfg.Self.Name, !s.diskIsFull())
+func (r *room) refuseRound(bytes int, frees bool) error {
+	if !r.log.Reserve(bytes) || !frees && r.isLacking() {
+		return errNoRoom(r.peers.Name(r.self), !r.isFull())
 	}
 	full, failing := raft.None, 0
-	for _, peer := range raft.Peers(s.self) {
-		notes := &s.contacts[peer].notes
+	for _, peer := range raft.Peers(r.self) {
+		notes := &r.contacts[peer].notes
 		if notes.Unfit && !frees {
 			failing++
 		}
 		switch {
-		case !s.counts(peer):
+		case !counts(r.node, peer):
 		case notes.full && (!frees || notes.room < bytes):
 			full = peer
-			s.node.Greet(peer) // to hear when it has room
+			r.node.Greet(peer) // to hear when it has room
 		case !notes.Unfit || frees:
 			return nil
 		}
 	}
 	switch {
 	case full != raft.None:
-		return errNoRoom(s.name(full), s.contacts[full].notes.Stuck)
+		return errNoRoom(r.peers.Name(full), r.contacts[full].notes.Stuck)
 	case failing == raft.Size-1:
 		return fault.New(fault.ShardUnavailable, "neither follower can take samples; `sluice status` says why")
 	default:

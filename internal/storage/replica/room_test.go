@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -100,9 +101,10 @@ func TestALeaderWithNoRoomForItsRefillHoldsUpNoDeletion(t *testing.T) {
 
 		// The old store gives way to a copy, which then does not fit.
 		session := s.live(leader).session.Load()
-		session.replaceStore(func() error { return nil })
+		s.must(session.store.Replace(""))
+		session.wakeLoop()
 		s.machines[leader].fill(true)
-		s.await("failing to refill", func() bool { return session.applier.failure.Load() != nil })
+		s.await("failing to refill", func() bool { return session.applier.Failure() != nil })
 		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		s.expect(want, second, third)
 		if s.status(leader).Applied != 0 {
@@ -254,13 +256,13 @@ func TestAShortAbsenceCostsNoRefillOnADiskTooTightForMerges(t *testing.T) {
 func (s *shard) refillSlowly(replica int) {
 	s.wipe(replica)
 	s.machines[replica].intercept(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, refillDir) {
+		if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, datadir.RefillDir) {
 			time.Sleep(12 * time.Second)
 		}
 		return nil
 	})
 	s.start(replica)
-	s.await("refilling", func() bool { return s.live(replica).refilling.Load() != nil })
+	s.await("refilling", func() bool { return s.live(replica).session.Load().refiller.Progress() != nil })
 }
 
 func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
@@ -269,7 +271,7 @@ func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
 		s.fill("x", 30)
 		s.flush(A, B, C)
 		s.refillSlowly(C)
-		source := s.live(s.live(C).refilling.Load().peer).session.Load()
+		source := s.live(s.live(C).session.Load().refiller.Progress().Source).session.Load()
 		s.fill("y", 1000)
 		synctest.Wait()
 		if entries := source.log.Len(); entries*entryBytes > memory/logShare || s.status(C).Voting {

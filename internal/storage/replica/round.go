@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -43,6 +44,18 @@ type proposal struct {
 	done     chan result
 }
 
+// conclude takes the outcome of the proposal's entry.
+func (p *proposal) conclude(o apply.Outcome) {
+	switch {
+	case o.Err != nil:
+		p.done <- result{err: o.Err}
+	case o.Replaced:
+		p.done <- result{outcome: wire.NotLeader}
+	default:
+		p.done <- result{outcome: wire.Saved, Result: o.Result, position: p.position, cutoff: o.Cutoff, took: o.Took}
+	}
+}
+
 // A result is what became of a proposal.
 type result struct {
 	outcome wire.Outcome
@@ -64,8 +77,6 @@ func (r result) reply() wire.WriteReply {
 		Refused: r.refused, Epoch: r.epoch,
 	}
 }
-
-var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")
 
 // A queue holds the proposals that wait for a round.
 type queue struct {
@@ -89,8 +100,6 @@ type rounds struct {
 	term, gate uint64
 	// current says that the replica leads, and that the store had applied gate when the loop's step began.
 	current bool
-	// waiting holds the proposals that are in the log, and not yet with the applier.
-	waiting []*proposal
 	// shared says that commands gather. Then the next round rests first, unless it is full.
 	shared bool
 	// began is when the last round did.
@@ -103,7 +112,7 @@ func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
 	if s.queue.add(p) {
 		s.wakeLoop()
 	}
-	r, err := receive(ctx, s, p.done)
+	r, err := receive(ctx, s.loop, p.done)
 	if err != nil {
 		s.queue.withdraw(p)
 		return result{}, err
@@ -122,6 +131,13 @@ func (s *session) proposeOwn(ctx context.Context, term uint64, command []byte) e
 		return fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
 	}
 	return err
+}
+
+// proposeFirst appends a command of the leader's own, if there is room. No round starts until the store has applied it.
+func (s *session) proposeFirst(command []byte) {
+	if s.log.Reserve(wal.RecordBytes(raft.Entry{Data: command})) {
+		s.rounds.gate, s.rounds.current = s.node.Propose(command).Index, false
+	}
 }
 
 func (q *queue) add(p *proposal) (wake bool) {
@@ -190,7 +206,7 @@ func (s *session) startRound() {
 	if count == 0 || !r.current || s.decided.Pause {
 		return
 	}
-	if s.applier.fed < status.Last.Index {
+	if s.applier.Fed() < status.Last.Index {
 		r.shared = true
 		return
 	}
@@ -201,7 +217,7 @@ func (s *session) startRound() {
 		return
 	}
 	r.shared, r.began = count > 1, s.now
-	s.checkRoom()
+	s.room.check()
 
 	for taken := 0; taken < s.cfg.limits.batchBytes; {
 		room := s.cfg.limits.batchBytes - taken
@@ -219,7 +235,7 @@ func (s *session) startRound() {
 		}
 		taken += size
 		p.position = s.node.Propose(p.command)
-		r.waiting = append(r.waiting, p)
+		s.applier.Expect(p.position, p.conclude)
 		if store.IsEdit(p.command) || store.IsWithdrawal(p.command) {
 			r.gate = p.position.Index
 			return
@@ -244,21 +260,9 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 	if store.IsWithdrawal(p.command) { // a deletion may have to wait for one, but it frees nothing itself
 		bytes += s.log.DeletionBytes()
 	}
-	err := s.refuseForRoom(bytes, p.frees)
+	err := s.room.refuseRound(bytes, p.frees)
 	if err != nil {
 		s.wakeLoop() // to hand over
 	}
 	return result{outcome: wire.Busy, err: err}, err != nil
-}
-
-// refuseReplaced answers the proposals whose entries can no longer be committed, because a later leader's are.
-// The other entries of a deposed leader may still be saved, so their writers go on waiting.
-func (s *session) refuseReplaced(commit raft.Position) {
-	s.rounds.waiting = slices.DeleteFunc(s.rounds.waiting, func(p *proposal) bool {
-		replaced := p.position.Index > commit.Index && p.position.Term < commit.Term
-		if replaced {
-			p.done <- result{outcome: wire.NotLeader}
-		}
-		return replaced
-	})
 }

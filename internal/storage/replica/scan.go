@@ -83,7 +83,7 @@ func (s *session) awaitApplied(ctx context.Context, index uint64) (*store.Store,
 	defer cancel()
 	_ = s.await(ctx, func() bool { // the store's own index says how that ended
 		source = s.store.Load()
-		return source.Applied() >= index || s.applier.failure.Load() != nil || s.refilling.Load() != nil
+		return source.Applied() >= index || s.applier.Failure() != nil || s.refiller.Progress() != nil
 	})
 	if source.Applied() < index {
 		return nil, fault.New(fault.Unavailable, "the store is behind the log: %s", cmp.Or(s.waiting(), "it is slow"))

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -92,7 +93,7 @@ func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
 			})
 		}
 		editors.Wait()
-		if n := s.count(tallyCall); n < 30 {
+		if n := s.count(scrub.TallyCall); n < 30 {
 			s.t.Errorf("the replicas have compared only %d times", n)
 		}
 	})
@@ -104,13 +105,13 @@ func TestTheScrubDoesNotCompareAcrossAnEdit(t *testing.T) {
 		s.save(x.with(0))
 		asker, asked := s.machines[A].node, make(chan struct{}, 1)
 		deliver := s.impose(true, func(r route) bool {
-			isTally := r.from == asker && r.method == tallyCall
+			isTally := r.from == asker && r.method == scrub.TallyCall
 			if isTally {
 				flow.Signal(asked)
 			}
 			return isTally
 		})
-		answer := s.impose(true, func(r route) bool { return r.to == asker && r.method == "reply to "+tallyCall })
+		answer := s.impose(true, func(r route) bool { return r.to == asker && r.method == "reply to "+scrub.TallyCall })
 		<-asked
 		for i, proceed := range []func(){deliver, answer} {
 			value := float64(i + 1)
@@ -153,7 +154,7 @@ func TestTheScrubGoesOnAfterARestart(t *testing.T) {
 		for restarts := 0; ; restarts++ {
 			s.stop(A)
 			s.start(A)
-			time.Sleep(2*scrubStep + scrubStep/2)
+			time.Sleep(2*scrub.Step + scrub.Step/2)
 			if s.status(A).Checked != nil {
 				if restarts == 0 {
 					s.t.Fatal("the store is checked in one go")
@@ -171,9 +172,9 @@ func TestAReplicaRestsFarLongerThanItCompares(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)
 		comparisonsInAnHour := func() int {
-			before := s.count(tallyCall)
+			before := s.count(scrub.TallyCall)
 			time.Sleep(time.Hour)
-			return s.count(tallyCall) - before
+			return s.count(scrub.TallyCall) - before
 		}
 		quick := comparisonsInAnHour()
 		for _, m := range s.machines {

@@ -249,6 +249,8 @@ type point struct {
 	time   int64
 }
 
+const day = 24 * time.Hour
+
 // daysAgo returns the start of a day before today.
 func daysAgo(n int) int64 { return time.Now().Truncate(day).Add(-time.Duration(n) * day).UnixMilli() }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -84,7 +85,7 @@ func (s *schedule) spoil() {
 func (s *schedule) spoilHalf() {
 	i := s.claimBadDisk()
 	s.crashOne(i)
-	folder, backup := pick(s.random, logDir, storeDir), s.someBackup()
+	folder, backup := pick(s.random, datadir.LogDir, datadir.StoreDir), s.someBackup()
 	s.note("half spoiled", letter(i), folder, "old", backup != nil)
 	s.replaceFolder(i, folder, backup)
 	s.start(i)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -122,7 +123,7 @@ func (s *schedule) loseTwo() {
 		case loss == "loses its disk":
 			s.wipe(i)
 		default:
-			s.replaceFolder(i, logDir, nil)
+			s.replaceFolder(i, datadir.LogDir, nil)
 		}
 		s.note(loss, letter(i))
 		s.start(i)

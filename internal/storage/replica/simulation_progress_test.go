@@ -184,7 +184,7 @@ func (s *schedule) mustWaitFor(sick int) bool {
 func hasRoomForALift(s *session) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
-	fits, err := ask(ctx, s, func() func() bool {
+	fits, err := ask(ctx, s.loop, func() func() bool {
 		return func() bool { return s.log.Fits(2 * wal.RecordBytes(raft.Entry{})) }
 	})
 	return err == nil && fits

@@ -18,7 +18,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -280,13 +282,13 @@ func (s *schedule) finish() {
 	}
 	s.recover()
 	s.awaitEqual(func(shown *reading) bool { return shown.cutoff == s.cutoff })
-	time.Sleep(minRest + 5*scrubStep) // for a pass of each scrub
+	time.Sleep(scrub.MinRest + 5*scrub.Step) // for a pass of each scrub
 	s.await("mended", func() bool {
 		return s.status(A).DamagedFiles+s.status(B).DamagedFiles+s.status(C).DamagedFiles == 0
 	})
 	s.check()
 	for _, m := range s.machines {
-		if _, err := m.disk.Stat("/data/" + overriddenDir); err == nil && s.times("override") == 0 {
+		if _, err := m.disk.Stat("/data/" + datadir.OverriddenDir); err == nil && s.times("override") == 0 {
 			s.t.Errorf("broken promise: %s has set its disk aside, and nobody has overridden anything", m.name)
 		}
 	}

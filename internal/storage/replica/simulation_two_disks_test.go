@@ -181,7 +181,7 @@ func (s *schedule) refillAheadOfLog(replica int) (isAhead bool) {
 		time.Sleep(100 * time.Millisecond)
 		session := s.live(replica).session.Load()
 		durable := session.store.Load().Durable()
-		isAhead = durable >= flushed && durable > session.view.Load().Last.Index && session.refilling.Load() == nil
+		isAhead = durable >= flushed && durable > session.view.Load().Last.Index && session.refiller.Progress() == nil
 	}
 	return isAhead
 }

@@ -59,7 +59,6 @@ type Status struct {
 type counters struct {
 	lastWrite             atomic.Pointer[time.Time]
 	damages, fetchedBytes atomic.Int64
-	refilling             atomic.Pointer[refillProgress]
 	checked               atomic.Pointer[time.Time]
 }
 
@@ -92,7 +91,7 @@ func (r *Replica) Status() Status {
 		Version: r.version.Load(),
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
-		Unmendable: s.unmendable(), Differences: s.differences(),
+		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
 	}
 	status.Slow = s.slowAt(v)
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
@@ -112,28 +111,28 @@ func (s *session) notReady() error {
 
 // waiting says what keeps the replica from reading or writing, if anything.
 func (s *session) waiting() string {
-	v, refill, failure := s.view.Load(), s.refilling.Load(), s.applier.failure.Load()
+	v, refill, failure := s.view.Load(), s.refiller.Progress(), s.applier.Failure()
 	switch {
 	case s.ctx.Err() != nil:
 		return s.ended().Error()
 	case s.isStalled():
 		return "a write to its disk has not finished"
-	case refill != nil && refill.size == 0:
+	case refill != nil && refill.Size == 0:
 		return fmt.Sprintf("checking the %s that it has copied from %s",
-			humanize.IBytes(uint64(refill.done)), s.name(refill.peer))
+			humanize.IBytes(uint64(refill.Done)), s.name(refill.Source))
 	case refill != nil:
-		done, size := humanize.IBytes(uint64(refill.done)), humanize.IBytes(uint64(refill.size))
-		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.peer), done, size)
+		done, size := humanize.IBytes(uint64(refill.Done)), humanize.IBytes(uint64(refill.Size))
+		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.Source), done, size)
 	case v.blocked:
 		return s.explain(v)
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
-	case s.unmendable() != "":
-		return "has damage that it cannot mend yet: " + s.unmendable()
-	case s.mending.acceptLoss.Load():
+	case s.mender.Unmendable() != "":
+		return "has damage that it cannot mend yet: " + s.mender.Unmendable()
+	case s.mender.IsAcceptingLoss():
 		return "giving up the samples that no replica can read, after an override"
 	case failure != nil:
-		return (*failure).Error()
+		return failure.Error()
 	case v.leader == raft.None && v.lacksRoom != raft.None:
 		return "waits for " + s.name(v.lacksRoom) + ", whose disk is too full for it to catch up"
 	case v.obstacle == raft.PeerAway:
@@ -155,8 +154,8 @@ func (s *session) waiting() string {
 		return fmt.Sprintf("has fallen behind, and is at entry %d of %d", v.Commit.Index, v.peerCommit)
 	case s.store.Load().Stats().DamagedFiles > 0:
 		return "mending damaged files from its peers"
-	case len(s.differences()) > 0:
-		return "its samples differ " + strings.Join(s.differences(), ", and ")
+	case len(s.comparer.Differences()) > 0:
+		return "its samples differ " + strings.Join(s.comparer.Differences(), ", and ")
 	case s.slowAt(v) != "":
 		return "much slower than the other two replicas at " + s.slowAt(v)
 	default:
@@ -243,6 +242,5 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 }
 
 func (s *session) isFull() bool {
-	failure := s.applier.failure.Load()
-	return s.view.Load().full || failure != nil && errors.Is(*failure, store.ErrFull)
+	return s.view.Load().full || errors.Is(s.applier.Failure(), store.ErrFull)
 }

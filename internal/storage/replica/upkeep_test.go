@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -27,7 +28,7 @@ func TestDamageOnEveryReplicaIsMended(t *testing.T) {
 					s.save(batch...)
 				}
 				s.expect(written, A, B, C)
-				if strings.HasPrefix(pattern, storeDir) {
+				if strings.HasPrefix(pattern, datadir.StoreDir) {
 					s.flush(A, B, C)
 				}
 				for i := range s.machines {

@@ -47,7 +47,7 @@ func TestALeaderThatCannotCallItsPeersSaysSoThoughTheyCallIt(t *testing.T) {
 		s.await("alone", func() bool { return leading.view.Load().alone })
 		following.tell(func() { following.node.Greet(leader) })
 		time.Sleep(100 * time.Millisecond)
-		if _, err := leading.answerPing(s.t.Context(), second, nil); err == nil {
+		if _, err := leading.pinger.answer(nil); err == nil {
 			s.t.Error("it answers a ping")
 		}
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"math/bits"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -63,4 +64,12 @@ func (s *session) checkVersion(peer envelope) error {
 			s.name(peer.From), peer.Knows, version)
 	}
 	return nil
+}
+
+// askCommit asks a peer how far it has committed.
+func (s *session) askCommit(ctx context.Context, peer int) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := s.askStatus(ctx, peer)
+	return status.Commit.Index, err
 }

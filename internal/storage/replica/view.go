@@ -64,7 +64,7 @@ func (s *session) publish() {
 	v := view{
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
-		lacksRoom: raft.None, full: s.diskIsFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
+		lacksRoom: raft.None, full: s.room.isFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
 		lastFence: s.node.LastFence(), adopting: s.node.Adopting(),
 	}
@@ -91,7 +91,7 @@ func (s *session) publish() {
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)
 		switch {
-		case s.isAway(peer):
+		case s.contacts[peer].isAway():
 			v.away[peer] = s.contacts[peer].err
 		case reachable:
 			answering++
@@ -119,7 +119,7 @@ func (s *session) publish() {
 	}
 	if old != nil {
 		s.logChanges(old, &v)
-		s.refuseReplaced(v.Commit)
+		s.applier.RefuseReplaced(v.Commit)
 	}
 	if era := raft.Era(v.Commit.Term); s.cfg.OnEra != nil && era > 0 && (old == nil || era > raft.Era(old.Commit.Term)) {
 		s.cfg.OnEra(era)

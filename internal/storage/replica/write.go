@@ -40,10 +40,10 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 			return nil, err
 		}
 	case v.leader != raft.None && req.Relay:
-		s.checkLeader()
+		s.pinger.checkLeader()
 		return s.relay(ctx, v.leader, req)
 	default:
-		s.checkLeader()
+		s.pinger.checkLeader()
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.editName(s.store.Load().LastEdit())
@@ -62,7 +62,7 @@ func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) 
 		})
 	}()
 	req.Relay = false
-	return s.cfg.Network.Call(ctx, s.nodes[leader], wire.Write, req.Append(nil))
+	return s.peers.Call(ctx, leader, wire.Write, req.Append(nil))
 }
 
 // refusal returns err with the code which tells a writer that nothing was appended.
@@ -73,7 +73,7 @@ func refusal(err error) error {
 // refuseAsUnfit refuses a call that the store has failed to prepare, so that it goes to the next leader.
 // The replica is unfit to lead until it next applies an entry.
 func (s *session) refuseAsUnfit(err error) error {
-	s.applier.failure.Store(&err)
+	s.applier.Fail(err)
 	s.wakeLoop()
 	return refusal(err)
 }
@@ -147,7 +147,9 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}
-		if err := s.refuseIncomparable(command); err != nil {
+		if err := s.mender.CheckWrite(command); errors.Is(err, store.ErrCorrupt) {
+			return wire.WriteReply{}, s.refuseAsUnfit(err)
+		} else if err != nil {
 			return wire.WriteReply{}, err
 		}
 		p := &proposal{command: command, request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw}

@@ -1,4 +1,4 @@
-package replica
+package refill
 
 import (
 	"fmt"
@@ -6,9 +6,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -48,17 +49,17 @@ func (r rate) timeFor(bytes int64) time.Duration {
 	return time.Duration(float64(r.took) * float64(bytes) / float64(r.bytes))
 }
 
-// newPartialCopy returns the copy from a source, which has its own folder in dir.
-func newPartialCopy(fs vfs.FS, dir string, id store.Identity, source int) *partialCopy {
-	dir = fs.PathJoin(dir, strconv.Itoa(source))
-	c := store.NewCopy(fs, dir, id)
+// newPartialCopy returns the copy from a source, which has its own folder.
+func newPartialCopy(target *datadir.Store, source int) *partialCopy {
+	dir := target.Dir.FS.PathJoin(target.Dir.Path(datadir.RefillDir), strconv.Itoa(source))
+	c := store.NewCopy(target.Dir.FS, dir, target.Identity)
 	return &partialCopy{Copy: c, source: source, dir: dir, bytes: c.Bytes(), grew: time.Now()}
 }
 
-// findPartialCopy returns the one that an earlier session has left in dir, or nil.
-func findPartialCopy(fs vfs.FS, dir string, id store.Identity) *partialCopy {
-	for _, peer := range raft.Peers(id.Replica) {
-		if c := newPartialCopy(fs, dir, id, peer); c.bytes > 0 {
+// findPartialCopy returns the one that an earlier Refiller has left, or nil.
+func findPartialCopy(target *datadir.Store) *partialCopy {
+	for source := range raft.Size {
+		if c := newPartialCopy(target, source); c.bytes > 0 {
 			return c
 		}
 	}
@@ -80,7 +81,7 @@ func (c *partialCopy) patience() time.Duration {
 	if c == nil {
 		return 0
 	}
-	atWorst := rate{slowestLink, time.Second}.timeFor(c.bytes)
+	atWorst := rate{peer.SlowestLink, time.Second}.timeFor(c.bytes)
 	return min(max(c.rate.timeFor(c.bytes), restartTime), atWorst, bootTime) - time.Since(c.grew)
 }
 
@@ -96,7 +97,7 @@ func (c *partialCopy) order(peers []int) []int {
 	case c.patience() > 0:
 		return []int{c.source}
 	case c != nil && c.bytes > 0 && slices.Contains(peers, c.source):
-		return append([]int{c.source}, slices.DeleteFunc(peers, func(peer int) bool { return peer == c.source })...)
+		return append([]int{c.source}, slices.DeleteFunc(peers, func(slot int) bool { return slot == c.source })...)
 	default:
 		return peers
 	}

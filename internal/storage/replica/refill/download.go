@@ -1,4 +1,4 @@
-package replica
+package refill
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
@@ -20,8 +21,8 @@ const (
 	sizeBytes = 8
 )
 
-// A snapshotRequest asks for part of a snapshot. One for its start makes a new one, which must reach Needed.
-type snapshotRequest struct {
+// A request asks for part of a snapshot. One for its start makes a new one, which must reach Needed.
+type request struct {
 	ID, Needed uint64
 	// Sound refuses a snapshot with known damage. Suspect says that the last copy had damage, in the file Damaged.
 	Sound, Suspect bool
@@ -35,20 +36,15 @@ type snapshotRequest struct {
 // A download reads a peer's snapshot.
 type download struct {
 	ctx     context.Context
-	session *session
-	peer    int
-	request snapshotRequest // whose Offset is that of unread
+	peers   peer.Set
+	source  int
+	onFetch func(bytes int, now Progress)
+	request request // whose Offset is that of unread
 	size    int64
 	unread  []byte
 	// rate is that from the first reply, which may have waited for a flush, to the last.
 	rate  rate
 	first time.Time
-}
-
-// A refillProgress says how far a download is. Its size is 0 while an earlier copy is read again.
-type refillProgress struct {
-	peer       int
-	done, size int64
 }
 
 // from is a store.SnapshotReader.
@@ -77,22 +73,21 @@ func (d *download) Read(p []byte) (int, error) {
 }
 
 func (d *download) fetch() error {
-	s := d.session
-	request, err := json.Marshal(d.request)
+	encoded, err := json.Marshal(d.request)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, snapshotTimeout)
 	defer cancel()
-	reply, err := s.cfg.Network.Call(ctx, s.nodes[d.peer], wire.Snapshot, request)
-	for fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, refillPause) {
-		reply, err = s.cfg.Network.Call(ctx, s.nodes[d.peer], wire.Snapshot, request)
+	reply, err := d.peers.Call(ctx, d.source, wire.Snapshot, encoded)
+	for fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, retryPause) {
+		reply, err = d.peers.Call(ctx, d.source, wire.Snapshot, encoded)
 	}
 	if err != nil {
 		return err
 	}
 	if len(reply) <= sizeBytes {
-		return fault.New(fault.Internal, "%s sent an empty part of a snapshot", s.name(d.peer))
+		return fault.New(fault.Internal, "%s sent an empty part of a snapshot", d.peers.Name(d.source))
 	}
 	d.size, d.unread = int64(binary.LittleEndian.Uint64(reply)), reply[sizeBytes:]
 	if d.first.IsZero() {
@@ -100,7 +95,6 @@ func (d *download) fetch() error {
 	} else {
 		d.rate = rate{d.rate.bytes + int64(len(d.unread)), time.Since(d.first)}
 	}
-	s.fetchedBytes.Add(int64(len(d.unread)))
-	s.refilling.Store(&refillProgress{d.peer, d.request.Offset + int64(len(d.unread)), d.size})
+	d.onFetch(len(d.unread), Progress{d.source, d.request.Offset + int64(len(d.unread)), d.size})
 	return nil
 }

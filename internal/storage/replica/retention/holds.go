@@ -1,4 +1,4 @@
-package replica
+package retention
 
 import (
 	"slices"
@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// holdFor is the running time for which a step of the cutoff only hides its samples.
-	holdFor        = day
+	// HoldFor is the running time for which a step of the cutoff only hides its samples.
+	HoldFor        = day
 	holdCountEvery = 10 * time.Second
 	// holdSaveEvery bounds the running time that a restart forgets of the first hold. It forgets the others.
 	holdSaveEvery = 10 * time.Minute
@@ -47,9 +47,9 @@ func (h *holds) first() wal.Hold {
 	return h.steps[0]
 }
 
-// final returns the time before which all samples have been hidden for holdFor, without a break.
+// final returns the time before which all samples have been hidden for HoldFor, without a break.
 func (h *holds) final(retreat uint64) int64 {
-	if first := h.first(); first.For >= holdFor && first.Retreat == retreat {
+	if first := h.first(); first.For >= HoldFor && first.Retreat == retreat {
 		return first.Cutoff
 	}
 	return series.MinTime

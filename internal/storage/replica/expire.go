@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"context"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/retention"
+)
+
+// dueCutoff returns the cutoff by this replica's own clock and setting.
+func (r *Replica) dueCutoff() int64 { return retention.Due(r.cfg.now(), r.cfg.Topology.Retention) }
+
+// expire makes a leader move the cutoff, or make it final. That comes before any further samples.
+func (s *session) expire() {
+	if s.readiness.caughtUp || s.rounds.current { // a store that replays passes through old cutoffs
+		if err := s.retention.Count(s.now, s.store.Load()); err != nil {
+			s.end(err)
+		}
+	}
+	if !s.rounds.current || s.decided.Pause {
+		return
+	}
+	due := append(make([]int64, 0, raft.Size), s.dueCutoff())
+	for _, peer := range raft.Peers(s.self) {
+		if _, reachable := s.node.Peer(peer); reachable {
+			due = append(due, s.contacts[peer].notes.due)
+		}
+	}
+	if command := s.retention.Next(s.store.Load(), due); command != nil {
+		s.proposeFirst(command)
+	}
+}
+
+// sweep makes a leader drop the series that deletions and retention have left without samples.
+func (s *session) sweep() {
+	source := s.store.Load()
+	if s.sweeping.running || !s.rounds.current || !source.SweepDue() {
+		return
+	}
+	term := s.rounds.term
+	s.start(&s.sweeping, "a sweep", func() error {
+		return source.Sweep(s.ctx, func(ctx context.Context, command []byte) error {
+			return s.proposeOwn(ctx, term, command)
+		})
+	})
+}

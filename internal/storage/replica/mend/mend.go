@@ -1,0 +1,167 @@
+// Package mend repairs the damaged files of a replica's store from its peers, and supplies the peers' mends.
+// The store rewrites the files. This package decides when, remembers the damage, and carries the pages.
+package mend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// Config is what a Mender needs.
+type Config struct {
+	Store  *datadir.Store
+	Ledger *flow.Ledger
+	Log    *slog.Logger
+	// PageBytes is how much is asked for at once.
+	PageBytes int
+
+	// Sources returns the stores that one attempt asks.
+	Sources func() []store.Peer
+	// Guard runs an attempt, and may cancel it.
+	Guard func(attempt func(context.Context) error) error
+	// HasLost is that of store.MendOptions.
+	HasLost func() bool
+	// OnAttempt is called with the result of each. After store.ErrOutOfStep, only a refill can mend the store.
+	OnAttempt func(error)
+}
+
+// A Mender mends the damage that a store knows of. Any goroutine may use it.
+type Mender struct {
+	cfg                Config
+	mending, recording *chore
+	record             record
+
+	// failure is why the last attempt has left damage, if it has.
+	failure atomic.Pointer[error]
+	// acceptLoss lets the next attempt give up what no peer can supply. It stays set until that has ended.
+	acceptLoss atomic.Bool
+}
+
+// New returns a Mender. The store need not be open yet.
+func New(cfg Config) *Mender {
+	return &Mender{
+		cfg: cfg, record: record{store: cfg.Store},
+		mending: newChore("mending", cfg.Log), recording: newChore("noting the damaged files", cfg.Log),
+	}
+}
+
+// Recall tells a store that has just been opened of the damage that was known before. It comes before Run.
+func (m *Mender) Recall() {
+	m.record.recall()
+	m.recording.ask() // a damaged file may be gone by now
+}
+
+// Run mends, and keeps the list of damaged files, until ctx ends.
+func (m *Mender) Run(ctx context.Context) {
+	var chores sync.WaitGroup
+	chores.Go(func() { m.recording.run(ctx, m.record.save) })
+	m.mending.run(ctx, func() error { return m.attempt(ctx) })
+	chores.Wait()
+}
+
+// Notice says that the store has found damage, or has been replaced.
+func (m *Mender) Notice() {
+	m.mending.ask()
+	m.recording.ask()
+}
+
+// AcceptLoss has the next attempt begin at once, and give up what no peer can supply.
+func (m *Mender) AcceptLoss() {
+	m.acceptLoss.Store(true)
+	m.mending.hurry()
+}
+
+// IsAcceptingLoss reports whether that attempt has yet to end.
+func (m *Mender) IsAcceptingLoss() bool { return m.acceptLoss.Load() }
+
+// IsBusy reports whether there may be damage that is not mended yet.
+func (m *Mender) IsBusy() bool { return m.mending.isPending() }
+
+// Failure returns why the last attempt has left damage, or nil.
+func (m *Mender) Failure() error {
+	if failure := m.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Fail sets Failure, until the next attempt has ended.
+func (m *Mender) Fail(err error) { m.failure.Store(&err) }
+
+// LacksRoom reports whether the last attempt has failed for that.
+func (m *Mender) LacksRoom() bool { return errors.Is(m.Failure(), store.ErrFull) }
+
+// Unmendable says why the store has damage that the last attempt could not mend, unless that is being given up.
+func (m *Mender) Unmendable() string {
+	failure := m.Failure()
+	if failure == nil || m.acceptLoss.Load() || m.cfg.Store.Load().Stats().DamagedFiles == 0 {
+		return ""
+	}
+	first, _, _ := strings.Cut(failure.Error(), "\n")
+	return first
+}
+
+// CheckWrite refuses a write that repeats samples which the last attempt has left damaged. Perhaps nobody could
+// apply it, and all later entries would wait, also the deletion that ends the damage.
+// The error is store.ErrCorrupt if the fault is this replica's own, so that another could take the write.
+func (m *Mender) CheckWrite(command []byte) error {
+	failure := m.Failure()
+	if failure == nil {
+		return nil
+	}
+	item, err := m.cfg.Store.Load().CheckComparable(command)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return nil
+	}
+	const format = "the write repeats or spans samples that are damaged, and that %s; see `sluice status`: %v"
+	switch _, isLost := errors.AsType[*store.LossError](failure); {
+	case isLost:
+		return wire.RefuseItem(item, fmt.Sprintf(format, "no peer can supply", err))
+	case errors.Is(failure, store.ErrFull):
+		return wire.RefuseItem(item, fmt.Sprintf(format, "the disk has no room to mend", err))
+	default:
+		return err
+	}
+}
+
+func (m *Mender) attempt(ctx context.Context) error {
+	began, acceptLoss := time.Now(), m.acceptLoss.Load()
+	err := m.cfg.Guard(func(ctx context.Context) error { return m.mendAll(ctx, acceptLoss) })
+	m.recording.ask()
+	if err == nil {
+		m.failure.Store(nil)
+		m.acceptLoss.Store(false)
+		m.cfg.OnAttempt(err)
+		return nil
+	}
+	if m.Fail(err); acceptLoss {
+		m.acceptLoss.Store(false)
+	}
+	m.cfg.OnAttempt(err)
+	timing.Sleep(ctx, min(time.Since(began), maxPause)) // a failed attempt may have copied most of a large file
+	return err
+}
+
+func (m *Mender) mendAll(ctx context.Context, acceptLoss bool) error {
+	damaged := m.cfg.Store.Load()
+	memory, err := m.cfg.Ledger.Await(ctx, flow.Background, damaged.MendBytes()+2*int64(m.cfg.PageBytes))
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	return damaged.Mend(ctx, store.MendOptions{
+		Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, AcceptLoss: acceptLoss, HasLost: m.cfg.HasLost,
+	})
+}

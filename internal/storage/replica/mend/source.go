@@ -1,0 +1,75 @@
+package mend
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// SupplyTimeout bounds a call for one page of a damaged range.
+const SupplyTimeout = 30 * time.Second
+
+// A Source is the store of another replica, over the network.
+type Source struct {
+	Peers peer.Set
+	Slot  int
+	// Fetched counts the bytes that have come.
+	Fetched *atomic.Int64
+	// CommitOf asks a peer how far it has committed.
+	CommitOf func(ctx context.Context, slot int) (uint64, error)
+}
+
+// Supply implements store.Peer.
+func (s Source) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	if err := s.Peers.Check(s.Slot); err != nil {
+		return store.Page{}, s.Named(err)
+	}
+	page, err := s.Fetch(ctx, w, bytes, LossClaim{})
+	return page, s.Named(err)
+}
+
+// Named has an error, if there is one, begin with the peer's name.
+func (s Source) Named(err error) error {
+	if name := s.Peers.Name(s.Slot); err != nil && !strings.HasPrefix(err.Error(), name) {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return err
+}
+
+// Fetch is Supply for a caller that has checked the peer.
+func (s Source) Fetch(ctx context.Context, w store.Want, bytes int, claim LossClaim) (page store.Page, _ error) {
+	defer func() { s.Fetched.Add(int64(len(page.Records))) }()
+	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, LossClaim: claim}
+	reply, err := peer.Ask(ctx, s.Peers, s.Slot, wire.Supply, req, SupplyTimeout)
+	if err != nil && fault.From(err).Damaged {
+		return store.Page{}, peerDamage{err}
+	}
+	if err != nil {
+		return store.Page{}, err
+	}
+	if first, records, err := stream.Cut(reply); err == nil && first.Kind() == stream.Edit {
+		return store.Page{Records: records, Reach: first.EditIndex()}, nil
+	}
+	if string(reply) == outOfStepReply {
+		return store.Page{}, store.ErrOutOfStep
+	}
+	if !w.AnyEdit {
+		return store.Page{Records: reply}, nil
+	}
+	// A peer that has ignored AnyEdit does not say how far it had applied. That is no further than it has committed by now.
+	commit, err := s.CommitOf(ctx, s.Slot)
+	return store.Page{Records: reply, Reach: commit}, err
+}
+
+// peerDamage is the answer of a peer that cannot read the samples either, as the asking store sees it.
+type peerDamage struct{ error }
+
+func (peerDamage) Is(target error) bool { return target == store.ErrCorrupt }

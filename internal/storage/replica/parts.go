@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/refill"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// stepTimeout is how long a replica waits to apply an entry that its peer has, before it says that it is behind.
+const stepTimeout = time.Second
+
+// parts look after a session's store. None of them knows the session, the log or the Raft node.
+type parts struct {
+	store    *datadir.Store
+	applier  *apply.Applier
+	refiller *refill.Refiller
+	lender   *refill.Lender
+	mender   *mend.Mender
+	supplier *mend.Supplier
+	scrubber *scrub.Files
+	comparer *scrub.Comparer
+}
+
+// newParts makes a session's parts, and joins them to each other. It opens nothing.
+func newParts(s *session) (p parts, err error) {
+	if p.store, err = newStore(s); err != nil {
+		return parts{}, err
+	}
+	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() {
+		s.checked.Store(new(s.cfg.now()))
+		// The replica has all that the folder may hold. After an override nobody can know what is missing.
+		if s.view.Load().caughtUp && !s.hasHadOverride() && s.store.Load().Stats().DamagedFiles == 0 {
+			s.dir.Discard(datadir.DamagedDir)
+		}
+	})
+	p.comparer = &scrub.Comparer{
+		Store: p.store, Peers: s.peers, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
+		StoreAt: s.storeAt, CountLosses: s.countLosses, IsEnabled: func() bool { return s.uses(version3) },
+		CheckReady: func() error {
+			if !s.isReady() {
+				return s.notReady()
+			}
+			return nil
+		},
+	}
+	p.mender, p.supplier = newMending(s, p.store)
+	p.refiller, p.lender = newRefilling(s, p.store)
+	p.applier = apply.New(apply.Config{
+		Store: p.store, Refiller: p.refiller, Log: s.cfg.Log, IsReady: s.isReady,
+		OnChange: func() {
+			s.changed.fire()
+			s.wakeLoop()
+		},
+		HasMissedLoss: s.hasMissedLoss, RefusedAhead: s.refusedAhead, OnApplied: s.noteRefused,
+	})
+	return p, nil
+}
+
+func newStore(s *session) (*datadir.Store, error) {
+	cfg := &s.cfg
+	selectors, err := selector.Parse(cfg.Topology.Colocate...)
+	if err != nil {
+		return nil, err
+	}
+	colocate, err := selector.Compile(selectors)
+	if err != nil {
+		return nil, err
+	}
+	return &datadir.Store{
+		Dir: s.dir, Identity: identity(cfg.Topology, cfg.Self), OnCorrupt: s.noteDamage,
+		Options: store.Options{
+			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log, Colocate: colocate,
+			OnDurable: s.wakeLoop, Version3: func() bool { return s.uses(version3) }, Replicated: s.replicated,
+			OnDamage: func(error) {
+				s.damages.Add(1) // the store has logged it
+				s.mender.Notice()
+				s.wakeLoop()
+			},
+		},
+	}, nil
+}
+
+func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) {
+	mender := mend.New(mend.Config{
+		Store: held, Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
+		Guard:   func(attempt func(context.Context) error) error { return s.borrow(&s.borrowers.mend, attempt) },
+		HasLost: func() bool { return s.countLosses() > 0 },
+		OnAttempt: func(err error) {
+			if err != nil {
+				s.applier.SetNeedsCopy(errors.Is(err, store.ErrOutOfStep))
+			}
+			s.wakeLoop()
+		},
+		Sources: func() (sources []store.Peer) {
+			for _, slot := range raft.Peers(s.self) {
+				source := mend.Source{Peers: s.peers, Slot: slot, Fetched: &s.fetchedBytes, CommitOf: s.askCommit}
+				sources = append(sources, s.withLosses(source))
+			}
+			return sources
+		},
+	})
+	return mender, &mend.Supplier{
+		Ledger: s.cfg.Ledger, PageBytes: s.cfg.limits.batchBytes, StoreAt: s.storeAt,
+		AllowsAnyEdit: func() bool { return s.uses(version3) },
+		CountLosses:   s.countLosses, MarkLoss: s.markLoss, OnWitness: func() { s.losses.witnessed.Store(true) },
+	}
+}
+
+func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Lender) {
+	refiller := refill.New(refill.Config{
+		Store: held, Peers: s.peers, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
+		BatchBytes: s.cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: s.cfg.random,
+		Guard:      func(attempt func(context.Context) error) error { return s.borrow(&s.borrowers.refill, attempt) },
+		Replicated: s.replicated, HasLost: s.hasHadOverride, OnCopied: s.markCopy,
+		OnReplaced: func(err error) {
+			if err != nil {
+				s.end(err)
+				return
+			}
+			s.recallLoss()
+			s.forgetRefused()
+			s.mender.Notice() // damage that the store reported as it opened may have been looked for in the old one
+			s.scrubber.Hurry()
+			s.wakeLoop()
+		},
+	})
+	return refiller, &refill.Lender{
+		Store: held, Ledger: s.cfg.Ledger, BatchBytes: s.cfg.limits.batchBytes, HasLost: s.hasHadOverride,
+		HasLostLog: func() bool { return s.view.Load().Lost }, Scrub: func() { s.scrubber.Hurry() },
+	}
+}
+
+// replicated returns the last entry that both peers are known to have. Only a later one can be missing from what they supply.
+func (s *session) replicated() uint64 {
+	if v := s.view.Load(); v != nil {
+		return v.bothCommit
+	}
+	return 0
+}
+
+// storeAt waits briefly until the store has applied an entry, unless it is stuck. It returns the store either way.
+func (s *session) storeAt(ctx context.Context, index uint64) *store.Store {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	_ = s.await(ctx, func() bool {
+		return s.store.Load().Applied() >= index || s.applier.Failure() != nil || s.view.Load().HasDoubtfulStore()
+	})
+	return s.store.Load()
+}

@@ -1,0 +1,224 @@
+// Package refill copies a peer's store in place of a replica's own, and lends the snapshots for that.
+//
+// A replica that needs entries which no log holds any more copies a snapshot of one peer's store.
+// So what was deleted meanwhile is gone from it too. The peer keeps the entries after the snapshot.
+//
+// The old store may hold the last good copy of a range that is damaged on the peer. So it gives way only to a
+// snapshot whose every byte has been checked, and supplies the peer's mend meanwhile. An empty store has nothing
+// to lose: it takes any copy, knows which files of it are damaged, and mends those from the third replica.
+package refill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// A failed refill is tried again after retryPause, or after fullPause if the disk had no room.
+const retryPause, fullPause = 200 * time.Millisecond, 2 * time.Second
+
+// ErrNoSource says that a refill had no peer to ask.
+var ErrNoSource = errors.New("no peer's store can be copied")
+
+// Config is what a Refiller needs. It needs no log, and no Raft node.
+type Config struct {
+	Store  *datadir.Store
+	Peers  peer.Set
+	Ledger *flow.Ledger
+	Log    *slog.Logger
+	// BatchBytes is how much is asked for at once. Fetched counts what has come.
+	BatchBytes int
+	Fetched    *atomic.Int64
+	Random     func() uint64
+
+	// Guard runs an attempt with one peer, and may cancel it.
+	Guard func(attempt func(context.Context) error) error
+	// Replicated returns the last entry that two other replicas are known to have.
+	Replicated func() uint64
+	// HasLost reports whether the shard has ever given up data, which a store that was set aside may still hold.
+	HasLost func() bool
+	// OnCopied is called with a complete copy, before that becomes the store.
+	OnCopied func(source int, dir string)
+	// OnReplaced is called with the result of datadir.Store.Replace.
+	OnReplaced func(error)
+}
+
+// A Refiller replaces a replica's store. It is for one goroutine, but any may call Progress.
+type Refiller struct {
+	cfg      Config
+	dir      datadir.Dir
+	progress atomic.Pointer[Progress]
+
+	// copy is nil if nothing has been fetched.
+	copy *partialCopy
+	// damaged is the file of each peer's last snapshot that did not match its checksum, if one did not.
+	damaged [raft.Size]tree.Extent
+	// tidy says that the disk is known to hold no copy.
+	tidy bool
+}
+
+// Progress says how far a copy is, in bytes. Its Size is 0 while an earlier copy is read again.
+type Progress struct {
+	Source     int
+	Done, Size int64
+}
+
+// New returns a Refiller, which resumes any copy that it finds.
+func New(cfg Config) *Refiller { return &Refiller{cfg: cfg, dir: cfg.Store.Dir} }
+
+// Progress returns that of the attempt under way, or nil.
+func (r *Refiller) Progress() *Progress { return r.progress.Load() }
+
+// Refill makes one attempt with each peer that is worth it, for a store that has applied the entry needed.
+// After a failure, the caller waits for Pause before it tries again.
+func (r *Refiller) Refill(needed uint64) error {
+	if r.copy == nil && !r.tidy {
+		r.copy = findPartialCopy(r.cfg.Store)
+	}
+	sources := r.copy.order(r.cfg.Peers.Sources())
+	if len(sources) == 0 {
+		return ErrNoSource
+	}
+	var failures error
+	for _, source := range sources {
+		err := r.cfg.Guard(func(ctx context.Context) error { return r.from(ctx, source, needed) })
+		r.progress.Store(nil)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("copying from %s: %w", r.cfg.Peers.Name(source), err))
+		if r.copy.patience() > 0 {
+			return r.copy.explainWait(failures)
+		}
+	}
+	return failures
+}
+
+// Pause returns how long to wait after a Refill that has failed.
+func Pause(failure error) time.Duration {
+	if errors.Is(failure, store.ErrFull) {
+		return fullPause
+	}
+	return retryPause
+}
+
+// MayHoldCopy reports whether there may be anything for DropCopy to delete.
+func (r *Refiller) MayHoldCopy() bool { return !r.tidy }
+
+// DropCopy deletes what has been copied.
+func (r *Refiller) DropCopy() {
+	r.dir.Discard(datadir.RefillDir)
+	r.copy, r.tidy = nil, true
+}
+
+func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
+	if err := r.cfg.Peers.Check(source); err != nil {
+		return err
+	}
+	memory, err := r.cfg.Ledger.Await(ctx, flow.Background, int64(r.cfg.BatchBytes))
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	resumes := r.copy != nil && r.copy.source == source
+	if resumes { // before there is a snapshot, which the peer would drop meanwhile
+		r.progress.Store(&Progress{Source: source, Done: r.copy.bytes})
+		if err := r.copy.Resume(ctx); err != nil {
+			return err
+		}
+	}
+	from := &download{ctx: ctx, peers: r.cfg.Peers, source: source, onFetch: r.noteFetch, request: request{
+		ID: r.cfg.Random(), Needed: needed, Bytes: r.cfg.BatchBytes,
+		Sound: r.cfg.Store.Load().Stats().Series > 0, Suspect: r.damaged[source].Size > 0, Damaged: r.damaged[source],
+	}}
+	r.damaged[source] = tree.Extent{}
+	if err := from.fetch(); err != nil {
+		return err
+	}
+	if !resumes {
+		r.DropCopy()
+		r.copy, r.tidy = newPartialCopy(r.cfg.Store, source), false
+	}
+	r.cfg.Log.Info("refilling the store", "from", r.cfg.Peers.Name(source), "bytes", from.size, "kept", r.copy.bytes)
+
+	err = r.copy.fill(from)
+	if errors.Is(err, store.ErrFull) {
+		err = errors.Join(err, r.makeRoom(from))
+	}
+	if damage, ok := errors.AsType[*store.DamagedCopyError](err); ok {
+		r.damaged[source] = damage.File
+	}
+	if err != nil {
+		return err
+	}
+	r.cfg.OnCopied(source, r.copy.dir)
+	err = r.replaceStore(r.copy.dir)
+	r.DropCopy()
+	if err == nil {
+		r.cfg.Log.Info("refilled the store", "index", r.cfg.Store.Load().Applied())
+	}
+	return err
+}
+
+func (r *Refiller) noteFetch(bytes int, now Progress) {
+	r.cfg.Fetched.Add(int64(bytes))
+	r.progress.Store(&now)
+}
+
+func (r *Refiller) replaceStore(path string) error {
+	err := r.cfg.Store.Replace(path)
+	r.cfg.OnReplaced(err)
+	return err
+}
+
+// makeRoom deletes a store that could not be opened, or else the one that is to be replaced.
+// Either may hold the last good copy of something, so it first reads the peer's whole snapshot.
+func (r *Refiller) makeRoom(from *download) error {
+	setAside := r.damagedStores()
+	if len(setAside) == 0 && !r.storeIsInTheWay(from.size-r.copy.bytes) {
+		return nil
+	}
+	if len(setAside) == 0 && r.cfg.Replicated() < r.cfg.Store.Load().Applied() {
+		return errors.New("the old store stays, since one peer lacks some of it") // and the other's disk may go bad
+	}
+	from.request.Whole, from.unread = len(setAside) > 0, nil // a store that is new or behind knows of no override of damage
+	if err := r.copy.Verify(from.from); err != nil {
+		return err
+	}
+	if len(setAside) > 0 {
+		r.cfg.Log.Warn("the disk has no room for a copy, and the peer's store is whole, so one that was set aside goes", "folder", setAside[0])
+		r.dir.Discard(setAside[0])
+		return nil
+	}
+	r.cfg.Log.Warn("the disk has no room for two stores, and the peer's is whole, so the old one goes before the copy")
+	return r.replaceStore("")
+}
+
+// damagedStores lists the stores that could not be opened. After a loss they may hold what no peer has, so they don't count.
+func (r *Refiller) damagedStores() (folders []string) {
+	names, _ := r.dir.FS.List(r.dir.Path(datadir.DamagedDir)) // usually there is no such folder
+	for _, name := range names {
+		if strings.HasPrefix(name, datadir.StoreDir) && !r.cfg.HasLost() {
+			folders = append(folders, r.dir.FS.PathJoin(datadir.DamagedDir, name))
+		}
+	}
+	return folders
+}
+
+// storeIsInTheWay reports whether so many more bytes would fit the disk without the store.
+func (r *Refiller) storeIsInTheWay(bytes int64) bool {
+	stats := r.cfg.Store.Load().Stats()
+	usage, err := r.dir.FS.GetDiskUsage(r.dir.Root)
+	return err == nil && stats.Files > 0 && int64(usage.AvailBytes)+stats.DiskBytes > bytes
+}

@@ -1,0 +1,85 @@
+// Package scrub looks for damage while the peers can still mend it. A Files checks the store's checksums,
+// a Comparer compares its samples with the peers', and a Log reads the log again.
+package scrub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// Every Step, the scrub checks stepBytes of the files. It begins or resumes a pass at each
+// start, and then rests restPerPass times as long as the pass took, within the bounds below.
+const (
+	Step             = time.Second
+	stepBytes        = 8 << 20
+	restPerPass      = 60
+	MinRest, maxRest = time.Minute, 24 * time.Hour
+)
+
+// These notes keep a filePass and a comparison. They are not synced: without one, a pass begins again.
+const filesNote, compareNote = "scrub", "compare"
+
+// A filePass checks all files against their checksums.
+type filePass struct {
+	Steps int
+	Files store.ScrubProgress
+}
+
+// Files goes over the files of a store again and again. The store reports the damage that it meets.
+type Files struct {
+	store   *datadir.Store
+	log     *slog.Logger
+	onPass  func()
+	hurried chan struct{}
+}
+
+// NewFiles returns a scrub that calls onPass whenever it has checked the whole store.
+func NewFiles(held *datadir.Store, log *slog.Logger, onPass func()) *Files {
+	return &Files{store: held, log: log, onPass: onPass, hurried: make(chan struct{}, 1)}
+}
+
+// Hurry ends the scrub's rest. Any goroutine may call it.
+func (f *Files) Hurry() { flow.Signal(f.hurried) }
+
+// Run scrubs until ctx ends.
+func (f *Files) Run(ctx context.Context) {
+	source := f.store.Load()
+	pass := datadir.ReadNote[filePass](f.store.Dir, filesNote)
+	source.ResumeScrub(pass.Files)
+	pass.Files.Damaged = nil
+	for pause := Step; ; {
+		select {
+		case <-time.After(pause):
+		case <-f.hurried:
+		case <-ctx.Done():
+			return
+		}
+		if current := f.store.Load(); current != source { // after a refill
+			source, pass = current, filePass{}
+		}
+		finished, err := source.Scrub(ctx, stepBytes)
+		began := pass.Steps > 0
+		pause, pass.Steps = Step, pass.Steps+1
+		switch {
+		case errors.Is(err, store.ErrClosed), ctx.Err() != nil:
+			continue
+		case err != nil:
+			f.log.Warn("the scrub has failed, and will go on", "error", err)
+			pause = MinRest
+		case finished:
+			f.onPass()
+			pause = min(max(time.Duration(pass.Steps)*restPerPass*Step, MinRest), maxRest)
+			pass = filePass{}
+		}
+		if began || !finished { // a small store is done in one step, and has nothing to remember
+			pass.Files.Position = source.ScrubProgress().Position // package mend records the damage
+			f.store.Dir.JotNote(filesNote, &pass)
+		}
+	}
+}
