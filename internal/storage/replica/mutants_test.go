@@ -283,7 +283,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"branch: leaps travel only with a base": {"TestADiskWithAnOverrideHaltsAShardThatHasGoneBackToCopies", "peers.go",
 			" && e.Override.Term == 0 {", " {"},
 		"a refused certificate counts as gone": {"TestAnOverrideGivesUpNoPeerThatRefusesALink", "../../link/wire/admin.go",
-			"transport.IsCertificateRefused(err)", "transport.IsCertificateRefused(nil)"},
+			" fault.CertificateRefused,", ""},
 		"a busy peer counts as gone": {"TestAnOverrideGivesUpNoPeerThatRefusesALink", "../../link/wire/admin.go",
 			" || fault.Is(err, fault.MemoryBudget)", ""},
 		"one replica's word fences a peer": {"TestAStopFencesNoPeerThatTheOtherReplicaReaches", "leadership/election.go",
