@@ -66,6 +66,8 @@ it is partial. The output has its final name only once it is verified.`,
 		"`labels` that get a column each in parquet, arrow and csv")
 	flags.BoolVar(&job.PlainValues, "plain-values", false,
 		"write parquet that fastparquet and Spark 3.3 to 4.1 can read; takes more CPU")
+	flags.IntVar(&job.Layout.GroupRows, "row-group-rows", 0,
+		"`rows` of a parquet row group; small ones let readers of a few series skip more (default about a million)")
 	flags.IntVar(&job.NativeVersion, "native-version", 0,
 		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 2)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")

@@ -30,6 +30,7 @@ type Manifest struct {
 	Query        Query          `json:"query"`
 	LabelColumns []string       `json:"label_columns,omitempty"`
 	PlainValues  bool           `json:"plain_values,omitempty"`
+	Layout       table.Layout   `json:"layout,omitzero"`
 	Trailer      result.Trailer `json:"trailer"`
 	Files        []table.File   `json:"files"`
 	// BeganMillis is Began to the millisecond, which orders backups that began in the same second.

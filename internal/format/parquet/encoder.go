@@ -30,6 +30,10 @@ const (
 type Encoder struct {
 	labelColumns table.Columns
 	blockSamples int
+	micros       bool
+	scaledTimes  []int64 // scratch space
+	// labelBoundsOnly is for SmallGroups.
+	labelBoundsOnly bool
 	// text counts the bytes of the block's series, up to maxText.
 	text, maxText int
 	json          []byte // scratch space
@@ -56,7 +60,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 		e.promoted[i].known = make(map[string]uint32)
 		e.columns = append(e.columns, &e.promoted[i].column)
 	}
-	for i, element := range newSchema(labelColumns)[1:] {
+	for i, element := range newSchema(labelColumns, table.Layout{})[1:] {
 		e.columns[i].element, e.columns[i].codec = element, format.Snappy
 	}
 	e.values.codec, e.stale.codec = format.Zstd, format.Zstd
@@ -69,6 +73,9 @@ func NewPlainEncoder(labelColumns table.Columns) *Encoder {
 	e.values.plain = newZstdEncoder()
 	return e
 }
+
+// UseMicros makes a new Encoder write timestamps in microseconds.
+func (e *Encoder) UseMicros() { e.micros = true }
 
 // Limit makes a new Encoder end its blocks so that it never holds more than EncoderBytes(blockSamples).
 func (e *Encoder) Limit(blockSamples int) {
@@ -104,11 +111,28 @@ func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 		e.labels.addEntry(e.json)
 		e.text += len(e.json) + len(key) + seriesBytes*(2+len(e.promoted))
 	}
+	if e.micros {
+		e.toMicros(&s)
+	}
 	e.times.add(&s)
 	e.values.add(&s, values)
 	if e.values.mayHoldNaN(s.Scale) {
 		e.stale.mark(e.runs.Rows()-s.Len(), values)
 	}
+}
+
+// toMicros leaves the decoder's times as they are.
+func (e *Encoder) toMicros(s *chunk.Scaled) {
+	const perMilli = 1000
+	s.First, s.Step = s.First*perMilli, s.Step*perMilli
+	if s.Times == nil {
+		return
+	}
+	e.scaledTimes = append(e.scaledTimes[:0], s.Times...)
+	for i := range e.scaledTimes {
+		e.scaledTimes[i] *= perMilli
+	}
+	s.Times = e.scaledTimes
 }
 
 // Full reports whether the block must be flushed before more is added.
@@ -163,6 +187,9 @@ func (e *Encoder) assemble() []byte {
 		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
 		group.TotalByteSize += metadata.TotalUncompressedSize
 		group.TotalCompressedSize += metadata.TotalCompressedSize
+	}
+	if e.labelBoundsOnly {
+		keepLabelBounds(group.Columns)
 	}
 	return appendFooter(block, &group)
 }

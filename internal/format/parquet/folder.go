@@ -20,6 +20,8 @@ const Extension = ".parquet"
 type Folder struct {
 	// Suffix follows the Extension in the names of new parts.
 	Suffix string
+	// Layout is that of the blocks.
+	Layout table.Layout
 
 	dir, prefix string
 	columns     table.Columns
@@ -100,7 +102,7 @@ func (f *Folder) begin() error {
 		return err
 	}
 	f.next++
-	f.part = &part{NewWriter(file, f.columns), file}
+	f.part = &part{NewWriter(file, f.columns, f.Layout), file}
 	return nil
 }
 

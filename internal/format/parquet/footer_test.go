@@ -18,7 +18,7 @@ import (
 // footerOf writes a row group for each series, and returns the footer as the library reads it.
 func footerOf(t *testing.T, e *Encoder, groups ...chunk.Samples) *format.FileMetaData {
 	var out bytes.Buffer
-	w := NewWriter(&out, e.labelColumns)
+	w := NewWriter(&out, e.labelColumns, table.Layout{})
 	for _, s := range groups {
 		add(t, e, series.Key("a\x00b\x00"), s)
 		if err := w.Add(e.Flush()); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/parquet-go/bitpack/unsafecast"
 
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -86,7 +87,7 @@ func addRandom(t *testing.T, e *Encoder, r *rand.Rand, rows int, all *chunk.Samp
 func randomFile(t *testing.T, e *Encoder, seed uint64, groups int) (content []byte, all chunk.Samples) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	var file bytes.Buffer
-	w := NewWriter(&file, nil)
+	w := NewWriter(&file, nil, table.Layout{})
 	for range groups {
 		addRandom(t, e, r, 1+r.IntN(3*indexPageRows>>(r.IntN(2)*r.IntN(12))), &all)
 		if err := w.Add(e.Flush()); err != nil {

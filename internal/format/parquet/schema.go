@@ -22,8 +22,8 @@ const createdBy = "sluice version 1.0.0"
 
 var le = binary.LittleEndian
 
-// newSchema returns the root, and then the columns in order.
-func newSchema(columns table.Columns) []format.SchemaElement {
+// newSchema returns the root, and then the columns in order. A column's field id is its place, from 1.
+func newSchema(columns table.Columns, layout table.Layout) []format.SchemaElement {
 	leaf := func(name string, kind format.Type) format.SchemaElement {
 		return format.SchemaElement{Name: name, Type: thrift.New(kind), RepetitionType: thrift.New(format.Required)}
 	}
@@ -34,10 +34,12 @@ func newSchema(columns table.Columns) []format.SchemaElement {
 		return e
 	}
 	timestamp := leaf(table.Timestamp, format.Int64)
-	timestamp.ConvertedType = thrift.New(deprecated.TimestampMillis)
-	timestamp.LogicalType.Value = &format.TimestampType{
-		IsAdjustedToUTC: true, Unit: format.TimeUnit{Value: &format.MilliSeconds{}},
+	converted, unit := deprecated.TimestampMillis, format.TimeUnit{Value: &format.MilliSeconds{}}
+	if layout.Micros {
+		converted, unit = deprecated.TimestampMicros, format.TimeUnit{Value: &format.MicroSeconds{}}
 	}
+	timestamp.ConvertedType = thrift.New(converted)
+	timestamp.LogicalType.Value = &format.TimestampType{IsAdjustedToUTC: true, Unit: unit}
 
 	schema := []format.SchemaElement{
 		{Name: "sample", NumChildren: thrift.New(int32(len(columns.Names())))},
@@ -49,6 +51,9 @@ func newSchema(columns table.Columns) []format.SchemaElement {
 	}
 	for _, label := range columns {
 		schema = append(schema, text(label, format.Optional))
+	}
+	for id := 1; id < len(schema); id++ {
+		schema[id].FieldID = int32(id)
 	}
 	return schema
 }

@@ -26,8 +26,8 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer that has written nothing yet.
-func NewWriter(out io.Writer, columns table.Columns) *Writer {
-	schema := newSchema(columns)
+func NewWriter(out io.Writer, columns table.Columns, layout table.Layout) *Writer {
+	schema := newSchema(columns, layout)
 	return &Writer{out: out, metadata: format.FileMetaData{
 		Version: 1, // which the format asks of every writer, whatever features it uses
 		Schema:  schema, CreatedBy: createdBy,
@@ -36,7 +36,7 @@ func NewWriter(out io.Writer, columns table.Columns) *Writer {
 	}}
 }
 
-// Add appends a block, which must not be empty.
+// Add appends a block, which must not be empty, or several that lie end to end.
 func (w *Writer) Add(block []byte) error {
 	end := len(block) - 4
 	start := end - int(le.Uint32(block[end:]))
@@ -45,7 +45,12 @@ func (w *Writer) Add(block []byte) error {
 	if err := thrift.Unmarshal(new(thrift.CompactProtocol), slices.Clone(block[start:end]), &group); err != nil {
 		return err
 	}
-	if err := w.begin(); err != nil {
+	before, pages := block[:start-int(group.TotalCompressedSize)], block[start-int(group.TotalCompressedSize):start]
+	err := w.begin()
+	if err == nil && len(before) > 0 {
+		err = w.Add(before)
+	}
+	if err != nil {
 		return err
 	}
 	group.FileOffset, group.Ordinal = w.size, int16(len(w.metadata.RowGroups))
@@ -63,7 +68,7 @@ func (w *Writer) Add(block []byte) error {
 	// Beside the structs there are the bytes that they point into, and Finish makes more copies.
 	const columnBytes, copies = 640, 4
 	w.footerBytes += columnBytes*len(group.Columns) + copies*(end-start)
-	return w.write(block[:start])
+	return w.write(pages)
 }
 
 // Size returns the bytes that were written.

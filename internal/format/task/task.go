@@ -72,6 +72,7 @@ type Task struct {
 	State        result.State `json:"state"`
 	LabelColumns []string     `json:"label_columns,omitempty"`
 	PlainValues  bool         `json:"plain_values,omitempty"`
+	Layout       table.Layout `json:"layout,omitzero"`
 	// Trailers says that the store checks a CRC after each part. A worker that does not know the field sends MD5s.
 	Trailers bool `json:"trailers,omitempty"`
 	// Patience is how long the worker tries a store that fails.
@@ -89,6 +90,8 @@ type Outcome struct {
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`
+	// Layout is the one that the file has. A worker of release fd531f7c ignores the task's.
+	Layout table.Layout `json:"layout,omitzero"`
 	// ZoneDigest is that of the calendar which the task has followed, if any. Earlier releases give none.
 	ZoneDigest string `json:"tz_digest,omitempty"`
 }

@@ -127,7 +127,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 		attempt: a, route: d.router.To(a.worker.Name), query: d.Query, cutoff: d.cutoff, index: index, file: lane.Files,
 		task: task.Task{
 			Job: d.ID, ID: rand.Text(), Name: fmt.Sprintf("range %d of %d", index+1, len(d.ranges)),
-			State: lane.State.Clone(), LabelColumns: d.LabelColumns, PlainValues: d.PlainValues,
+			State: lane.State.Clone(), LabelColumns: d.LabelColumns, PlainValues: d.PlainValues, Layout: d.Layout,
 			Patience: d.Client.RetryFor(),
 		},
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -24,6 +25,7 @@ type Job struct {
 
 	LabelColumns []string
 	PlainValues  bool
+	Layout       table.Layout
 
 	Notify func(message string)
 	// Progress is told what the finished files and the leading attempts hold together.

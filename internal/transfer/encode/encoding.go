@@ -66,19 +66,19 @@ func Arrow(columns table.Columns) Encoding {
 }
 
 // Parquet makes row groups.
-func Parquet(columns table.Columns, plainValues bool) Encoding {
+func Parquet(columns table.Columns, plainValues bool, layout table.Layout) Encoding {
 	return inRows(columns, parquet.BlockSamples, func() (rows, adder) {
-		return fromIntegers(newParquetEncoder(columns, plainValues))
+		return fromIntegers(newParquetEncoder(columns, plainValues), layout, parquet.BlockSamples)
 	})
 }
 
 // BoundedParquet is Parquet for a server, which must know its memory: an Encoder
 // holds parquet.EncoderBytes(blockSamples), and a batch ends after batchBytes.
-func BoundedParquet(columns table.Columns, plainValues bool, blockSamples, batchBytes int) Encoding {
+func BoundedParquet(columns table.Columns, plainValues bool, layout table.Layout, blockSamples, batchBytes int) Encoding {
 	e := inRows(columns, blockSamples, func() (rows, adder) {
 		encoder := newParquetEncoder(columns, plainValues)
 		encoder.Limit(blockSamples)
-		return fromIntegers(encoder)
+		return fromIntegers(encoder, layout, blockSamples)
 	})
 	e.Batch.Bytes, e.Batch.KeyBytes, e.batchRoom = batchBytes, blockSamples/4, batchBytes
 	return e
@@ -130,7 +130,20 @@ func fromSamples(to sampleRows) (rows, adder) {
 	}
 }
 
-func fromIntegers(to *parquet.Encoder) (rows, adder) {
+// integerRows are rows that take a piece's own integers.
+type integerRows interface {
+	rows
+	Add(series.Key, chunk.Scaled, []float64)
+}
+
+func fromIntegers(encoder *parquet.Encoder, layout table.Layout, blockSamples int) (rows, adder) {
+	if layout.Micros {
+		encoder.UseMicros()
+	}
+	var to integerRows = encoder
+	if layout.GroupRows > 0 {
+		to = parquet.NewSmallGroups(encoder, layout.GroupRows, blockSamples)
+	}
 	var decoder result.Decoder
 	return to, func(piece stream.Record) error {
 		scaled, values, err := decoder.DecodeScaled(piece)

@@ -13,8 +13,8 @@ type ParquetUpload struct {
 }
 
 // NewParquetUpload begins a file, which goes to parts.
-func NewParquetUpload(parts *s3.Writer, columns table.Columns) *ParquetUpload {
-	return &ParquetUpload{parquet.NewWriter(parts, columns), parts}
+func NewParquetUpload(parts *s3.Writer, columns table.Columns, layout table.Layout) *ParquetUpload {
+	return &ParquetUpload{parquet.NewWriter(parts, columns, layout), parts}
 }
 
 // Finish waits until all parts are stored. The file that it returns has no name.

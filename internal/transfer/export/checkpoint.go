@@ -58,16 +58,17 @@ type laneState struct {
 
 // A spec is what decides an export's content.
 type spec struct {
-	Format        string      `json:"format"`
-	Compression   string      `json:"compression,omitempty"`
-	Query         files.Query `json:"query"`
-	LabelColumns  []string    `json:"label_columns,omitempty"`
-	PlainValues   bool        `json:"plain_values,omitempty"`
-	NativeVersion int         `json:"native_version,omitempty"`
+	Format        string       `json:"format"`
+	Compression   string       `json:"compression,omitempty"`
+	Query         files.Query  `json:"query"`
+	LabelColumns  []string     `json:"label_columns,omitempty"`
+	PlainValues   bool         `json:"plain_values,omitempty"`
+	Layout        table.Layout `json:"layout,omitzero"`
+	NativeVersion int          `json:"native_version,omitempty"`
 }
 
 func (j Job) spec() spec {
-	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.nativeVersion()}
+	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.Layout, j.nativeVersion()}
 }
 
 func (j Job) newCheckpoint() checkpoint {
@@ -162,7 +163,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Cluster: c.Cluster, Began: manifestTime(c.Began), Finished: manifestTime(time.Now()),
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
-		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
+		Layout: c.Spec.Layout, BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
 		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff,
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
@@ -67,7 +68,7 @@ func newFormat(job Job) (format, error) {
 			return arrow.Footer(columns, text)
 		}
 	case "parquet":
-		f.folder, f.blocks = true, encode.Parquet(columns, job.PlainValues)
+		f.folder, f.blocks = true, encode.Parquet(columns, job.PlainValues, job.Layout)
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}
@@ -77,6 +78,10 @@ func newFormat(job Job) (format, error) {
 		return f, errors.New("--label-columns goes with parquet, arrow and csv")
 	case job.PlainValues && name != "parquet":
 		return f, errors.New("--plain-values goes with parquet")
+	case job.Layout.GroupRows != 0 && name != "parquet":
+		return f, errors.New("--row-group-rows goes with parquet")
+	case job.Layout.GroupRows != 0 && (job.Layout.GroupRows < parquet.MinGroupRows || job.Layout.GroupRows > parquet.MaxGroupRows):
+		return f, fmt.Errorf("--row-group-rows must be from %d to %d", parquet.MinGroupRows, parquet.MaxGroupRows)
 	case job.NativeVersion != 0 && name != "native":
 		return f, errors.New("--native-version goes with native")
 	case job.NativeVersion < 0 || job.NativeVersion > native.Version:

@@ -25,7 +25,7 @@ func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
 func (r *run) driverJob() driver.Job {
 	return driver.Job{
 		ID: r.id, Client: r.Client, Query: r.query(), Workers: r.workers, Tasks: r.Parallel,
-		LabelColumns: r.LabelColumns, PlainValues: r.PlainValues, Notify: r.Notify,
+		LabelColumns: r.LabelColumns, PlainValues: r.PlainValues, Layout: r.Layout, Notify: r.Notify,
 		Progress: func(series, samples int64) {
 			more := Progress{Series: series - r.progress.Series, Samples: samples - r.progress.Samples}
 			if more != (Progress{}) {

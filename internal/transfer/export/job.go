@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
@@ -53,6 +54,8 @@ type Job struct {
 	LabelColumns        []string
 	// PlainValues is for readers of Parquet that lack BYTE_STREAM_SPLIT. It takes more CPU.
 	PlainValues bool
+	// Layout shapes Parquet files.
+	Layout table.Layout
 	// NativeVersion is the version of a native file. Zero means the newest.
 	NativeVersion int
 	// Out is a path or s3://BUCKET/KEY. Empty and "-" mean Stdout.

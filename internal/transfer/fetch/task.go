@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/task"
 )
 
@@ -97,6 +98,10 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
 	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
+	if err == nil && outcome.Layout != t.Layout {
+		return task.Outcome{}, fault.New(fault.Unavailable,
+			"the server runs an older release, which lacks --table and --row-group-rows; upgrade it, or leave out --in-cluster")
+	}
 	r.root.client.Warn(outcome.Warnings)
 	return outcome, err
 }

@@ -120,16 +120,19 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	}
 	link := s3.Link{Transport: transport, Patience: t.Patience, Trailers: t.Trailers}
 	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
-	upload := encode.NewParquetUpload(parts, columns)
+	upload := encode.NewParquetUpload(parts, columns, t.Layout)
 	defer upload.Discard()
 
 	p := &encode.Pipeline{State: t.State}
-	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, size.blockSamples, size.batchBytes())
+	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes())
 	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
 	defer p.Batcher.Close()
 	p.Write = upload.File.Add
+	footer := 0
 	p.Written = func(series, _ int64, _ bool) error {
-		if upload.File.Size() >= maxFileBytes || upload.File.FooterBytes() >= size.footerBytes {
+		// The batches that are under way will be written too.
+		coming := size.encoders * (upload.File.FooterBytes() - footer)
+		if footer = upload.File.FooterBytes(); upload.File.Size() >= maxFileBytes || footer+coming >= size.footerBytes {
 			p.Stop()
 		}
 		r.mu.Lock()
@@ -146,7 +149,7 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	if p.End() != nil && !whole {
 		return task.Outcome{}, p.End()
 	}
-	outcome := task.Outcome{State: p.State, Columns: p.Columns.Load(), Done: whole}
+	outcome := task.Outcome{State: p.State, Columns: p.Columns.Load(), Done: whole, Layout: t.Layout}
 	if upload.File.Rows() > 0 {
 		outcome.File, outcome.Parts, err = upload.Finish()
 	}
