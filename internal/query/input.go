@@ -26,7 +26,7 @@ type input struct {
 	late bool
 	// peers are the inputs whose records this one confirms. It must not share a node with them.
 	peers []*input
-	// deadline, if set, ends a wait. Only a third replica has one, and the shard can do without that.
+	// deadline, if set, ends a wait. Only a lookup has one, and the shard can do without that.
 	deadline time.Time
 
 	hedge          *hedge.Machine
@@ -51,16 +51,15 @@ const (
 	dataRole    role = iota // it is a subtree, or the first replica of a quorum
 	witnessRole             // it confirms that replica
 	fetchRole               // it does so for one series, with its samples
-	thirdRole               // it decides where those two differ
+	lookupRole              // it decides where those two differ
 )
 
-// openInput asks the best node of route for req, ahead of the first read.
-func (r *run) openInput(req stream.Request, route hedge.Route, role role, peers ...*input) *input {
+// openInput asks the best node of route for req, ahead of the first read. If all nodes fail, it tries for as long as patience.
+func (r *run) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
 	req.After = req.After.Clone()
 	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
-	patience := r.req.ShardWait
-	if role == thirdRole {
-		patience, in.limits.Floor = 0, digestFloor // the run's floor has no more to spare
+	if role == lookupRole {
+		in.limits.Floor = digestFloor // the run's floor has no more to spare
 	}
 	in.hedge = hedge.New(hedge.Config{
 		Route: route, Health: r.health, Patience: patience,

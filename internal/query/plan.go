@@ -70,7 +70,7 @@ func (r *run) merge(req stream.Request) stream.Source {
 		part := req
 		part.Shards = shards
 		if r.req.Tier > 1 {
-			sources = append(sources, r.openInput(part, r.route(r.req.topology, r.req.Tier-1, shards[0]), dataRole))
+			sources = append(sources, r.openInput(part, r.route(r.req.topology, r.req.Tier-1, shards[0]), dataRole, r.req.ShardWait))
 		} else {
 			sources = append(sources, r.openShard(part))
 		}

@@ -63,6 +63,7 @@ type quorum struct {
 	editsKnown    bool   // req.MinEdit covers all edits from before the query
 	dispute       dispute
 	third         third
+	recheck       recheck
 	mismatch      int
 	bothSendData  bool
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
@@ -106,8 +107,8 @@ func (q *quorum) openInputs() {
 	req.After = q.cursor
 	q.data.Close()
 	q.fetch.Close()
-	q.third.close()
-	q.data, q.fetch = q.run.openInput(req, q.route, dataRole), nil
+	q.closeLookups()
+	q.data, q.fetch = q.run.openInput(req, q.route, dataRole, q.run.req.ShardWait), nil
 	q.openWitness()
 }
 
@@ -133,7 +134,7 @@ func (q *quorum) openFetch(through series.Key) {
 
 func (q *quorum) openSecond(req stream.Request, route hedge.Route, role role) *input {
 	req.After = q.cursor
-	second := q.run.openInput(req, route, role, q.data)
+	second := q.run.openInput(req, route, role, q.run.req.ShardWait, q.data)
 	q.data.peers = []*input{second}
 	return second
 }
@@ -158,7 +159,9 @@ func (q *quorum) Next() (stream.Record, error) {
 			q.second().pop()
 			q.cursor.Set(a.Position())
 			q.mismatch = max(0, q.mismatch-1)
-			q.third.noteAgreement()
+			for _, l := range q.lookups() {
+				l.noteAgreement()
+			}
 			return a, nil
 		case precedes(a, b):
 			b = nil
@@ -256,6 +259,16 @@ func (q *quorum) doubt(node *topology.Node) error {
 	return nil
 }
 
+func (q *quorum) lookups() [3]*lookup {
+	return [...]*lookup{&q.third.lookup, &q.recheck.lookups[0], &q.recheck.lookups[1]}
+}
+
+func (q *quorum) closeLookups() {
+	for _, l := range q.lookups() {
+		l.close()
+	}
+}
+
 func (q *quorum) second() *input { return cmp.Or(q.fetch, q.witness) }
 
 func (q *quorum) endFetch() {
@@ -282,14 +295,14 @@ func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
 	if q.fetch == nil && q.bothSendData && record.Kind() == stream.Piece && b != nil {
 		q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 	}
-	isDoubted := record.Kind() != stream.Progress && q.asksThird(record.Key())
+	isDoubted := record.Kind() != stream.Progress && q.mayDoubt(record.Key())
 	if a != nil && b != nil || !q.isWhole(record) || isDoubted && record.Kind() == stream.Piece {
 		return q.unite(a, b)
 	}
 	end := record.Position()
 	if isDoubted {
-		if out, reopened := q.outvote(end.Key, []doubt{{end.Time, lacker}}, nil); reopened {
-			return nil, nil
+		if out, reopened, err := q.judge(end.Key, []doubt{{end.Time, lacker}}, nil); reopened || err != nil {
+			return nil, err
 		} else if len(out) > 0 {
 			record = nil
 		}
@@ -312,5 +325,5 @@ func (q *quorum) Close() {
 	q.data.Close()
 	q.witness.Close()
 	q.fetch.Close()
-	q.third.close()
+	q.closeLookups()
 }

@@ -46,7 +46,7 @@ func (in *input) refill() error {
 
 func (in *input) wait() error {
 	if in.isOverdue() { // many waits may each be too short for a tick
-		return errThirdIsSlow
+		return errLookupIsSlow
 	}
 	r, m, last := in.run, in.hedge, time.Now()
 	err := m.Dry(last)
@@ -167,7 +167,7 @@ func (in *input) isOverdue() bool { return !in.deadline.IsZero() && time.Now().A
 func (in *input) tick() error {
 	r, m := in.run, in.hedge
 	if in.isOverdue() {
-		return errThirdIsSlow
+		return errLookupIsSlow
 	}
 	r.pump.Flush()
 	signs := in.primary.probe()

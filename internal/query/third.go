@@ -1,12 +1,11 @@
 package query
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -20,11 +19,9 @@ const (
 	maxThirdWait  = 2 * time.Second
 	catchUpPause  = 4 * time.Millisecond
 	maxCatchUps   = 7
-	// A third replica that could not decide is left alone for minRest, plus restPerWait times the wait for it.
+	// A replica that could not decide is left alone for minRest, plus restPerWait times the wait for it.
 	minRest     = time.Second
 	restPerWait = 20
-	// Its stream stays open for idlePerOpening times as long as opening it took, so that openings cannot use up the patience.
-	idlePerOpening = 4
 )
 
 // A third is the replica that decides on a sample which only one of a quorum's two has. Mostly that is a new write.
@@ -32,15 +29,12 @@ const (
 //
 // If the third has the sample too, it stays. Otherwise it is left out, provided that both replicas which lack it have applied
 // every entry that was saved before the query. One of them is sound, so that sample was never saved, or was written or deleted
-// during the query. If the third is away or either stays behind, nothing tells it from a saved sample, and it stays.
+// during the query. If the third is away or either stays behind, the two must come to agree (recheck.go).
+// Two that do not cannot tell a sample too many from one that is lost. The read then waits for the third, or fails.
 //
 // A Name counts as a sample at the end of its series.
 type third struct {
-	in     *input // open while the two differ often
-	unused int    // records in which they have agreed since they last differed
-	// used is when in last answered, and opening how long its first answer took.
-	used    time.Time
-	opening time.Duration
+	lookup
 	// saved is an index of the log that covers every write from before the query, or 0 until it is needed.
 	saved     uint64
 	catchUps  int
@@ -54,108 +48,86 @@ type doubt struct {
 	lacker int // 0 for the data input, 1 for the second
 }
 
-var errThirdIsSlow = errors.New("the third replica is slow")
+// mayDoubt reports whether a difference in this series needs a reason. Generated series differ on purpose.
+func (q *quorum) mayDoubt(key series.Key) bool { return q.isLabels() || !key.Generated() }
 
-// asksThird reports whether a difference in this series goes to the third replica. Generated series differ on purpose.
-func (q *quorum) asksThird(key series.Key) bool {
-	isLabel := q.req.Content == stream.LabelNames || q.req.Content == stream.LabelValues
-	return (isLabel || !key.Generated()) && !time.Now().Before(q.third.restUntil)
+func (q *quorum) isLabels() bool {
+	return q.req.Content == stream.LabelNames || q.req.Content == stream.LabelValues
 }
 
-// noteAgreement closes the third's stream once reading on would cost more than opening it again.
-// That is measured, since a long link or a listing of labels makes it dear.
-func (t *third) noteAgreement() {
-	if t.unused++; t.in != nil && t.unused%fetchCost == 0 && time.Since(t.used) > idlePerOpening*t.opening {
-		t.close()
-	}
-}
-
-func (t *third) close() {
-	t.in.Close()
-	t.in, t.opening = nil, 0
-}
-
-// outvote returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
+// judge returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
 // reopened the inputs instead, the caller must move the cursor past them all.
-func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder) (_ []doubt, reopened bool) {
-	t := &q.third
-	t.unused = 0
-	lone, answered := q.lackedByThird(key, doubts, decoder)
+func (q *quorum) judge(key series.Key, doubts []doubt, decoder *chunk.Decoder) (out []doubt, reopened bool, _ error) {
+	if !time.Now().Before(q.third.restUntil) {
+		if out, reopened, decided := q.outvote(key, doubts, decoder, false); decided {
+			return out, reopened, nil
+		}
+	}
+	lasting, found := q.findLasting(key, doubts, decoder)
+	if !found {
+		return nil, false, nil
+	}
+	if out, reopened, decided := q.outvote(key, doubts, decoder, true); decided {
+		return out, reopened, nil
+	}
+	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, lasting.at)
+	if q.isLabels() {
+		what = "a label"
+	} else if lasting.at == series.EndOfSeries {
+		what = fmt.Sprint("the series ", key)
+	}
+	return nil, false, fault.New(fault.Internal, "%s has %s that %s lacks, and no third replica can say which is right; "+
+		"see the runbook for SluiceReplicasDiffer", nodes[1-lasting.lacker].Name, what, nodes[lasting.lacker].Name)
+}
+
+// outvote is judge by the third replica alone. If it is needed, the read waits for it as for a shard.
+func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, isNeeded bool) (_ []doubt, reopened, decided bool) {
+	t, patience, began := &q.third, q.run.patienceForThird(), time.Now()
+	if isNeeded {
+		patience = q.run.req.ShardWait + maxThirdWait
+	}
+	var lone []doubt
+	answered := q.turnToThird(isNeeded)
+	if answered {
+		lone, answered = t.lacks(key, doubts, decoder, patience)
+		q.countWait(began)
+	}
 	if answered && (len(lone) == 0 || q.areCurrent(lone)) {
-		if t.waited = 0; len(lone) > 0 {
+		if t.waited, t.restUntil = 0, (time.Time{}); len(lone) > 0 {
 			t.catchUps = 0
 		}
-		return lone, false
+		return lone, false, true
 	}
-	if answered && q.awaitCatchUp() {
-		q.req.KnownEdit = ^q.expected.Token() // so that each replica says how far it is
+	if answered && q.awaitCatchUp(patience-time.Since(began)) {
+		q.req.KnownEdit = stream.NoEditKnown
 		q.openInputs()
-		return nil, true
+		return nil, true, true
 	}
 	t.close()
-	*t = third{saved: t.saved, restUntil: time.Now().Add(minRest + restPerWait*t.waited)}
-	return nil, false
+	*t = third{saved: t.saved, restUntil: restAfter(t.waited)}
+	return nil, false, false
 }
 
-// lackedByThird reads the third replica up to the last of the doubts, and returns those that it does not end.
-func (q *quorum) lackedByThird(key series.Key, doubts []doubt, decoder *chunk.Decoder) (lone []doubt, answered bool) {
-	t, in, began := &q.third, q.openThird(), time.Now()
-	if in == nil {
-		return nil, false
+// turnToThird puts the input on the replica that the two records at hand are not from, unless that is known to be away.
+func (q *quorum) turnToThird(isNeeded bool) bool {
+	i := slices.IndexFunc(q.route.Nodes, func(node *topology.Node) bool { return !node.Is(q.data.node) && !node.Is(q.second().node) })
+	if i < 0 {
+		return false
 	}
-	defer q.countWait(began)
-	in.deadline = began.Add(q.run.patienceForThird())
-	last := series.Cursor{Key: key, Time: doubts[len(doubts)-1].at}
-	for len(doubts) > 0 {
-		record, err := in.peek()
-		if err != nil {
-			return nil, false
-		}
-		if record == nil || last.Compare(record.First()) < 0 {
-			break
-		}
-		if record.Kind() != stream.Progress && bytes.Equal(record.Key(), key) {
-			held := chunk.Samples{Times: []int64{series.EndOfSeries}}
-			if record.Kind() == stream.Piece {
-				if held, err = record.Samples(decoder); err != nil {
-					return nil, false
-				}
-			}
-			doubts = slices.DeleteFunc(doubts, func(d doubt) bool {
-				_, found := slices.BinarySearch(held.Times, d.at)
-				return found
-			})
-		}
-		if !last.Covers(record.Position()) {
-			break
-		}
-		in.pop()
-	}
-	t.used = time.Now()
-	t.opening = cmp.Or(t.opening, t.used.Sub(began))
-	return doubts, true
-}
-
-// openThird returns the input of the replica that the two records at hand are not from, or nil if that is known to be away.
-func (q *quorum) openThird() *input {
-	t, route := &q.third, q.route
-	route.Nodes = slices.DeleteFunc(slices.Clone(route.Nodes), func(node *topology.Node) bool {
-		return node.Is(q.data.node) || node.Is(q.second().node)
-	})
-	if t.in != nil && slices.EqualFunc(t.in.hedge.Route.Nodes, route.Nodes, (*topology.Node).Is) {
-		return t.in
-	}
-	t.close()
-	if len(route.Nodes) == 0 || q.run.watch.isAway(route.Nodes[0]) {
-		return nil
-	}
-	req := q.req
-	if req.After = q.cursor; t.saved == 0 {
+	node, req := q.route.Nodes[i], q.req
+	if q.third.saved == 0 {
 		req.MinEdit = 0 // it adds nothing, so it need not fetch an edit only to confirm a sample
 	}
-	q.run.racedReplica = true // a spare may go to that replica too, and all three may be opened again
-	t.in = q.run.openInput(req, route, thirdRole)
-	return t.in
+	switch {
+	case isNeeded:
+		q.third.open(q, req, node, q.run.req.ShardWait)
+	case q.third.isOn(node):
+	case q.run.watch.isAway(node):
+		return false
+	default:
+		q.third.open(q, req, node, 0)
+	}
+	return true
 }
 
 // applied returns how far the data input's, the second and the third replica had come when their streams opened.
@@ -168,15 +140,15 @@ func (q *quorum) applied() []uint64 {
 	return []uint64{a.Applied, b.Applied, c.Applied}
 }
 
-// mayVote reports whether the replicas' indexes count. An older release has none, and a replaced process is no replica any more.
-func (q *quorum) mayVote(applied []uint64) bool {
-	return !slices.Contains(applied, 0) && q.replaced(q.third.in, q.data) == nil && q.replaced(q.third.in, q.second()) == nil
+// mayVote reports whether the third's index counts. A replaced process is no replica any more.
+func (q *quorum) mayVote() bool {
+	return q.replaced(q.third.in, q.data) == nil && q.replaced(q.third.in, q.second()) == nil
 }
 
 // areCurrent reports whether the replicas that lack these samples had every saved write when their streams opened.
 func (q *quorum) areCurrent(lone []doubt) bool {
 	t, applied := &q.third, q.applied()
-	if applied == nil || !q.mayVote(applied) {
+	if applied == nil || !q.mayVote() {
 		return false
 	}
 	if t.saved == 0 {
@@ -186,26 +158,33 @@ func (q *quorum) areCurrent(lone []doubt) bool {
 }
 
 // awaitCatchUp gives the replicas a moment, and reports whether to ask them again.
-func (q *quorum) awaitCatchUp() bool {
+func (q *quorum) awaitCatchUp(patience time.Duration) bool {
 	t, applied := &q.third, q.applied()
 	pause := catchUpPause << t.catchUps
 	switch {
 	case applied == nil && q.req.KnownEdit == q.expected.Token():
 		return true
-	case applied != nil && !q.mayVote(applied) || t.catchUps == maxCatchUps || pause > q.run.patienceForThird():
+	case applied != nil && !q.mayVote() || t.catchUps == maxCatchUps || pause > patience:
 		return false
 	}
 	t.catchUps++
 	defer q.countWait(time.Now())
-	q.run.pump.Flush()
-	q.run.out.Worked()
+	return q.run.pause(pause)
+}
+
+// pause waits for a replica to catch up, and reports whether the run goes on.
+func (r *run) pause(length time.Duration) bool {
+	r.pump.Flush()
+	r.out.Worked()
 	select {
-	case <-time.After(pause):
+	case <-time.After(length):
 		return true
-	case <-q.run.ctx.Done():
+	case <-r.ctx.Done():
 		return false
 	}
 }
+
+func restAfter(waited time.Duration) time.Time { return time.Now().Add(minRest + restPerWait*waited) }
 
 func (q *quorum) countWait(began time.Time) {
 	waited := time.Since(began)

@@ -65,10 +65,10 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 		}
 	}
 	end := series.Cursor{Key: key, Time: samples.Times[samples.Len()-1]}
-	if u.findDoubts(samples.Times, data.Times, second.Times); len(u.doubts) > 0 && q.asksThird(key) {
-		out, reopened := q.outvote(key, u.doubts, &u.decoders[0])
-		if reopened {
-			return nil, nil
+	if u.findDoubts(samples.Times, data.Times, second.Times); len(u.doubts) > 0 && q.mayDoubt(key) {
+		out, reopened, err := q.judge(key, u.doubts, &u.decoders[0])
+		if reopened || err != nil {
+			return nil, err
 		}
 		samples = without(samples, out)
 	}

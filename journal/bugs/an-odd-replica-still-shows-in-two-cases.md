@@ -1,6 +1,6 @@
 # A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** fixed while all three replicas keep up; open while one is away.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
@@ -15,8 +15,9 @@
 At first a replaced process had a vote too, and its index was believed; `TestAReplacedProcessIsNotBelieved` then lost saved samples.
 A guess that a third replica which trails the others would use up the leaf's patience in a long read came true in none of eight settings, so its remedy was taken out again.
 
-**Still open.** While a replica is down, silent, far behind or of an older release, the sample shows. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.
-Leaving it out could drop a saved sample. Failing would stop reads that are right today, and would first need proof that the sample is no new write. The scrub finds such a replica, and raises `SluiceReplicasDiffer`.
+**Second fix.** While the third replica was down, silent or far behind, the sample still showed. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.
+The leaf now [reads those two in turn](../asking-the-third-replica.md#without-a-third-replica) until they agree. If they never do, it waits for the third as for a shard, and then fails.
 
-**Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported` and the others in `internal/dev/treesim/third_test.go`, and `TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites` in `internal/dev/e2e/replicas`.
-`TestAnOddSampleIsLeftOutWhileAReplicaIsDown`, in the first file, is expected to fail.
+**Limit.** The sample still shows if the third cannot decide and one of the other two is behind or fails as well. Nothing then tells it from a write that is on its way.
+
+**Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported`, `TestAnOddSampleIsLeftOutWhileAReplicaIsDown` and the others in `internal/dev/treesim/third_test.go`, with mutants, and those in `internal/dev/e2e/replicas/odd_test.go`.

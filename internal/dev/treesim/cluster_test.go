@@ -154,6 +154,9 @@ func (c *cluster) start(name string) {
 				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
+				if req.KnownEdit == stream.NoEditKnown {
+					s.late = c.data.whole
+				}
 				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica], Applied: edit + 1}
 				if c.data.applied != nil {
 					standing.Applied = c.data.applied(node.Replica)

@@ -27,6 +27,9 @@ type stored struct {
 type dataset struct {
 	saved    []stored
 	replicas [][3][]stored // by shard
+	// whole has the saved samples of each series that add has left incomplete on some replica. What it lacks
+	// is on its way: a replica has that by the time a leaf asks how far it has come.
+	whole map[string]chunk.Samples
 	// lagging has, for some shards, the replica that has not applied lastEdit until it is asked to.
 	lagging map[int]int
 	// edits, if set, counts edits that change nothing. One comes before each stream opens.
@@ -74,7 +77,9 @@ func (d *dataset) open(shard, replica int, minEdit uint64) (held []stored, edit 
 	return append(outdated, deleted), uint64(shard % 2) // it has applied an earlier edit, or none
 }
 
-func newDataset(shards int) *dataset { return &dataset{replicas: make([][3][]stored, shards)} }
+func newDataset(shards int) *dataset {
+	return &dataset{replicas: make([][3][]stored, shards), whole: map[string]chunk.Samples{}}
+}
 
 // add appends a series, whose key must be the greatest so far. lacks may
 // name the replica that lacks a sample, or -1.
@@ -82,6 +87,7 @@ func (d *dataset) add(s stored, lacks func(i int) (replica int)) {
 	d.saved = append(d.saved, s)
 	copies := [3]stored{s, s, s}
 	if lacks != nil {
+		d.whole[string(s.key)] = s.Samples
 		for r := range copies {
 			copies[r].Samples = chunk.Samples{}
 		}
@@ -185,6 +191,8 @@ type scan struct {
 	rest   []stored
 	cut    int
 	edit   stream.Record // until it is sent
+	// late, if set, has further samples of some series.
+	late map[string]chunk.Samples
 
 	key     series.Key
 	samples chunk.Samples
@@ -213,6 +221,11 @@ func (s *scan) Next() (stream.Record, error) {
 		}
 		next := s.rest[0]
 		s.rest = s.rest[1:]
+		if late, ok := s.late[string(next.key)]; ok {
+			var all chunk.Samples
+			all.AppendUnion(late, next.Samples)
+			next.Samples = all
+		}
 		s.key, s.samples = next.key, next.Between(s.req.Start, s.req.End)
 		if bytes.Equal(next.key, s.req.After.Key) {
 			if s.req.After.Time == series.EndOfSeries {

@@ -21,6 +21,7 @@ const (
 	choose  = "query/hedge/choose.go"
 	opinion = "query/opinion.go"
 	third   = "query/third.go"
+	lookup  = "query/lookup.go"
 )
 
 // slip moves a cursor by some milliseconds. One at the end of its series stays, or the fault would be a gross one.
@@ -52,18 +53,24 @@ var mutations = map[string]mutation{
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestAReplicaThatHasMissedAnEditIsNotBelieved", "wrong answer"},
 	"a replaced process is believed": {"query/quorum.go", "if replaced == nil && q.haveEdits", "if q.haveEdits",
 		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
-	"the third replica is not asked": {third, "(isLabel || !key.Generated()) &&", "isLabel &&",
+	"the third replica is not asked": {third, "q.isLabels() || !key.Generated()", "q.isLabels()",
 		here, "TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported", "want"},
-	"what the third replica has is left out": {third, "return found\n", "return found && false\n", here, "TestSchedules", "wrong answer"},
+	"what the third replica has is left out": {lookup, "return found\n", "return found && false\n", here, "TestSchedules", "wrong answer"},
+	"two replicas that differ for good are united": {third, "if !found {", "if !found || true {",
+		here, "TestAnOddSampleIsLeftOutWhileAReplicaIsDown", "wrong answer"},
+	"a look at a replica that is behind counts": {"query/recheck.go", "case now >= applied ||", "case now >= applied || true ||",
+		here, "TestAReplicaThatLagsFailsNoRead", "no third replica"},
+	"a third that is needed is not waited for": {third, "patience = q.run.req.ShardWait + maxThirdWait", "",
+		here, "TestAReadThatNeedsTheThirdReplicaWaitsForIt", "no third replica"},
+	"each difference takes a new look": {"query/recheck.go", "if l.isOn(lacker) {", "if false {",
+		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},
 	"a third replica that is behind decides": {third, "applied[2] >= t.saved &&", "",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a second replica that is behind decides": {third, "applied[d.lacker] < t.saved", "false",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
-	"an older release decides": {third, "!slices.Contains(applied, 0) &&", "",
-		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
 		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},
-	"the third's stream is closed whatever opening it costs": {third, "idlePerOpening = 4", "idlePerOpening = 0",
+	"the third's stream is closed whatever opening it costs": {lookup, "idlePerOpening = 4", "idlePerOpening = 0",
 		here, "TestScatteredOddSamplesAreLeftOutOverALongLink", "want"},
 	"short waits for a third have no limit": {"query/refill.go", "if in.isOverdue() { //", "if false { //",
 		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},

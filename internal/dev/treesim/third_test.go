@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -57,12 +58,7 @@ func TestAnOddSampleIsLeftOutBesideWritesAndALateFollower(t *testing.T) {
 	for late := range 3 {
 		s := plain(20, 1, 1)
 		s.data.shift(0, 7)
-		s.data.applied = func(replica int) uint64 { // an entry every millisecond
-			if replica == late {
-				return uint64(time.Now().UnixMilli() - 100)
-			}
-			return uint64(time.Now().UnixMilli())
-		}
+		s.data.applied = lateBy(100*time.Millisecond, late)
 		scenario(t, fmt.Sprint(late), s, func(_ *testing.T, c *cluster) {
 			for range 20 {
 				c.mustRead(everything(), nil)
@@ -71,32 +67,35 @@ func TestAnOddSampleIsLeftOutBesideWritesAndALateFollower(t *testing.T) {
 	}
 }
 
-// One replica has lost the sample, and another has not applied it, or does not say. So only a read of these two may lack it.
+// One replica has lost the sample, and another has not applied it. So only a read of these two may lack it.
+// The read of the first beside the one that has it cannot tell which is right.
 func TestAReplicaThatIsBehindOutvotesNoSample(t *testing.T) {
-	for name, applied := range map[string][3]uint64{"cut off": {9, 9, 8}, "an older release": {0, 0, 0}} {
-		s := plain(20, 1, 1)
-		for _, lacker := range []int{1, 2} {
-			held := &s.data.replicas[0][lacker][7]
-			held.Samples = held.Slice(1, held.Len())
-		}
-		s.data.applied = func(replica int) uint64 { return applied[replica] }
-		scenario(t, name, s, func(t *testing.T, c *cluster) {
-			const reads = 200
-			whole := 0
-			for range reads {
-				got, err := c.read(t.Context(), everything(), nil)
-				if err != nil {
-					t.Fatal(err)
-				}
-				if got.check(c.data.expect(everything()), true) == nil {
-					whole++
-				}
-			}
-			if whole <= reads/2 {
-				t.Errorf("%d of %d reads have the saved sample, though two in three read its replica", whole, reads)
-			}
-		})
+	s := plain(20, 1, 1)
+	for _, lacker := range []int{1, 2} {
+		held := &s.data.replicas[0][lacker][7]
+		held.Samples = held.Slice(1, held.Len())
 	}
+	s.data.applied = func(replica int) uint64 { return []uint64{9, 9, 8}[replica] }
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		const reads = 200
+		lacking := 0
+		for range reads {
+			got, err := c.read(t.Context(), everything(), nil)
+			if err != nil && !isUndecided(err) {
+				t.Fatal(err)
+			}
+			if got.check(c.data.expect(everything()), err == nil) != nil {
+				lacking++
+			}
+		}
+		if lacking >= reads/2 {
+			t.Errorf("%d of %d reads lack the saved sample, though two in three read its replica", lacking, reads)
+		}
+	})
+}
+
+func isUndecided(err error) bool {
+	return fault.Is(err, fault.Internal) && strings.Contains(err.Error(), "no third replica can say which is right")
 }
 
 func TestReplicasThatDifferAreReadWithoutTheThird(t *testing.T) {
@@ -119,19 +118,71 @@ func TestReplicasThatDifferAreReadWithoutTheThird(t *testing.T) {
 	}
 }
 
+// Two replicas cannot tell a sample too many on one from a sample that the other has lost.
 func TestAnOddSampleIsLeftOutWhileAReplicaIsDown(t *testing.T) {
-	knownbug.Expect(t, "a sample that nobody wrote", func(t *testing.T) {
+	listing := everything()
+	listing.Content = stream.Keys
+	for name, afflict := range map[string]mishap{"killed": kill, "cut off": cutOff, "hung": hangDisk} {
+		for _, isWritten := range []bool{false, true} {
+			s := plain(20, 1, 1)
+			s.data.shift(0, 7)
+			s.data.replicas[0][1] = append(s.data.replicas[0][1], stored{keyOf(100, ""), 0, s.data.saved[0].Samples})
+			if isWritten {
+				s.data.applied = lateBy(100*time.Millisecond, 1)
+			}
+			scenario(t, fmt.Sprint(name, "/written=", isWritten), s, func(t *testing.T, c *cluster) {
+				defer afflict(c, c.topology.Replicas(0)[2].Name)()
+				for _, req := range slices.Repeat([]stream.Request{everything(), listing}, 4) {
+					got, err := c.read(t.Context(), req, nil)
+					if wrong := got.check(c.data.expect(req), false); wrong != nil || !isUndecided(err) {
+						t.Fatalf("the read ends with %v; wrong answer: %v", err, wrong)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAReadThatNeedsTheThirdReplicaWaitsForIt(t *testing.T) {
+	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze, "hung": hangDisk} {
 		s := plain(20, 1, 1)
 		s.data.shift(0, 7)
-		synctest.Test(t, func(t *testing.T) {
-			c := startCluster(t, s)
-			c.kill(c.topology.Replicas(0)[2].Name)
-			got, _ := c.read(t.Context(), everything(), nil) // it may fail
-			if slices.ContainsFunc(got.points, func(p point) bool { return p.Time%2 == 1 }) {
-				t.Error("the export has a sample that nobody wrote")
+		scenario(t, name, s, func(_ *testing.T, c *cluster) {
+			for range 6 {
+				time.AfterFunc(stream.DefaultShardWait/2, afflict(c, c.topology.Replicas(0)[2].Name))
+				c.mustRead(everything(), nil)
+				time.Sleep(time.Minute)
 			}
 		})
-	})
+	}
+}
+
+// The first replica has a sample that the second lacks, and the third is down. Either of the two may be the one that is ahead.
+func TestAReplicaThatLagsFailsNoRead(t *testing.T) {
+	for name, applied := range map[string][3]uint64{"it has missed the write": {9, 8}, "it has missed the deletion": {8, 9}} {
+		s := plain(20, 1, 1)
+		held := &s.data.replicas[0][1][7]
+		held.Samples = held.Slice(1, held.Len())
+		s.data.applied = func(replica int) uint64 { return applied[replica] }
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			c.kill(c.topology.Replicas(0)[2].Name)
+			for range 6 {
+				if took := c.timed(everything()); took > time.Second {
+					t.Errorf("the read took %v", took)
+				}
+			}
+		})
+	}
+}
+
+// lateBy is a log that gains an entry every millisecond, which one replica applies that much later.
+func lateBy(lag time.Duration, late int) func(replica int) uint64 {
+	return func(replica int) uint64 {
+		if replica == late {
+			return uint64(time.Now().Add(-lag).UnixMilli())
+		}
+		return uint64(time.Now().UnixMilli())
+	}
 }
 
 // A third replica that is as fast as the others must not use up the patience for it.
@@ -210,10 +261,10 @@ func TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns(t *testing.T) {
 			s.data.shift(0, 7)
 			scenario(t, fmt.Sprint(name, "/", away), s, func(t *testing.T, c *cluster) {
 				back, until := afflict(c, c.topology.Replicas(0)[2].Name), time.Now().Add(away)
+				sound := everything()
+				sound.Through = keyOf(6, "")
 				for range 10 {
-					if _, err := c.read(t.Context(), everything(), nil); err != nil {
-						t.Fatal(err)
-					}
+					c.mustRead(sound, nil)
 				}
 				time.Sleep(time.Until(until))
 				back()

@@ -17,6 +17,9 @@ type Standing struct {
 	Applied uint64
 }
 
+// NoEditKnown, as a Request's KnownEdit, has every replica send its Standing.
+const NoEditKnown = ^uint64(0)
+
 // Token stands for s, but for Applied, in Request.KnownEdit. An older release takes it for the index of an edit.
 func (s Standing) Token() uint64 {
 	token := s.Edit

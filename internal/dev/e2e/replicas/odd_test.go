@@ -1,11 +1,16 @@
 package replicas_test
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/prompb"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
@@ -53,25 +58,57 @@ func TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites(t *testing.T) {
 			}
 		}
 	})
-	stop := sync.OnceFunc(func() { close(done); writer.Wait() })
-	defer stop()
-	// Without the vote, two exports in three have the sample. With it, one may only while a busy machine makes a replica count as away.
-	var slow time.Time
-	for right, end := 0, time.Now().Add(e2e.Patience); right < 30; {
-		began := time.Now()
+	defer writer.Wait()
+	defer close(done)
+	for range 30 { // without the vote, two exports in three have the sample
 		got, err := e2e.ParseSamples(c.ExportFrom(0).Succeeded().Stdout)
 		must(t, err)
-		if time.Since(began) > 250*time.Millisecond {
-			slow = time.Now()
-		}
-		if right++; got.Diff(early.With(late).With(odd)) == nil && time.Since(slow) < 3*time.Second && time.Now().Before(end) {
-			right = 0
-			continue
-		}
 		must(t, got.Diff(early.With(late)))
 	}
-	stop()
 
-	c.Kill(replicaC) // to show that A has the sample, since a read of two keeps what either has
-	c.RequireHolds(0, early.With(late).With(odd))
+	c.Kill(replicaC)
+	c.Sluice("export", "--match", "m", "--all-time", "--shard-wait", "1s").
+		Exited(1, replicaA+" has a sample of", "at 999 that "+replicaB+" lacks")
+}
+
+// The two replicas are read at different moments, so they differ in the newest samples, and in those that come and go.
+func TestWritesAndDeletionsFailNoReadWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	const meters = 2000
+	c := upOneShard(t)
+	round := func(at int64) (batch []prompb.TimeSeries) {
+		for i := range meters {
+			batch = append(batch, of(fmt.Sprint("m", i), float64(at), 1))
+		}
+		return batch
+	}
+	c.Kill(replicaC)
+
+	var saved atomic.Int64 // rounds, but for the one that comes and goes
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writers.Go(func() {
+		for ctx.Err() == nil {
+			if save(ctx, c.URL, round(2000+saved.Load())...) == nil {
+				saved.Add(1)
+			}
+			time.Sleep(10 * time.Millisecond) // or each export would be much longer than the last
+		}
+	})
+	writers.Go(func() {
+		for ctx.Err() == nil {
+			_ = save(ctx, c.URL, round(1000)...)
+			c.Sluice("delete", "--match", `{__name__=~"m.+"}`, "--start", "1", "--end", "1", "--yes")
+		}
+	})
+	for exports := 0; exports < 10 || c.Metric("leaf-0", "sluice_witness_fetches_total") == 0; exports++ {
+		before := saved.Load()
+		got, err := e2e.ParseSamples(c.ExportFrom(0).Succeeded().Stdout)
+		must(t, err)
+		if old := got.Only(func(p e2e.Point) bool { return 2000 <= p.Time && p.Time < 2000+before }); len(old) != meters*int(before) {
+			t.Fatalf("the export has %d samples of %d rounds", len(old), before)
+		}
+	}
 }
