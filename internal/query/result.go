@@ -27,6 +27,8 @@ type Client struct {
 	Plan *promql.Plan
 	// Overrides, if set, gathers those that concern the result, each before the first frame that it concerns.
 	Overrides *stream.OverrideSet
+	// Continues says that the client will join the result to an earlier one, so both need the same retention cutoff.
+	Continues bool
 	// Task says that the query is a part of a large job, such as a range of an in-cluster export.
 	// The server then skips
 	// the tiers that it has the memory to do without, and reads far ahead.

@@ -6,11 +6,12 @@ import (
 	"io"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // A retention keeps all reads of a plan to one cutoff, although each shard has its own, and moves it every midnight.
@@ -22,14 +23,17 @@ type retention struct {
 	mustCover int64
 	// isGiven says that the client has chosen the cutoff, and has had it checked.
 	isGiven bool
+	// isUnknown says that the result is part of a larger one, and that the client has not given that one's cutoff.
+	isUnknown bool
 	// isOvertaken says that a shard's cutoff has passed this one. From then on, reads ask for Grace.
 	isOvertaken bool
 	// probes are to be sent before the first read, if that may not meet the cutoffs that the others will.
 	probes []stream.Request
 }
 
-func newRetention(t *topology.Topology, req stream.Request, plan *promql.Plan) *retention {
+func newRetention(t *topology.Topology, req stream.Request, who Client) *retention {
 	r := &retention{cutoff: series.MinTime, readFrom: series.MaxTime, mustCover: series.MaxTime}
+	r.isUnknown = who.Continues && req.Cutoff == nil
 	switch {
 	case req.Cutoff != nil:
 		r.cutoff, r.readFrom, r.isGiven = *req.Cutoff, series.MinTime, true
@@ -38,8 +42,8 @@ func newRetention(t *topology.Topology, req stream.Request, plan *promql.Plan) *
 	case !req.SkipExpired:
 		r.mustCover = req.Start
 	}
-	if plan != nil && t.ShardBy != "" && !r.isGiven {
-		reads := plan.Reads(req)
+	if who.Plan != nil && t.ShardBy != "" && !r.isGiven {
+		reads := who.Plan.Reads(req)
 		lacksShards := func(read stream.Request) bool { return len(ShardsOf(t, read)) < len(req.Shards) }
 		if slices.ContainsFunc(reads, lacksShards) {
 			r.probes = CutoffProbes(t, reads)
@@ -56,26 +60,34 @@ func (r *retention) probe(first func(stream.Request) (series.Key, error)) error 
 		_, err := first(probe)
 		if err == nil {
 			r.probes = r.probes[1:]
-		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused || !r.follow(cutoff, false) {
+		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused {
+			return err
+		} else if err := r.follow(cutoff, err, false); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// follow reports whether a read that a shard has refused for its cutoff should be tried again.
-func (r *retention) follow(cutoff int64, hadGrace bool) bool {
+var errCutoffNeeded = fault.New(fault.BadRequest, "the steps look back into expired time, so a request with after needs "+
+	"the cutoff that the series before it were computed from; ask %s before the first request, "+
+	"and add its time to each as cutoff", result.CutoffPath)
+
+// follow returns nil if a read that a shard has refused for its cutoff should be tried again.
+func (r *retention) follow(cutoff int64, refusal error, hadGrace bool) error {
 	switch {
+	case r.isUnknown && cutoff <= r.mustCover:
+		return errCutoffNeeded
 	case cutoff <= min(r.readFrom, r.mustCover):
 		r.cutoff = cutoff
-		return true
-	case cutoff <= r.readFrom, cutoff-calendar.Day > r.mustCover, hadGrace:
-		return false
+		return nil
+	case cutoff <= r.readFrom, cutoff-calendar.Day > r.mustCover, hadGrace, r.isUnknown:
+		return refusal
 	case cutoff-calendar.Day <= r.readFrom:
 		r.cutoff = max(r.cutoff, cutoff-calendar.Day)
 	}
 	r.isOvertaken = true
-	return true
+	return nil
 }
 
 // errOvertaken ends a read that the cutoff has passed midway. It cannot go on from its last record,
@@ -149,12 +161,13 @@ func (s *retainedRead) Next() (stream.Record, error) {
 			s.begun, kept.readFrom = true, min(kept.readFrom, s.sent.Start)
 		}
 		cutoff, isRefused := s.sent.PastCutoff(err)
-		switch {
-		case !isRefused:
+		if !isRefused {
 			return record, err
-		case !kept.follow(cutoff, s.sent.Grace):
+		}
+		if err := kept.follow(cutoff, err, s.sent.Grace); err != nil {
 			return nil, err
-		case s.begun:
+		}
+		if s.begun {
 			return nil, errOvertaken
 		}
 	}

@@ -1,6 +1,6 @@
 # A plain HTTP export that resumes with only `after` can change its cutoff or calendar
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that led the fixes, by comparing them with the last release's manual.
 
@@ -8,15 +8,18 @@
 
 **Cause.** The second request says nothing about the first.
 
-**Why it stays.** Take two scripts with one query, of which one began before midnight and one after, and which break at the same series. They send the same bytes and need different answers, so the only reply that is right for both is a refusal. The same holds for two that began on roots with different tzdata.
+**Fix.** An export with `after` is refused if it has a zone other than UTC and neither `tz_digest` nor `tz_rules`, or if it has no `cutoff` and a shard says that its steps look into expired time. The message says what to add. Take two scripts with one query, of which one began before midnight and one after, and which break at the same series. They send the same bytes and need different answers, so the only reply that is right for both is a refusal. The same holds for two that began on roots with different tzdata.
 
-| Option | Why not |
+The refusal was first put off, because it also failed the `sluice export` of the release before. That release is no longer served, and later clients send both.
+
+| Other option | Why not |
 |---|---|
-| Refuse `after` without `cutoff` when steps look into expired time, or without `tz_digest` when there is a `tz` | It is sound. But it fails every such resume and every range of keys, also of the last release's `sluice export`, although nearly all of them are right. |
 | Refuse only soon after the cutoff has moved | A resume may come any time later, and the cutoff moves daily. |
 | Have the root remember what it answered | The two scripts still look alike. And responses mostly break because a root went away, which takes its memory along, and is also the only way in which tzdata changes. |
 | Put a token into what the script sends back | That is a series' labels and a timestamp, which are the user's data. |
 | Derive the cutoff from the request alone | Released queries would get other answers, and the day that it names may be gone. |
 | Keep one calendar for the cluster | It has to change when a country changes its clocks, and a resume can span that. |
 
-**Test.** `TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays` in `internal/dev/e2e/retention` and `TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar` in `internal/dev/e2e/bucket` are expected to fail.
+**Limit.** If an operator raises retention between two requests, so far that the second meets no cutoff, it is answered, and may count more days than the first.
+
+**Test.** `TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays` in `internal/dev/e2e/retention` and `TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar` in `internal/dev/e2e/bucket`.

@@ -259,7 +259,7 @@ func TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns(t *testing.T) {
 		for _, away := range []time.Duration{3 * time.Second, 23 * time.Second, 5 * time.Minute} {
 			s := plain(20, 1, 1)
 			s.data.shift(0, 7)
-			scenario(t, fmt.Sprint(name, "/", away), s, func(t *testing.T, c *cluster) {
+			scenario(t, fmt.Sprint(name, "/", away), s, func(_ *testing.T, c *cluster) {
 				back, until := afflict(c, c.topology.Replicas(0)[2].Name), time.Now().Add(away)
 				sound := everything()
 				sound.Through = keyOf(6, "")

@@ -129,7 +129,12 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if err := e.Cancelled.Check(form.Get("continues")); err != nil {
 		return nil, err
 	}
-	if who.Plan = e.plan; e.plan != nil && e.plan.Zone != nil {
+	who.Plan, who.Continues = e.plan, !e.req.After.IsZero()
+	if e.plan != nil && e.plan.Zone != nil {
+		if who.Continues && e.req.ZoneRules == "" && form.Get("tz_digest") == "" {
+			return nil, fault.New(fault.BadRequest, "servers may have different rules for the zone %q, so a request with after needs those "+
+				"that the series before it followed; add tz_digest, with the first answer's header %s", e.req.Zone, native.ZoneHeader)
+		}
 		e.response.Header().Set(native.ZoneHeader, e.plan.Zone.Digest())
 	}
 	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)

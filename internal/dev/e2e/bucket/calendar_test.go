@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/native"
 )
 
@@ -87,20 +86,27 @@ func TestAnHTTPExportFollowsItsRootsCalendarAndResumesOnlyThere(t *testing.T) {
 	}
 }
 
-// Nothing in the second request says which root answered the first.
+// Nothing else in the second request says which root answered the first.
 func TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar(t *testing.T) {
-	knownbug.Expect(t, "the rest follows another calendar", func(t *testing.T) {
-		r, roots := rigOfManyCalendars(t)
-		form := url.Values{
-			"match[]": {"*"}, "start": {"2026-03-20T00:00:00Z"}, "end": {"2026-03-24T00:00:00Z"},
-			"step": {"1d"}, "agg": {"sum"}, "tz": {zone}, "after": {`{"__name__":"a"}`},
-		}
-		ask := func(root string) e2e.Reply { return e2e.Post(t, root+"/api/v1/export?"+form.Encode(), nil, nil) }
-		want := ask(roots[0]).Text
-		r.Restart("root-1") // with the machine's tzdata, in which the clocks change on the 22nd
-		r.AwaitReady()
-		if rest := ask(roots[1]); rest.Status == http.StatusOK && rest.Text != want {
-			t.Errorf("the rest follows another calendar on another root: %.300s", rest.Text)
-		}
-	})
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--synthetic-series", "40")
+	form := url.Values{
+		"match[]": {"*"}, "start": {"2026-03-20T00:00:00Z"}, "end": {"2026-03-24T00:00:00Z"},
+		"step": {"1d"}, "agg": {"sum"}, "tz": {zone},
+	}
+	ask := func() e2e.Reply { return e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil) }
+	first := ask()
+	form.Set("after", `{"__name__":"a"}`)
+	if rest := ask(); rest.Status != http.StatusBadRequest || !strings.Contains(rest.Text, "add tz_digest") {
+		t.Errorf("without the digest, the rest is %d %.300s", rest.Status, rest.Text)
+	}
+	form.Set("tz_digest", first.Header.Get(native.ZoneHeader))
+	if rest := ask(); rest.Status != http.StatusOK || rest.Text != first.Text {
+		t.Errorf("with the digest, the rest is %d %.300s", rest.Status, rest.Text)
+	}
+	form.Del("tz_digest")
+	form.Set("tz", "UTC")
+	if rest := ask(); rest.Status != http.StatusOK {
+		t.Errorf("in UTC, the rest is %d %.300s", rest.Status, rest.Text)
+	}
 }

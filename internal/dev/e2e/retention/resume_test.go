@@ -21,7 +21,7 @@ import (
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/format/result"
 )
 
 // A halfway is a proxy that lets an export have its first series, and no others until it is opened.
@@ -200,19 +200,33 @@ func TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan(t *testing.T) {
 
 // Nothing in the second request tells it from one whose export began after midnight.
 func TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays(t *testing.T) {
-	knownbug.Expect(t, "the rest counts other days", func(t *testing.T) {
-		c := up(t, "--retention", "5d")
-		awaitCutoff(t, c, daysAgo(5))
-		saveMeters(t, c, 2, 5)
-		today := seconds(daysAgo(0))
-		form := url.Values{"query": {"sum_over_time(m[30d])"}, "start": {today}, "end": {today}, "step": {"1h"}}
-		var first struct{ Metric json.RawMessage }
-		must(t, json.NewDecoder(strings.NewReader(e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil).Text)).Decode(&first))
-		retain(t, c, 0, 4)
-		form.Set("after", string(first.Metric))
-		rest := e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil)
-		if rest.Status == http.StatusOK && !strings.Contains(rest.Text, `"values":[5]`) {
-			t.Errorf("the rest counts other days than the first 5: %s", rest.Text)
-		}
-	})
+	for name, flags := range map[string][]string{"by hash": nil, "by label": {"--shard-by", "__name__"}} {
+		t.Run(name, func(t *testing.T) {
+			c := up(t, append(flags, "--retention", "5d")...)
+			awaitCutoff(t, c, daysAgo(5))
+			saveMeters(t, c, 2, 5)
+			today := seconds(daysAgo(0))
+			form := url.Values{"query": {"sum_over_time(m[30d])"}, "start": {today}, "end": {today}, "step": {"1h"}}
+			ask := func(path string) e2e.Reply { return e2e.Post(t, c.URL+path+"?"+form.Encode(), nil, nil) }
+			var cutoff result.Cutoff
+			must(t, json.Unmarshal([]byte(ask(result.CutoffPath).Text), &cutoff))
+			var first struct{ Metric json.RawMessage }
+			must(t, json.NewDecoder(strings.NewReader(ask("/api/v1/export").Text)).Decode(&first))
+			retain(t, c, 0, 4)
+
+			form.Set("after", string(first.Metric))
+			if rest := ask("/api/v1/export"); rest.Status != http.StatusBadRequest || !strings.Contains(rest.Text, "add its time to each as cutoff") {
+				t.Errorf("without the cutoff, the rest is %d %s", rest.Status, rest.Text)
+			}
+			form.Set("cutoff", seconds(cutoff.Millis))
+			if rest := ask("/api/v1/export"); !strings.Contains(rest.Text, `"values":[5]`) {
+				t.Errorf("the rest counts other days than the first 5: %s", rest.Text)
+			}
+			form.Del("cutoff")
+			form.Set("query", "sum_over_time(m[3d])")
+			if rest := ask("/api/v1/export"); !strings.Contains(rest.Text, `"values":[2]`) {
+				t.Errorf("steps that need no expired time give %s", rest.Text)
+			}
+		})
+	}
 }
