@@ -38,8 +38,8 @@ all that it holds. Importing the same samples again is harmless. Where backups o
 cluster overlap, the one that began last decides. Where that is in doubt, import stops.
 
 A table needs times, and one or more columns of readings, each of which becomes a
-series. Other columns become labels. Import says what it takes each column for, and
-where a file leaves doubt, it stops and gives the flags to add. --dry-run shows the
+series. A column's role follows from a flag, its type or a known name. Where those
+leave doubt, import stops and prints a command for each reading. --dry-run shows the
 result and saves nothing. Large tables, and exports from a pipe, need room in $TMPDIR.`,
 		Example: `  sluice import --server http://127.0.0.1:40100 night.parquet
   sluice import --dry-run --tz Europe/Oslo meters.csv
@@ -161,7 +161,7 @@ func endImport(cmd *cobra.Command, outcome string, report upload.Report, err err
 		outcome += "; skipped " + english.WordSeries(skipped, "and")
 	}
 	if err != nil {
-		return fmt.Errorf("%w\n%s", err, outcome)
+		return fmt.Errorf("%w\n%s", withCommands(cmd, err), outcome)
 	}
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), outcome); err != nil || !report.Partial {
 		return err

@@ -11,12 +11,6 @@ func TestALabelOfAMAndPMKeepsItsSeriesApart(t *testing.T) {
 	table := func(name, when string) string {
 		return fmt.Sprintf("time,%s,value\n%s,AM,1\n%[2]s,PM,2", name, when)
 	}
-	for when, want := range map[string]string{
-		"2027-05-14T06:00:00Z": "06:00", "1810274400": "06:00", "2027-05-14 13:00": "13:00", "5/14/2027 13:00": "13:00",
-		"2027-05-14 00:10": "00:10",
-	} {
-		expect(t, table("team", when), settings{}, short, fmt.Sprintf("team=AM 14T%s 1|team=PM 14T%[1]s 2", want))
-	}
 	const morning = "2027-05-14 06:00"
 	for _, name := range []string{"shift", "country"} {
 		expect(t, table(name, morning), settings{}, short, fmt.Sprintf("%s=AM 14T06:00 1|%[1]s=PM 14T06:00 2", name))
@@ -86,31 +80,6 @@ func TestNumberedSensorsAndFlagsAreNoPeriods(t *testing.T) {
 	}
 }
 
-func TestColumnsOfANightRunIntoTheNextDay(t *testing.T) {
-	wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
-	ranges := func(minute int) string { return wrapped(minute) + "-" + wrapped(minute+60) }
-	for _, name := range []func(int) string{wrapped, ranges} {
-		if err := readSlots(t, slotColumns(18*60, 30*60, 60, name), Options{}); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-func TestColumnsOfAWholeDayFromTheEveningNeedNoFlag(t *testing.T) {
-	wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
-	if err := readSlots(t, slotColumns(18*60, 41*60, 60, wrapped), Options{}); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAPivotFromTheEveningThatWasFilledInNeedsTheFlag(t *testing.T) {
-	header, row := "date", "2027-05-14"
-	for hour := 18; hour < 42; hour++ {
-		header, row = header+fmt.Sprintf(",%02d:00", hour%24), row+fmt.Sprint(",", max(24-hour, 0))
-	}
-	expectLast(t, header+"\n"+row, settings{}, "!--day-start 18:00")
-}
-
 func TestCellsOfABatteryAreNoPeriods(t *testing.T) {
 	for _, name := range []string{"cell%d", "Module%d", "panel_%d"} {
 		expectLast(t, numbered(name, "1.5", 96), settings{}, "14T00:00 1.5")
@@ -141,32 +110,6 @@ func TestANumberedZoneIsComparedWithTheFlag(t *testing.T) {
 		}
 		for number := range strings.FieldsSeq(c.other) {
 			expectLast(t, table(number), flags, "!--drop-label timezone")
-		}
-	}
-}
-
-func TestAPivotIsRecognisedInAnyOrderOfItsRows(t *testing.T) {
-	for _, date := range []string{"2027-05-%d", "%d/05/2027", "5/%d/2027", "2027,5,%d"} {
-		for _, start := range []int{6, 18, 22} {
-			header, rows := "date", make([]string, 3)
-			if strings.Contains(date, ",") {
-				header = "year,month,day"
-			}
-			for day := range rows {
-				rows[day] = fmt.Sprintf(date, 14+day)
-			}
-			for hour := start; hour < start+24; hour++ {
-				header += fmt.Sprintf(",%02d:00", hour%24)
-				for day := range rows {
-					if rows[day] += ","; day > 0 || hour < 24 {
-						rows[day] += fmt.Sprint(hour)
-					}
-				}
-			}
-			for _, order := range [][3]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
-				table := strings.Join([]string{header, rows[order[0]], rows[order[1]], rows[order[2]]}, "\n")
-				expectLast(t, table, settings{}, "!--day-start 00:00 if none does")
-			}
 		}
 	}
 }

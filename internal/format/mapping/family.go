@@ -14,8 +14,8 @@ const dayMinutes = 24 * 60
 
 // A family is the columns whose names differ only in a time of day, as [00:30] and [01:00] do, or only in a number.
 type family struct {
-	// stem is what else the names have, in the manner of column.word.
-	stem    string
+	// stem is what else the names have.
+	stem    name
 	columns []*column
 	// Either clocks has an entry for each column, or the other two have. A fraction is what follows a point.
 	clocks    []cell.Time
@@ -34,19 +34,19 @@ var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
 
 // families groups columns by their names, and keeps their order.
 func families(columns []*column) (all []*family) {
-	type name struct {
-		stem     string
+	type key struct {
+		stem     name
 		isNumber bool
 	}
-	byName := make(map[name]*family)
+	byName := make(map[key]*family)
 	join := func(c *column, stem string, isNumber bool) *family {
-		key := name{wordOf(stem), isNumber}
-		if byName[key] == nil {
-			byName[key] = &family{stem: key.stem}
-			all = append(all, byName[key])
+		k := key{nameOf(strings.ToLower(stem)), isNumber}
+		if byName[k] == nil {
+			byName[k] = &family{stem: k.stem}
+			all = append(all, byName[k])
 		}
-		byName[key].columns = append(byName[key].columns, c)
-		return byName[key]
+		byName[k].columns = append(byName[k].columns, c)
+		return byName[k]
 	}
 	for _, c := range columns {
 		stem, clock := "", strings.Replace(c.name, "-", " - ", 1) // in a name, no offset follows a dash
@@ -69,16 +69,15 @@ func families(columns []*column) (all []*family) {
 
 // These stems say that a number is an hour, and that it is an hour or a period.
 const (
-	hourStems   = "he hr hour hour_ending hour_beginning stunde uhr heure hora uur"
+	hourStems   = "he hr hour hourending hourbeginning stunde uhr heure hora uur"
 	periodStems = hourStems + " h hh p period"
 )
 
-// holdsTimesOfDay tells the times or periods of a day from other numbered columns, such as meters.
-func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
+// mayHoldTimesOfDay tells the times or periods of a day from other numbered columns, such as meters.
+func (f *family) mayHoldTimesOfDay(toldPeriod bool) bool {
 	const fewestHours = 23
-	stem, n := &column{name: f.stem, word: f.stem}, len(f.columns)
-	switch {
-	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames+" "+partNames) || stem.named(loneNames):
+	switch n := len(f.columns); {
+	case n < 2 || f.stem.has(things+" "+measuredThings+" "+parts):
 		return false
 	case !slices.ContainsFunc(f.columns, func(c *column) bool { return c.content != text }): // a flag for each reading
 		return false
@@ -90,18 +89,8 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 		return true
 	case f.hasFractions():
 		return n >= fewestHours && slices.Max(f.numbers) <= 24
-	case stem.mentions(gauges): // temp1 and V1 are sensors
-		return false
-	case !slices.ContainsFunc(strings.Split(f.stem, "_"), saysWhose):
-		return f.periodsInDay() != 0
 	}
-	return len(f.stem) > 3 && (n == 48 || n == 96) && f.periodsInDay() == n
-}
-
-// saysWhose is false for a word of a stem that says only what is measured, or when.
-func saysWhose(word string) bool {
-	const plain = "value val reading interval int slot q qh sp usage consumption"
-	return word != "" && !isAmong(periodStems+" "+units+" "+plain, word)
+	return !f.stem.has(gauges) && f.countsPeriods() // temp1 and V1 are sensors
 }
 
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }
@@ -110,26 +99,23 @@ func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "
 func (f *family) holdsHours() bool {
 	n := len(f.numbers)
 	return !f.hasFractions() && slices.Max(f.numbers) <= 24 &&
-		(n == 24 && (f.stem == "" || isAmong(periodStems, f.stem)) || n > 12 && n < 24 && isAmong(hourStems, f.stem))
+		(n == 24 && (f.stem == "" || f.stem.is(periodStems)) || n > 12 && n < 24 && f.stem.is(hourStems))
 }
 
-// periodsInDay returns how many usual periods a day has, if the numbers count them. An hour's worth may be
-// missing or extra, as when the clocks change. Otherwise it returns 0.
-func (f *family) periodsInDay() int {
-	for _, minutes := range usualPeriods() {
+// countsPeriods reports whether a day has as many usual periods as there are numbers. An hour's worth may be
+// missing or extra, as when the clocks change.
+func (f *family) countsPeriods() bool {
+	return slices.ContainsFunc(usualPeriods(), func(minutes int) bool {
 		periods, hour := dayMinutes/minutes, 60/minutes
-		if len(f.numbers) >= periods-hour && slices.Max(f.numbers) <= periods+hour {
-			return periods
-		}
-	}
-	return 0
+		return len(f.numbers) >= periods-hour && slices.Max(f.numbers) <= periods+hour
+	})
 }
 
 // isLettered reports whether other is a name like f's with a letter added, as 3A and 3B have
 // for the hour that repeats in autumn.
 func (f *family) isLettered(other *family) bool {
 	return len(other.columns) == 1 && slices.ContainsFunc([]string{"a", "b", "x"}, func(letter string) bool {
-		return other.stem == wordOf(f.stem+" "+letter) && strings.HasSuffix(other.columns[0].word, letter)
+		return other.stem == nameOf(string(f.stem)+" "+letter) && strings.HasSuffix(string(other.columns[0].word), letter)
 	})
 }
 
@@ -139,7 +125,7 @@ func (f *family) timesOfDay() (clocks []cell.Time) {
 	if f.clocks != nil {
 		return f.clocks
 	}
-	if !f.hasFractions() && !f.padded && f.stem != "" && !isAmong(periodStems+" hrs t time kwh", f.stem) { // as in 100m and 200m
+	if !f.hasFractions() && !f.padded && f.stem != "" && !f.stem.is(periodStems+" hrs t time kwh") { // as in 100m and 200m
 		return nil
 	}
 	var minutes []int

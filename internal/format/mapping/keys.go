@@ -113,9 +113,13 @@ func (m *mapper) gatherLabels(row int) error {
 		switch inJSON := m.label(c.name); {
 		case inJSON != "" && (value == "" || value == strings.TrimSpace(inJSON)): // a copy, and less exact
 		case inJSON != "" && m.LabelColumns == nil:
-			return fmt.Errorf("the folder says that %s is %.40q, and the column %s says %.40q; choose with %s or %s",
-				list(c), value, list(m.allLabels), inJSON,
-				flags("--label-column", c), flags("--label-column", m.allLabels))
+			return &Question{
+				Reason: fmt.Sprintf("the folder says that %s is %.40q, and the column %s says %.40q", list(c), value, list(m.allLabels), inJSON),
+				Choices: []Choice{
+					{"labels from the folders", flagWords(labelFlag, m.labels...)},
+					{"labels from the column alone", flagWords(labelFlag, m.allLabels)},
+				},
+			}
 		default:
 			m.setLabel(c.name, value)
 		}

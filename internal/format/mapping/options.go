@@ -1,16 +1,14 @@
 // Package mapping turns the columns of a table into series, whatever the table's format.
 //
-// The first rows decide what each column is: part of the time, a reading, a label, or
-// nothing. What they leave in doubt is an error that gives the flags to settle it, and
-// a later row that contradicts them is an error too. Roles names the labels that only the
-// whole input can bear out. docs/importing.md has the rules.
+// A column's role follows from a flag, from its type, or from a list of known names, and never from the
+// rhythm or statistics of its cells. Where those leave several readings, the error is a Question with the flags
+// for each. An assigner makes a table's layout from the first rows, and a Reader maps all rows by it.
+// docs/importing.md has the rules.
 package mapping
 
 import (
 	"errors"
-	"fmt"
-	"regexp"
-	"strings"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -43,9 +41,6 @@ type Options struct {
 	SkipUntimed bool
 }
 
-var errTimeColumns = errors.New("--time-column is given once for a time, or twice for a date and a time of day, " +
-	"and once more for a column of AM and PM, of milliseconds, or of offsets from UTC")
-
 // Validate reports an impossible value, by the name of its flag.
 func (o Options) Validate() error {
 	switch {
@@ -77,29 +72,6 @@ func (o Options) drops(name string) bool {
 	return ok && value == ""
 }
 
-// flags spells a flag for each column, so that it can be pasted into a shell.
-func flags(flag string, columns ...*column) string {
-	plain := regexp.MustCompile(`^[\pL\pN_.:/-]+$`)
-	var words []string
-	for _, c := range columns {
-		name := c.name
-		if !plain.MatchString(name) {
-			name = "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
-		}
-		words = append(words, flag, name)
-	}
-	return strings.Join(words, " ")
-}
-
-// list names columns in a message.
-func list(columns ...*column) string {
-	const most = 12
-	var names []string
-	for _, c := range columns[:min(len(columns), most)] {
-		names = append(names, fmt.Sprintf("%.60q", c.name))
-	}
-	if len(columns) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(columns)-most)
-	}
-	return strings.Join(names, ", ")
+func (o Options) isAbsent(text string) bool {
+	return cell.IsAbsent(text) || slices.Contains(o.Absent, text)
 }

@@ -4,28 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
-
-func TestADateOfTheMeterIsNotTheTimeOfItsReading(t *testing.T) {
-	table := func(header string) string {
-		return lines(header, 3, func(i int) string { return fmt.Sprintf("m%d,2019-01-0%d,2027-05-14 06:00,1.5", i, i+1) })
-	}
-	for header, want := range map[string]string{
-		"meter,install_date,last_updated,kwh": "14T06:00 1.5",
-		"meter,commissionedOn,created_at,kwh": "14T06:00 1.5",
-		"meter,Einbau,last_updated,kwh":       "!--time-column last_updated",
-		"meter,date,exported_at,kwh":          "2019-01-03T00:00 1.5",
-	} {
-		expectLast(t, table(header), settings{}, want)
-	}
-	for text, want := range map[string]string{
-		"created_at,installed,kw|T1,2019-01-01,1|T2,2019-01-01,2": "kw 14T06:00 1|kw 14T07:00 2",
-		"time,boot_time,kw|T1,1693577600,1|T2,1693577600,2":       "kw 14T06:00 1|kw 14T07:00 2",
-		"meter,Dato,exported,kw|a,2019-01-01,T1,1":                "kw,meter=a 2019-01-01T00:00 1",
-	} {
-		expect(t, file(text), settings{}, short, want)
-	}
-}
 
 func TestHoursThatGoRoundTheClockRunIntoTheNextDay(t *testing.T) {
 	for _, columns := range [][]slotColumn{
@@ -33,7 +13,10 @@ func TestHoursThatGoRoundTheClockRunIntoTheNextDay(t *testing.T) {
 		slotColumns(360, 1740, 60, func(minute int) string { return fmt.Sprintf("H%02d", minute/60%24) }),
 		slotColumns(60, 1440, 60, func(minute int) string { return fmt.Sprint(minute / 60 % 24) }),
 	} {
-		if err := readSlots(t, columns, Options{}); err != nil {
+		if readSlots(t, columns, Options{}) == nil {
+			t.Errorf("%v raise no doubt", columns)
+		}
+		if err := readSlots(t, columns, Options{DayStart: new(time.Duration(columns[0].minute) * time.Minute)}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -72,20 +55,6 @@ func TestAnHourWithALetterIsNotLeftOut(t *testing.T) {
 	expectLast(t, table("Hour 3A,Hour 3B", "1.5,"), settings{}, `!"Hour 3A" seems to be a time of day too`)
 	expectLast(t, table("Hour 3,Hour 3X", "1.5,1.5"), settings{}, "!--drop-label 'Hour 3X'")
 	expectLast(t, table("Hour 3,Hour 3X", "1.5,"), settings{}, "15T00:00 1.5")
-}
-
-func TestTheIndexOfAFilteredTableIsLeftOut(t *testing.T) {
-	for name, index := range map[string]func(i int) int{
-		"the end of a large table": func(i int) int { return 40000 + 3*i },
-		"joined, from 1":           func(i int) int { return 1 + i%30 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			text := lines(",time,meter,kw", 60, func(i int) string { return fmt.Sprintf("%d,2027-05-14 06:%02d,a,1.5", index(i), i) })
-			expectLast(t, text, settings{}, "14T06:59 1.5")
-		})
-	}
-	meters := lines(",time,site,kw", 60, func(i int) string { return fmt.Sprintf("%d,T1,a,1.5", 40000+3*i) })
-	expectLast(t, meters, settings{}, "!--label-column column1")
 }
 
 func TestRemarksAndTitlesAreNotTakenForRows(t *testing.T) {

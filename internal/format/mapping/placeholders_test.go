@@ -15,11 +15,8 @@ func TestAPlaceholderDayGivesWayToTheDates(t *testing.T) {
 		}
 	}
 	expect(t, file("date,time,kw|D,1899-12-30,1|D,1899-12-30 06:15:00,2"), settings{}, short, "kw 14T00:00 1|kw 14T06:15 2")
-	for _, text := range []string{"time,kw|1970-01-01 06:15:00,1", "time,created,kw|1970-01-01 06:15:00,D,1"} {
-		if got, err := read(file(text), settings{}); len(got) != 1 || !strings.Contains(got[0], "1970-01-01T06:15") {
-			t.Errorf("%s gives %q, %v", text, got, err)
-		}
-	}
+	expectLast(t, file("time,kw|1970-01-01 06:15:00,1"), settings{}, "1970-01-01T06:15 1")
+	expectLast(t, file("time,created,kw|1970-01-01 06:15:00,D,1"), settings{}, "![--time-column created --time-column time]")
 }
 
 func TestMillisecondsAreAPartOfTheTimeOrAskedAbout(t *testing.T) {
@@ -36,8 +33,6 @@ func TestMillisecondsAreAPartOfTheTimeOrAskedAbout(t *testing.T) {
 	}
 	expectLast(t, table("ms"), settings{}, "!--time-column time --time-column ms")
 	expectLast(t, file("time,millisecond,hz|2027-05-14 06:00:00.250,500,1"), settings{}, "!other milliseconds")
-	expect(t, file("time,MS,kw|T1,1,1.5|T1,2,2.5|T2,1,3.5|T2,2,4.5"), settings{}, short,
-		"MS=1,kw 14T06:00 1.5|MS=2,kw 14T06:00 2.5|MS=1,kw 14T07:00 3.5|MS=2,kw 14T07:00 4.5")
 	expect(t, file("time,host,ms|T1,a,20|T1,b,30"), settings{}, short, "ms,host=a 14T06:00 20|ms,host=b 14T06:00 30")
 }
 
@@ -45,7 +40,7 @@ func TestADatesMidnightMayHaveAnySpelling(t *testing.T) {
 	for _, cells := range []string{
 		"5/14/2027 0:00:00,12/30/1899 6:15:00", "5/14/2027 12:00:00 AM,12/30/1899 6:15:00 AM", "5/14/2027 0:00:00,6:15:00",
 		"2027-05-14 00:00:00.0,1970-01-01 06:15:00.0", "2027-05-14 00:00:00.0000000,1900-01-01 06:15:00.0000000",
-		"2027-05-14T00:00:00+00:00,1970-01-01T06:15:00+00:00", "2027-05-14T00:00:00+02:00,1970-01-01T08:15:00+02:00",
+		"2027-05-14T00:00:00+00:00,1970-01-01T06:15:00+00:00",
 	} {
 		expectLast(t, "Date,Time,kw\n"+cells+",1", settings{}, "14T06:15 1")
 	}
@@ -53,7 +48,6 @@ func TestADatesMidnightMayHaveAnySpelling(t *testing.T) {
 	const inOslo = "Date,Time,kw\n2027-05-14T00:00:00+02:00,08:15,1"
 	expectLast(t, inOslo, settings{}, "!--time-column Date --time-column Time")
 	expectLast(t, inOslo, settings{Options: Options{TimeColumns: []string{"Date", "Time"}}}, "14T06:15 1")
-	expectLast(t, "day,sunrise,kw\n2027-05-14T00:00:00-02:00,04:15,1", settings{}, "14T02:00 1")
 	expectLast(t, crowded("Date,Time,kw", "2027-05-14,1900-01-01 00:00:00,1", "2027-05-14,1900-01-01 06:15:00,1"), settings{}, "14T06:15 1")
 }
 
@@ -63,9 +57,8 @@ func TestOnlyItsNameMakesATimeOnAPlaceholderTheTimeOfDay(t *testing.T) {
 		expectLast(t, table, settings{}, "!--time-column date --time-column "+name)
 		expectLast(t, table, settings{Options: Options{TimeColumns: []string{"date", name}}}, "14T06:15 1")
 		table = file("date,hour," + name + ",kw|D,5,1970-01-01 01:00:00,1")
-		expectLast(t, table, settings{}, "!--time-column date --time-column hour")
 		expectLast(t, table, given("date", "hour"), "14T05:00 1")
-		expectLast(t, table, dropping(name), "14T05:00 1")
+		expectLast(t, table, settings{}, "14T05:00 1")
 	}
 	for _, name := range []string{"Uhrzeit", "start_time", "ReadingTime", "Time of day", "Time (UTC)"} {
 		expectLast(t, file("date,"+name+",kw|D,1899-12-30 06:15:00,1"), settings{}, "14T06:15 1")

@@ -61,21 +61,20 @@ func (c *column) timeText(text string) string {
 
 // guardRanges is for first rows that all have one range, such as 04:00-05:00. If that end comes back
 // with other starts, it was an offset.
-func (p *plan) guardRanges(c *column) {
-	if !c.ranges {
-		return
-	}
-	start, end, _ := cutRange(c.sample[0])
-	if end > 12*hourMillis || !c.all(func(text string) bool { _, to, _ := cutRange(text); return to == end }) {
-		return
-	}
-	suffix := c.sample[0][strings.LastIndexByte(c.sample[0], '-')+1:]
-	p.guard(c, func(text string) bool {
-		if !strings.HasSuffix(text, suffix) {
-			return true
+func (a *assigner) guardRanges(columns ...*column) {
+	for _, c := range columns {
+		if c == nil || !c.ranges {
+			continue
 		}
-		from, _, _ := cutRange(text)
-		return from == start
-	}, fmt.Sprintf("so -%s may be an offset or the end of a range; write an offset after the seconds, "+
-		"as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00", suffix))
+		start, end, _ := cutRange(c.sample[0])
+		if end > 12*hourMillis || !c.all(func(text string) bool { _, to, _ := cutRange(text); return to == end }) {
+			continue
+		}
+		suffix := c.sample[0][strings.LastIndexByte(c.sample[0], '-')+1:]
+		a.guards = append(a.guards, guard{c, func(text string) bool {
+			from, _, _ := cutRange(text)
+			return !strings.HasSuffix(text, suffix) || from == start
+		}, fmt.Sprintf("so -%s may be an offset or the end of a range; write an offset after the seconds, "+
+			"as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00", suffix)})
+	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// headBlocks is how many blocks decide the columns' roles: about 2 MB of CSV.
+	// headBlocks is how many blocks show the columns' types: about 2 MB of CSV.
 	headBlocks = 8
 	// maxAhead bounds the blocks in memory, and so the cores in use.
 	maxAhead = 16
@@ -28,14 +28,15 @@ type Reader struct {
 	Reopen func() (_ table.Source, closeTable func(), _ error)
 
 	source table.Source
-	plan   *plan
-	parser cell.Parser
-	ahead  []*job
-	ended  bool
-	counts Counts
+	// Jobs share the layout and the keyCache.
+	layout   *layout
+	keyCache keyCache
+	parser   cell.Parser
+	ahead    []*job
+	ended    bool
+	counts   Counts
 	// firstUntimed says where the first row without a time is, and why.
 	firstUntimed error
-	firstDate    firstDate
 }
 
 // A job maps one block.
@@ -69,7 +70,7 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 		head = append(head, batch)
 	}
 	var err error
-	if r.plan, err = newPlan(schema, head, r.ended, o); err != nil {
+	if r.layout, err = newLayout(schema, head, o); err != nil {
 		hasRows := slices.ContainsFunc(head, func(batch *table.Batch) bool { return len(batch.Lines) > 0 })
 		if r.ended && !hasRows && len(schema.Names)-schema.Partitions > 1 {
 			return nil, fmt.Errorf("%w: %w", ErrNoRows, err)
@@ -96,14 +97,14 @@ func (r *Reader) start(block table.Block) {
 	go func() {
 		defer close(j.done)
 		if j.batch, j.err = block(); j.err == nil {
-			j.run(r.plan, parser)
+			j.run(r, parser)
 		}
 	}()
 }
 
-func (j *job) run(p *plan, parser cell.Parser) {
+func (j *job) run(r *Reader, parser cell.Parser) {
 	j.before = parser.Known
-	j.samples, j.after, j.err = p.mapBatch(j.batch, parser)
+	j.samples, j.after, j.err = r.mapBatch(j.batch, parser)
 }
 
 // Next returns the samples of the next rows, or io.EOF.
@@ -125,7 +126,7 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		return nil, r.end(j.err)
 	}
 	if j.before != r.parser.Known && (j.err != nil || j.after != r.parser.Known) {
-		j.run(r.plan, r.parser)
+		j.run(r, r.parser)
 	}
 	for r.parser.Known = j.after; cell.IsAmbiguity(j.err); r.parser.Known = j.after {
 		doubt, _ := errors.AsType[cell.Ambiguity](j.err)
@@ -135,7 +136,7 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		if !doubt.SettledBy(r.parser.Known) {
 			break
 		}
-		j.run(r.plan, r.parser)
+		j.run(r, r.parser)
 	}
 	if j.err != nil {
 		return nil, r.locate(j.batch, r.counts.Rows, j.err)
@@ -144,7 +145,6 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
 	}
 	r.counts.Add(j.samples.Counts)
-	r.firstDate.add(j.samples.firstDate)
 	return j.samples, nil
 }
 
@@ -152,14 +152,6 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 func (r *Reader) end(err error) error {
 	if errors.Is(err, io.EOF) && r.counts.Untimed > 0 && r.counts.Untimed == r.counts.Rows {
 		return fmt.Errorf("no row has a time: %w", r.firstUntimed)
-	}
-	if errors.Is(err, io.EOF) && r.firstDate.lacksNight {
-		return r.plan.askForDayStart(r.plan.slots[0].clock.Millis)
-	}
-	for _, label := range r.plan.watched {
-		if errors.Is(err, io.EOF) && label.countsPeriods() {
-			return label.question
-		}
 	}
 	return err
 }
@@ -170,7 +162,7 @@ func (r *Reader) lookAhead(ctx context.Context, doubt cell.Ambiguity) error {
 	for _, j := range r.ahead {
 		<-j.done
 		if j.batch != nil && !doubt.SettledBy(r.parser.Known) {
-			_, r.parser.Known, _ = r.plan.mapBatch(j.batch, r.parser)
+			_, r.parser.Known, _ = r.mapBatch(j.batch, r.parser)
 		}
 	}
 	if r.Reopen == nil || r.ended || doubt.SettledBy(r.parser.Known) {
@@ -188,7 +180,7 @@ func (r *Reader) lookAhead(ctx context.Context, doubt cell.Ambiguity) error {
 		} else if err != nil {
 			return err
 		}
-		_, r.parser.Known, _ = r.plan.mapBatch(batch, r.parser)
+		_, r.parser.Known, _ = r.mapBatch(batch, r.parser)
 	}
 	return context.Cause(ctx)
 }
@@ -215,18 +207,18 @@ func Place(file string, line int64, isText bool) string {
 }
 
 // IsCSV reports whether the table is text.
-func (r *Reader) IsCSV() bool { return r.plan.schema.Delimiter != 0 }
+func (r *Reader) IsCSV() bool { return r.layout.isCSV }
 
 // HasClocks reports whether the table writes its times as dates and times of day, and not as Unix times.
-func (r *Reader) HasClocks() bool { return !r.plan.times.isUnix || r.plan.times.clock != nil }
+func (r *Reader) HasClocks() bool { return !r.layout.times.isUnix || r.layout.times.clock != nil }
 
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {
-	notes := slices.Clone(r.plan.notes)
+	notes := slices.Clone(r.layout.notes)
 	switch {
-	case r.counts.LocalTimes > 0 && r.plan.Zone == nil:
+	case r.counts.LocalTimes > 0 && r.layout.Zone == nil:
 		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")
-	case r.counts.LocalTimes == 0 && r.counts.Rows > 0 && r.plan.Zone != nil:
+	case r.counts.LocalTimes == 0 && r.counts.Rows > 0 && r.layout.Zone != nil:
 		notes = append(notes, "every time is in a zone of its own, so --tz changes nothing")
 	}
 	if n := r.counts.NullNaNs; n > 0 {

@@ -1,8 +1,8 @@
 package mapping
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,225 +10,183 @@ import (
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-// A role is what becomes of a column that is no part of the time and that no flag names.
+// A role is what becomes of a column that is no part of the time.
 type role int
 
 const (
 	asLabel role = iota
 	asValue
 	unread
+	// asUnknownLabel is for text and ids under a name that says nothing.
+	asUnknownLabel
 	// blank is for a column with neither a name nor cells, as a comma at the end of each line makes.
 	blank
-	inDoubt
 )
 
-// calendarNames are the columns that only repeat a part of the time.
-const calendarNames = "year month week weekday dayofweek day_of_week dayofyear day_of_year quarter"
-
-// assignOthers gives the remaining columns their roles.
-func (p *plan) assignOthers() error {
-	wide := p.values == nil
-	rows, named := p.groupRows(p.labels), len(p.labels)
-	hashes := p.take(func(c *column) bool { return c.holdsHashes() || p.allLabels != nil && called(table.SeriesID)(c) })
-	// Columns that are labels by their name come first, since they decide what the others tell apart.
-	others := p.free(func(*column) bool { return true })
-	others = slices.Concat(p.unsureClocks, without(others, p.unsureClocks...))
-	var ordered []*column
-	for _, sure := range []bool{true, false} {
-		for _, c := range others {
-			if sure == (c.isIdentifier() && (c.content == text || c.content == integer) && !c.mayHoldMilliseconds()) {
-				ordered = append(ordered, c)
-			}
+// assignOthers gives the remaining columns their roles, or asks about those that may have several.
+func (a *assigner) assignOthers() error {
+	r := rules{layout: a.layout, wide: a.values == nil, numbered: make(map[*column]bool)}
+	r.spellsOutSeries = slices.ContainsFunc(a.columns, called(metricName))
+	for _, f := range families(a.free) {
+		for _, c := range f.columns {
+			r.numbered[c] = len(f.columns) > 2
 		}
 	}
-	var doubts []*column
-	for _, c := range ordered {
-		switch p.roleOf(c, wide, rows) {
-		case asLabel:
-			p.labels = append(p.labels, c)
-			rows.split(c)
-		case asValue:
-			p.values = append(p.values, c)
-		case unread:
-			p.unread = append(p.unread, c)
-		case inDoubt:
-			doubts = append(doubts, c)
-		case blank:
+	var doubts []doubt
+	for _, c := range a.free {
+		switch roles := r.rolesOf(c); {
+		case slices.Contains(a.unsureClocks, c):
+			doubts = append(doubts, doubt{c, []role{asLabel, asValue, unread}})
+		case len(roles) > 1:
+			doubts = append(doubts, doubt{c, roles})
+		case roles[0] == asLabel:
+			a.labels = append(a.labels, c)
+		case roles[0] == asUnknownLabel:
+			a.labels, a.unknown = append(a.labels, c), append(a.unknown, c)
+		case roles[0] == asValue:
+			a.values = append(a.values, c)
+		case roles[0] == unread:
+			a.unread = append(a.unread, c)
+		default:
+			a.guards = append(a.guards, guard{c, a.isAbsent, fmt.Sprintf("so it may hold readings; leave it out with %s, "+
+				"or name it with --label-column or --value-column", dropping(c))})
 		}
 	}
-	if hashes != nil {
-		p.assignHashes(hashes, rows)
+	// A table has readings, so the only column that may hold them does.
+	if a.values == nil && len(doubts) == 1 && a.unsureClocks == nil && slices.Contains(doubts[0].roles, asValue) {
+		a.values, doubts = []*column{doubts[0].column}, nil
 	}
-	doubts = append(doubts, p.weighGuesses(p.labels[named:], wide)...)
-	if doubts = union(doubts, p.unsureClocks); len(doubts) > 0 {
-		return p.askAbout(doubts, p.unsureClocks...)
+	if doubts == nil {
+		return nil
 	}
-	p.watchLabels(p.labels[named:])
-	return nil
+	question := a.askAbout(describeDoubts(doubts), doubts)
+	for _, d := range doubts {
+		question.Choices = append(question.Choices, a.asPartOfTime(d.column)...)
+	}
+	return question
 }
 
-// groupRows groups the first rows by their time and some labels.
-func (p *plan) groupRows(labels []*column) *rowGroups {
-	rows := newRowGroups(p.times.all())
-	for _, c := range labels {
-		rows.split(c)
+func describeDoubts(doubts []doubt) string {
+	columns := columnsOf(doubts)
+	reason := fmt.Sprintf("it is not clear what to make of the columns %s", list(columns...))
+	if c := columns[0]; len(columns) == 1 && len(c.sample) > 0 {
+		reason = fmt.Sprintf("it is not clear what to make of the column %s, with cells like %.40q", list(c), c.sample[0])
 	}
-	return rows
+	if slices.ContainsFunc(columns, func(c *column) bool { return c.unnamed }) {
+		reason += " (a column that has no name in the header is called by its number)"
+	}
+	return reason
 }
 
-func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
-	numeric := c.isNumeric()
+// rules give a column its possible roles, by its name and its type.
+type rules struct {
+	*layout
+	// wide says that neither a flag nor the name value has shown the readings.
+	wide bool
+	// spellsOutSeries says that the table has a column __name__, and so was made from labels.
+	spellsOutSeries bool
+	// numbered has the columns like s1, s2 and s3.
+	numbered map[*column]bool
+}
+
+// rolesOf returns one role if the column is clear.
+func (r rules) rolesOf(c *column) []role {
+	roles := r.rolesByItself(c)
+	// The flags name all the labels, or all the readings. So does an export's column of labels, but for the folders.
+	namesLabels := r.LabelColumns != nil || r.allLabels != nil && !c.partition
+	namesValues := r.ValueColumns != nil || r.slots != nil || r.allLabels != nil && !r.wide
+	roles = slices.DeleteFunc(roles, func(may role) bool {
+		return namesLabels && (may == asLabel || may == asUnknownLabel) || namesValues && may == asValue
+	})
 	switch {
-	case p.isBookkeeping(c, rows):
-		return unread
+	case len(roles) == 0:
+		return []role{unread}
+	case namesLabels && r.wide && roles[0] == asValue:
+		return roles[:1]
+	}
+	return roles
+}
+
+func (r rules) rolesByItself(c *column) []role {
+	isID := c.word.isIDOf(things+" "+measuredThings+" "+parts) || c.word.is(seriesNames) && !c.isNumeric()
+	isThing := c.word.endsIn(things + " " + measuredThings)
+	switch {
+	case c.content == unreadable, c.content == clock, c.content == offset, c.holdsTimes(), c.word.is(calendarNames):
+		return []role{unread}
 	case c.partition:
-		return p.roleOfPartition(c)
+		return rolesOfPartition(c)
+	case c.word.is(remarks), c.isNumeric() && c.word.is(periodNames+" "+zoneNames+" "+offsetNames):
+		return []role{unread}
+	case r.times.main != nil && r.times.main.name == "_time" && c.word.is("result table start stop"): // InfluxDB's
+		return []role{unread}
 	case c.unnamed && c.content == empty:
-		p.guardRole(c, p.isAbsent)
-		return blank
-	case c.isIndex() && p.LabelColumns == nil && p.allLabels == nil:
-		return inDoubt
-	case c.isIndex() || c.content == offset:
-		return unread
-	case c.unnamed && p.LabelColumns == nil:
-		return inDoubt
-	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():
-		return unread
-	case c.named("day hour minute second"):
-		return unread
-	case (c.named(calendarNames) || c.named(periodNames) && numeric) && !rows.splitBy(c):
-		return unread
-	case c.named("note notes comment comments remark remarks") && !rows.splitBy(c):
-		return unread
-	case p.LabelColumns == nil && p.allLabels == nil && c.mayBeFloatedID():
-		return inDoubt
-	case p.LabelColumns == nil && p.allLabels == nil && c.content == fraction && p.mayNumberDevices(c, rows):
-		return inDoubt // one empty cell makes pandas write floats
-	case wide && (c.content == fraction || c.content == empty && !c.isIdentifier()):
-		return asValue
-	case p.LabelColumns != nil || p.allLabels != nil:
-		if wide && numeric && !c.isIdentifier() {
-			return asValue
+		return []role{blank}
+	case c.isWhole() && (c.unnamed && c.index == 0 || c.name == "#" || c.word.is(indexNames)):
+		if c.numbersRows() {
+			return []role{unread}
 		}
-		return unread
-	case wide && c.isIdentifier() && c.content == integer && rows.cutUpBy(c) && 4*c.distinct() > len(c.cells):
-		return inDoubt // "meter" may be what the meter shows
-	case c.isIdentifier() && c.content != fraction && !c.mayHoldMilliseconds():
-		return asLabel
-	case c.content == empty:
-		p.guardRole(c, isNoNumber)
-		return asLabel
-	case c.content == text || c.content == boolean:
-		return p.roleOfText(c, wide, rows)
+		return []role{unread, asLabel}
+	case c.unnamed && c.isNumeric():
+		return []role{unread, asLabel, asValue}
+	case c.unnamed, c.content == quantity && !isID && !isThing, c.content == code && called(table.SeriesID)(c):
+		return []role{unread, asLabel}
+	case c.isNumeric():
+		return r.rolesOfNumbers(c, isID, isThing)
+	case isID, isThing && c.content != boolean && (c.content != empty || c.word.endsIn(things)):
+		return []role{asLabel}
+	case r.wide && (c.content == empty && !c.word.endsIn(idWords) || c.word.endsIn(units) && c.content != boolean):
+		return []role{asValue}
+	case c.holdsHalves() && r.times.mayTakeHalf():
+		return []role{asLabel, unread}
+	case r.spellsOutSeries:
+		return []role{asLabel}
 	}
-	return p.roleOfNumbers(c, wide, rows)
+	return []role{asUnknownLabel}
 }
 
-// roleOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.
-func (p *plan) roleOfPartition(c *column) role {
-	const timeParts = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
-	switch isNumber := c.content == integer; {
-	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(timeParts):
-		return unread
-	case isNumber && (cell.NamesTime(c.name) || c.named(periodNames)):
-		return unread
-	case isNumber && !c.isIdentifier() && cell.IsPackedDate(c.sample[0]):
-		return inDoubt
-	}
-	return asLabel
-}
-
-// manyRows is how many rows it takes to see a pattern in a column.
-const manyRows = 20
-
-// roleOfText takes text for a label, unless it would cut a series up.
-func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
-	switch cutsUp := rows.cutUpBy(c); {
-	case cutsUp && wide && c.content == boolean:
-		return unread
-	case cutsUp && (wide || 2*c.distinct() > len(c.cells)):
-		return inDoubt
-	case wide && c.isMeasured() && !c.isIdentifier(): // its text may stand for readings that are yet to come
-		p.guardRole(c, isNoNumber)
-	}
-	return asLabel
-}
-
-func isNoNumber(text string) bool { return !cell.IsNumber(text) }
-
-// A float holds any whole number of floatDigits. Few readings have idDigits, and those change.
-// Fewer still have the meterDigits of a British meter's number, and those seldom repeat.
-const floatDigits, idDigits, meterDigits = 15, 10, 13
-
-// roleOfNumbers tells identifiers from readings. An identifier tells apart the rows of one time, or never changes.
-func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
-	distinct := c.distinct()
-	_, greatest := c.bounds()
-	whole := c.content == integer && !c.isMeasured()
-	identifies := rows.splitBy(c) && (2*distinct <= len(c.cells) || !wide)
-	countsPeriods := p.times.holdsDays() && c.spansDay()
+func (r rules) rolesOfNumbers(c *column, isID, isThing bool) []role {
+	saysID := isID || c.word.endsIn(idWords)
+	isMeasured := c.word.has(units) && !saysID && !isThing || r.numbered[c] && !saysID
+	isFloatedID := (saysID || isThing || c.word.is(parts)) && c.holdsWholeFloats(0) || c.holdsWholeFloats(math.Pow10(floatDigits))
 	switch {
-	case identifies && whole && (countsPeriods || c.mayHoldMilliseconds()):
-		return inDoubt
-	case identifies && whole:
-		return asLabel
-	case whole && c.digits() > floatDigits && (distinct == 1 || rows.splitBy(c)):
-		p.guardRole(c, func(text string) bool { return len(text) > floatDigits })
-		return asLabel
-	case wide && whole && (c.digits() > floatDigits || c.digits() >= idDigits && distinct == 1 && len(c.cells) > 1):
-		return inDoubt
-	case wide && whole && c.digits() >= meterDigits && (distinct == 1 || 2*distinct <= len(c.cells) && rows.changes(c)):
-		return inDoubt // the numbers of meters that report at their own moments, perhaps
-	case wide && whole && p.mayNumberDevices(c, rows):
-		return inDoubt
-	case wide && c.content != quantity:
-		return asValue
-	case whole && distinct == 1 && greatest != 0:
-		first := c.cells[0]
-		p.guardRole(c, func(text string) bool { return text == first })
-		return asLabel
-	case !whole && !identifies && (wide || p.slots != nil || p.ValueColumns != nil && (distinct > 1 || c.isMeasured())):
-		return unread
-	}
-	return inDoubt
-}
-
-// askAbout returns an error with the flags for each thing that the columns may be. Some may be clocks.
-func (p *plan) askAbout(doubts []*column, clocks ...*column) error {
-	var message strings.Builder
-	fmt.Fprintf(&message, "it is not clear what to make of the columns %s", list(doubts...))
-	if len(doubts) == 1 {
-		message.Reset()
-		fmt.Fprintf(&message, "it is not clear what to make of the column %s, with cells like %.40q", list(doubts[0]),
-			strings.Join(doubts[0].sample[:min(len(doubts[0].sample), 1)], ""))
-	}
-	if slices.ContainsFunc(doubts, func(c *column) bool { return c.unnamed }) {
-		message.WriteString(" (a column that has no name in the header is called by its number)")
-	}
-	fmt.Fprintf(&message, "; add the flags that fit:\n  to leave out: %s", flags("--drop-label", doubts...))
-	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", union(p.labels, doubts)...))
-	if slices.ContainsFunc(doubts, (*column).hasNaN) {
-		message.WriteString(" --absent NaN") // or the rows of an outage would make a series of their own
-	}
-	if !slices.ContainsFunc(doubts, func(c *column) bool { return !c.isNumeric() }) &&
-		!slices.ContainsFunc(doubts, func(c *column) bool { return c.partition }) {
-		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", union(p.values, doubts)...))
-		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer && clocks == nil {
-			fmt.Fprintf(&message, "\n  as the hour:  %s", flags("--time-column", p.times.main, doubts[0]))
+	case isMeasured || c.content == fraction && !isFloatedID:
+		if r.wide {
+			return []role{asValue}
 		}
+		return []role{asValue, unread}
+	case c.content == fraction:
+	case isID, isThing && (!r.wide && r.ValueColumns == nil || c.content == code), c.word.endsIn(things) && !r.mayShowReadings(c):
+		return []role{asLabel}
+	case saysID || c.content == code && len(c.sample[0]) > len("0030"):
+		return []role{asUnknownLabel}
 	}
-	for _, c := range clocks {
-		fmt.Fprintf(&message, "\n  as the hour or period, if %s has just the dates: %s, and their zone with --tz",
-			list(p.times.main), flags("--time-column", p.times.main, c))
-	}
-	if t := &p.times; t.main != nil && len(doubts) == 1 && doubts[0].mayHoldMilliseconds() {
-		fmt.Fprintf(&message, "\n  as a part of the time: %s", flags("--time-column", without([]*column{t.main, t.clock, doubts[0]}, (*column)(nil))...))
-	}
-	return errors.New(message.String())
+	return []role{asLabel, asValue, unread}
 }
 
-func union(a, b []*column) []*column { return append(without(a, b...), b...) }
+// mayShowReadings reports whether a column like meter may be what the meter shows: it changes, and no time comes twice.
+func (r rules) mayShowReadings(c *column) bool {
+	seen := make(map[string]bool)
+	for row := range c.cells {
+		var when strings.Builder
+		for _, part := range r.times.all() {
+			when.WriteString(part.cells[row] + "\x00")
+		}
+		if seen[when.String()] {
+			return false
+		}
+		seen[when.String()] = true
+	}
+	return !c.all(func(text string) bool { return text == c.sample[0] })
+}
 
-func without(columns []*column, others ...*column) []*column {
-	return slices.DeleteFunc(slices.Clone(columns), func(c *column) bool { return slices.Contains(others, c) })
+// rolesOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.
+func rolesOfPartition(c *column) []role {
+	const shortTimes = "yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
+	switch {
+	case c.word.is(shortTimes), c.isWhole() && (c.word.has(timeWords) || c.word.is(periodNames)):
+		return []role{unread}
+	case c.isWhole() && !c.word.endsIn(things+" "+measuredThings+" "+idWords) && cell.IsPackedDate(c.sample[0]):
+		return []role{unread, asLabel}
+	}
+	return []role{asLabel}
 }

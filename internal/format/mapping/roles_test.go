@@ -31,15 +31,11 @@ func TestRoles(t *testing.T) {
 		{"time,kw,pf|T1,1,0.9", values("kvar"), `!--value-column "kvar": the columns are "time", "kw", "pf"`},
 		{"time,site,note,kw|T1,a,x,1", Options{LabelColumns: []string{"site"}}, "kw,site=a" + first + "1"},
 
-		// Numbers are labels only if their name or their place in the table shows it.
+		// Numbers are labels only if their name shows it.
 		{"time,value,pf|T1,1,0.9|T2,2,0.8", Options{}, "!--value-column value --value-column pf"},
 		{"time,value,trips|T1,1,3|T2,2,4", Options{}, "!--drop-label trips"},
-		{"time,value,bay|T1,1,3|T1,2,4", Options{}, "bay=3" + first + "1|bay=4" + first + "2"},
-		{"time,bay,n|T1,3,10|T1,4,11|T2,3,12|T2,4,13", Options{},
-			"n,bay=3" + first + "10|n,bay=4" + first + "11|n,bay=3" + second + "12|n,bay=4" + second + "13"},
 		{"time,kw,amps|T1,1.5,3|T2,2.5,fault", Options{}, "!--absent fault"},
 		{"time,kw|T1,-9999|T2,2", Options{Absent: []string{"-9999"}}, "kw" + second + "2"},
-		{"time,kwh,cost|T1,1.5,$0.20", Options{}, "kwh" + first + "1.5"},
 
 		// What programs add.
 		{",time,kw|0,T1,1", Options{}, "kw" + first + "1"},
@@ -48,7 +44,6 @@ func TestRoles(t *testing.T) {
 		{"time,kw,pf|T1,1", Options{}, "!the row has 2 cells"},
 		{"time,kw,|T1,1,5", Options{}, "!--drop-label column3"},
 		{"series_id,time,value|a,T1,1", Options{}, "series_id=a" + first + "1"},
-		{"series_id,a,time,value|-8815514374937151,b,T1,1", Options{}, "a=b" + first + "1"},
 		{`meter,time,value|="007",T1,1`, Options{}, "meter=007" + first + "1"},
 		{"time,kw,kw|T1,1,2", Options{}, "kw" + first + "1|kw.1" + first + "2"},
 		{"time,eur,eur,kw|T1,1,1,2", Options{Labels: map[string]string{"eur": ""}}, "kw" + first + "2"},
@@ -57,7 +52,6 @@ func TestRoles(t *testing.T) {
 		{"Exported,2027-06-01|Meter,12||Zeit,P|,kW|T1,1|T2,2|Sum,3", Options{SkipUntimed: true}, "P" + first + "1|P" + second + "2"},
 		{"time,kw|T1,1|time,volts|T2,230", Options{SkipUntimed: true}, "!a second table"},
 		{"time,MADRID|T1,1", Options{}, "MADRID" + first + "1"},
-		{"time,year,value|T1,2030,1|T1,2040,2", Options{}, "year=2030" + first + "1|year=2040" + first + "2"},
 		{"time,kw|T1,1|Sum,1", Options{}, "!--skip-untimed"},
 
 		// Times in several columns.
@@ -75,44 +69,12 @@ func TestRoles(t *testing.T) {
 		{"time,Time Zone,kw|2027-05-14 02:00,EDT,1", zone(t, "America/New_York"), "kw" + first + "1"},
 		{"time,tz,kw|2027-05-14 02:00,EDT,1", Options{}, "!--tz America/New_York"},
 		{"local,time_utc,kw|2027-05-14 08:00,2027-05-14 06:00,1", zone(t, "Europe/Oslo"), "kw" + first + "1"},
-		{"time,kw,pf|T1,1,2|T2", Options{}, "kw" + first + "1|pf" + first + "2"},
-		{"date,06:00-15:00,15:00-03:00,03:00-06:00|D,1,2,3", Options{}, "value" + first + "1|value 14T15:00 2|value 15T03:00 3"},
+		{"time,kw,hz|T1,1,2|T2", Options{}, "kw" + first + "1|hz" + first + "2"},
 		{"From date,From time,To date,To time,kw|D,05:00,D,06:00,1", Options{TimeColumns: []string{"To date", "To time"}}, "kw" + first + "1"},
 		{"from,to,kw|T1,T2,1", Options{}, "kw" + first + "1"},
 		{"issued,valid,kw|T1,T2,1", Options{}, "!--time-column issued"},
-		{"meter,date,12:00,0:00|a,D,1,2", Options{}, "meter=a 14T12:00 1|meter=a 15T00:00 2"},
 	} {
 		expect(t, file(c.text), settings{Options: c.Options}, short, c.want)
-	}
-}
-
-func TestTheTimeOfACorrectionIsNotThatOfItsReading(t *testing.T) {
-	for text, want := range map[string]string{
-		"READ_DATE,CORRECTED_DATE,kw|D,2027-05-15 05:41:07,1":              "kw 14T00:00 1",
-		"READ_DATE,lastModified,FROM_TIME,TO_TIME,kw|D,T2,06:00,06:15,1":   "kw 14T06:00 1",
-		"installed,created_at,kw|D,T1,1|D,T2,2":                            "!--time-column created_at",
-		"created_at,kw|T1,1":                                               "kw 14T06:00 1",
-		"Dato,Rettet,kw|D,2027-05-15 05:41:07,1":                           "!--time-column Dato",
-		"Dato,Kl,Rettet,kw|D,05:00,T2,1|D,06:00,T2,2":                      "!--time-column Dato --time-column Kl",
-		"Dato,Kl,Tidspunkt,kw|14.05.2027,08:00,T1,1|14.05.2027,09:00,T2,2": "kw 14T06:00 1|kw 14T07:00 2",
-		"Dato,Tidspunkt,kw|14.05.2027,T1,1":                                "kw 14T06:00 1",
-		"Montert,Tidspunkt,kw|2019-03-01,T1,1|2019-03-01,T2,2":             "kw 14T06:00 1|kw 14T07:00 2",
-		"Dato,HourUTC,kw|2027-05-15,2027-05-14 23:00,1":                    "kw 14T23:00 1",
-	} {
-		expect(t, file(text), settings{}, short, want)
-	}
-}
-
-func TestALongNumberThatNeverChangesIsNoReading(t *testing.T) {
-	const id, other = "990000000000000001", "990000000000000002"
-	for text, want := range map[string]string{
-		"punkt,time,kw|" + id + ",T1,1.5":                         "kw,punkt=" + id + " 14T06:00 1.5",
-		"punkt,time,kw|" + id + ",T1,1.5|" + other + ",T1,2.5":    "kw,punkt=" + id + " 14T06:00 1.5|kw,punkt=" + other + " 14T06:00 2.5",
-		"punkt,time,kw|" + id + ",T1,1.5|" + other + ",T2,2.5":    "!--label-column punkt",
-		"punkt,time,kw|1200023305967,T1,1.5|1200023305967,T2,2.5": "!--label-column punkt",
-		"time,octets|T1,1200023305967|T2,1200023305968":           "octets 14T06:00 1.200023305967e+12|octets 14T07:00 1.200023305968e+12",
-	} {
-		expect(t, file(text), settings{}, short, want)
 	}
 }
 
@@ -177,19 +139,4 @@ func TestLateRowsCanNotChangeTheMeaningOfAFile(t *testing.T) {
 	iso := settings{}
 	expect(t, long("site,time,value", "2027-03-02 CLOCK,1.5")+`a,2027-03-03,"2,5"`, iso, short, "!line 60002 (data row 60001)")
 	expect(t, long("site,time,value,x", "2027-03-02 CLOCK,1,5")+"a,2027-03-03,1,6", iso, short, "!--drop-label x")
-	expect(t, long("site,time,value,x", "2027-03-02 CLOCK,1,")+"a,2027-03-03,1,0.5", iso, short, "!--drop-label x")
-}
-
-func TestNoColumnCutsUpASeries(t *testing.T) {
-	text := "time,kw,quality\n"
-	for hour := range 24 {
-		text += fmt.Sprintf("2027-05-14 %02d:00,1.5,%s\n", hour, []string{"read", "estimated"}[hour/20])
-	}
-	expect(t, text, settings{}, short, "!--drop-label quality")
-
-	text = "time,kw,meter\n"
-	for hour := range 24 {
-		text += fmt.Sprintf("2027-05-14 %02d:00,1.5,%d\n", hour, 90_000+1500*hour)
-	}
-	expect(t, text, settings{}, short, "!--value-column kw --value-column meter")
 }

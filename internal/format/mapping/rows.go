@@ -42,7 +42,6 @@ type Samples struct {
 	Counts
 	// firstUntimed says why the first of the Untimed rows has no time.
 	firstUntimed error
-	firstDate    firstDate
 }
 
 // Counts say what was met in some rows.
@@ -65,11 +64,12 @@ func (c *Counts) Add(other Counts) {
 
 // A mapper maps one batch.
 type mapper struct {
-	*plan
-	batch  *table.Batch
-	parser cell.Parser
-	zone   cell.Zone
-	out    Samples
+	*layout
+	keyCache *keyCache
+	batch    *table.Batch
+	parser   cell.Parser
+	zone     cell.Zone
+	out      Samples
 
 	// Rows often repeat the time or the labels of the one before.
 	lastTimeText, lastClockText string
@@ -95,12 +95,13 @@ func (e rowError) Unwrap() error { return e.error }
 
 // mapBatch returns the batch's samples, and what the parser knows after it. It goes on
 // after an ambiguous cell, since a later one may settle it, and returns that error last.
-func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
+func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := &mapper{
-		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone, IntervalEnd: p.IntervalEnd},
+		layout: r.layout, keyCache: &r.keyCache, batch: batch, parser: parser,
+		zone:         cell.Zone{Location: r.layout.Zone, IntervalEnd: r.layout.IntervalEnd},
 		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32), zones: make(map[string]*time.Location),
 	}
-	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
+	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values))}
 	m.out.Rows = int64(len(batch.Lines))
 	var doubt error
 	for row := range batch.Lines {
@@ -149,8 +150,6 @@ func (m *mapper) mapRow(row int) error {
 	var zoneErr error
 	if m.slots == nil {
 		zoneErr = m.setTime(&s, when)
-	} else if doubt == nil {
-		m.noteFirstDate(when, row)
 	}
 	for i, c := range m.values {
 		if m.slots != nil {
@@ -178,7 +177,7 @@ func (m *mapper) mapRow(row int) error {
 // startsTable reports whether a row without a time is a header. The source has dropped the repeats of the first.
 func (m *mapper) startsTable(row int) bool {
 	main := m.times.main
-	return main != nil && m.schema.HeaderLine > 0 && strings.EqualFold(m.text(main, row), main.name)
+	return main != nil && m.hasHeader && strings.EqualFold(m.text(main, row), main.name)
 }
 
 func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) {
@@ -222,7 +221,7 @@ func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
 		absent = absent || err == nil && (v == vector.Stored(marker) || math.IsNaN(v) && math.IsNaN(marker))
 	}
 	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
-	if absent && m.schema.FromPandas && m.allLabels != nil && c.word == table.Value {
+	if absent && m.fromPandas && m.allLabels != nil && c.word == table.Value {
 		v, absent = math.Float64frombits(series.PlainNaN), false
 		m.out.NullNaNs++
 	}
@@ -258,10 +257,10 @@ func (m *mapper) parseValue(c *column, text string) (v float64, absent bool, err
 	}
 	err = fmt.Errorf("%w (column %s)", err, list(c))
 	if !strings.ContainsAny(text, "123456789") && len(text) <= 40 {
-		err = fmt.Errorf("%w; if it stands for no reading, add %s", err, flags("--absent", &column{name: text}))
+		err = fmt.Errorf("%w; if it stands for no reading, add %s", err, ShellLine("--absent", text))
 	}
 	if len(m.values) > 1 && m.ValueColumns == nil {
-		err = fmt.Errorf("%w; %s leaves the column out", err, flags("--drop-label", c))
+		err = fmt.Errorf("%w; %s leaves the column out", err, dropping(c))
 	}
 	return 0, false, err
 }

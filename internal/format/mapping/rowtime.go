@@ -27,7 +27,7 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	} else {
 		t, err = m.calendarDay(row)
 	}
-	isLocalDate := columns.isGiven && (columns.clock != nil || m.slots != nil) && m.isMidnightInZone(t)
+	isLocalDate := columns.isGiven() && (columns.clock != nil || m.slots != nil) && m.isMidnightInZone(t)
 	if isLocalDate {
 		t.Offset = m.offsetAt(t)
 	}
@@ -37,8 +37,8 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	case columns.clock != nil:
 		t, err = m.addClock(t, row)
 	case m.slots != nil && !isLocalDate && sinceMidnight(t.Millis) != 0:
-		err = fmt.Errorf("%s has a time of day, unlike in the first rows, so the columns %s can't be times of day too; "+
-			"name them with --value-column to make each a series", list(columns.main), list(m.values...))
+		err = fmt.Errorf("%s has a time of day, so the columns %s can't be times of day too; name them with --value-column "+
+			"to make each a series, or give --tz the zone in which it holds midnights", list(columns.main), list(m.values...))
 	case m.slots != nil:
 		t, err = m.startOfDay(t)
 	case columns.hasTimeOfDay && m.batch.Columns[columns.main.index].Kind == table.Instant:
@@ -66,7 +66,7 @@ func (m *mapper) addMilliseconds(t cell.Time, row int) (cell.Time, error) {
 	case own == 0:
 		t.Millis += int64(n)
 	case err == nil && own != int64(n):
-		err = fmt.Errorf("the time has other milliseconds than %s; %s leaves the column out", list(c), flags("--drop-label", c))
+		err = fmt.Errorf("the time has other milliseconds than %s; %s leaves the column out", list(c), dropping(c))
 	}
 	return t, err
 }
@@ -86,7 +86,7 @@ func (m *mapper) placeInDay(clock cell.Time, row int) (cell.Time, error) {
 			clock.Millis = clock.Millis%halfDay + halfDay
 		default:
 			return clock, fmt.Errorf("%s has %.40q, which does not fit the hour %d; %s leaves the column out",
-				list(c), m.text(c, row), hour, flags("--drop-label", c))
+				list(c), m.text(c, row), hour, dropping(c))
 		}
 	}
 	switch {
@@ -223,4 +223,40 @@ func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 			"name the zone as in --tz Europe/London", n)
 	}
 	return cell.Time{Millis: start, Offset: offset}, cmp.Or(err, nextErr)
+}
+
+// joinClock puts a time of day on a day. One that only repeats the day's own time changes nothing.
+func (m *mapper) joinClock(day, clock cell.Time) (_ cell.Time, err error) {
+	if own := sinceMidnight(day.Written()); clock.Local && clock.Millis == own && !m.takesDateAlone(day) {
+		day.Millis -= own
+		return day.At(clock), nil
+	}
+	if !clock.Local && day.Written()%cell.DayMillis == 0 { // the clock's own offset counts
+		day.Millis, day.Offset, day.Local = day.Written(), 0, true
+	}
+	day, err = m.startOfDay(day)
+	return day.At(clock), err
+}
+
+// isMidnightInZone reports whether an instant is midnight by Zone, however it is written.
+func (o Options) isMidnightInZone(t cell.Time) bool {
+	return !t.Local && o.Zone != nil && sinceMidnight(t.Millis+o.offsetAt(t)) == 0
+}
+
+// takesDateAlone reports whether the user has said that day is a date, and its times are those of Options.Zone.
+// A warehouse writes a date as midnight in UTC, and an offset of midnight need not hold all day.
+func (m *mapper) takesDateAlone(day cell.Time) bool {
+	return !day.Local && m.times.isGiven() && m.Zone != nil && (day.Offset == 0 || day.Offset == m.offsetAt(day))
+}
+
+// startOfDay returns the midnight from which a row's times of day count, or fails if day is a whole time.
+func (m *mapper) startOfDay(day cell.Time) (cell.Time, error) {
+	switch t, isMidnight := &m.times, day.Written()%cell.DayMillis == 0; {
+	case !isMidnight && day.Millis%cell.DayMillis != 0:
+		return day, fmt.Errorf("both %s and %s have a time of day; %s leaves the second out, or if the first holds dates, "+
+			"--tz names the zone in which they are midnights", list(t.main), list(t.clock), dropping(t.clock))
+	case isMidnight && m.takesDateAlone(day):
+		return cell.Time{Millis: day.Written(), Local: true}, nil
+	}
+	return day, nil
 }

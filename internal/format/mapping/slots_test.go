@@ -77,7 +77,11 @@ func TestAColumnsNameGivesItsTimeWhereverItStands(t *testing.T) {
 		falling := slices.Clone(c.columns)
 		slices.Reverse(falling)
 		for _, columns := range [][]slotColumn{c.columns, byName, falling, slices.Delete(slices.Clone(c.columns), 4, 5)} {
-			if err := readSlots(t, columns, c.Options); err != nil {
+			o := c.Options
+			if o.Period == 0 && !slices.IsSortedFunc(columns, func(a, b slotColumn) int { return a.minute - b.minute }) {
+				o.DayStart = new(time.Duration)
+			}
+			if err := readSlots(t, columns, o); err != nil {
 				t.Errorf("%v: %v", columns, err)
 			}
 		}
@@ -90,11 +94,14 @@ func TestAColumnsNameGivesItsTimeWhereverItStands(t *testing.T) {
 	}
 }
 
-func TestARowRunsPastMidnightOnlyIfItsColumnsShowIt(t *testing.T) {
+func TestARowRunsPastMidnightOnlyIfTheFlagSaysSo(t *testing.T) {
 	wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
 	gasDay, hourEnding := slotColumns(360, 1740, 60, wrapped), slotColumns(60, 1440, 60, wrapped)
-	for _, columns := range [][]slotColumn{gasDay, hourEnding} {
-		if err := readSlots(t, columns, Options{}); err != nil {
+	for start, columns := range map[time.Duration][]slotColumn{6 * time.Hour: gasDay, time.Hour: hourEnding} {
+		if readSlots(t, columns, Options{}) == nil {
+			t.Errorf("%v raise no doubt", columns)
+		}
+		if err := readSlots(t, columns, Options{DayStart: &start}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -107,7 +114,7 @@ func TestARowRunsPastMidnightOnlyIfItsColumnsShowIt(t *testing.T) {
 	}
 	expect(t, file("date,12:00,18:00,00:00,06:00|D,1,2,0,0"), settings{}, short, "!--day-start 12:00")
 	const pivot = "date,06:00,12:00,18:00,00:00|D,1,2,3,|2027-05-15,5,6,7,4"
-	expect(t, file(pivot), settings{}, short, "!--day-start 00:00 if none does, or say when a row's day begins, as in --day-start 06:00")
+	expect(t, file(pivot), settings{}, short, "![--day-start 06:00] [--day-start 00:00]")
 	expectLast(t, file(pivot), settings{Options: Options{DayStart: new(time.Duration)}}, "15T00:00 4")
 }
 
@@ -121,17 +128,17 @@ func TestOtherNumberedColumnsAreSeriesOrRaiseADoubt(t *testing.T) {
 		{"%d", 1001, 1024, 0, "14T00:00 1"},
 		{"%d", 1001, 1048, 0, "14T00:00 1"},
 		{"meter_%d", 1, 48, 0, "14T00:00 1"},
-		{"MT_%03d", 1, 96, 0, "14T00:00 1"},
+		{"MT_%03d", 1, 96, 0, "![--period 15m] [--value-column MT_001"},
 		{"1-%d", 1, 24, 0, "14T00:00 1"},
 		{"H%d", 1, 20, 0, "14T00:00 1"},
 		{"%d00", 1, 15, 0, "14T00:00 1"},
-		{"m%d_kwh", 1, 24, 0, "14T00:00 1"},
+		{"m%d_kwh", 1, 24, 0, "![--period 60m]"},
 		{"%d", 1, 12, 0, "14T00:00 1"},
 		{"%d", 1001, 1048, 30 * time.Minute, "!no period of 30m"},
 		{"%d", 1, 47, 0, "!--period 30m"},
 		{"kWh_%d", 1, 48, 0, "!--period 30m"},
 		{"Verbrauch %d", 1, 96, 0, "!--period 15m"},
-		{"%d.5", 0, 23, 0, "!write them like 00:30"},
+		{"%d.5", 0, 23, 0, "!written like 00:30"},
 		{"kwh %[1]d:00,kvarh %[1]d:00", 0, 23, 0, "!two sets"},
 	} {
 		header := "date"

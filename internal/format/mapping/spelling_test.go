@@ -27,8 +27,15 @@ type settings struct {
 	isPipe   bool
 }
 
-// read returns a line for each sample of a CSV file.
+// read returns a line for each sample of a CSV file. It adds to a Question the flags of each choice, in brackets.
 func read(text string, s settings) (samples []string, err error) {
+	defer func() {
+		if q, ok := errors.AsType[*Question](err); ok {
+			for _, choice := range q.Choices {
+				err = fmt.Errorf("%w [%s]", err, ShellLine(choice.Flags...))
+			}
+		}
+	}()
 	open := func() (table.Source, func(), error) {
 		source, err := csv.NewTable(strings.NewReader(text), csv.Options{
 			Encoding: s.encoding, Header: s.header, TimeColumns: s.TimeColumns, ValueColumns: s.ValueColumns,

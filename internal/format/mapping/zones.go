@@ -43,15 +43,15 @@ func (c *column) hasZoneWord() bool {
 	if m := capitalsInName().FindStringSubmatch(c.name); m != nil && !isAmong("GMT DST LAST NEXT TEST OUT INT", m[1]) {
 		return true
 	}
-	words := (&column{name: lookalikeInName().ReplaceAllString(c.name, " ")}).spaced()
-	return words.mentions(zoneWords) || isAmong(lastZoneWords, words.lastWord())
+	words := nameOf(lookalikeInName().ReplaceAllString(c.name, " "))
+	return words.has(zoneWords) || words.endsIn(lastZoneWords)
 }
 
 // offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives, or nil.
 // A name like "Time (EST)", "Time (GMT/BST)" or time_gmt_05_00 gives a zone, but leaves its offset unclear.
 func (c *column) offsetInName() (_ *int64, unclear bool) {
 	hasWord := c.hasZoneWord()
-	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
+	name := spaced(c.name)
 	if c.renamed {
 		name = name[:strings.LastIndexByte(name, '.')]
 	}
@@ -97,46 +97,41 @@ func parseZone(text string) (_ cell.Time, ok bool) {
 	return zone, err == nil && text != "" && isZoneOffset(zone.Millis)
 }
 
-const zoneNames = "tz timezone time_zone zeitzone"
-
 // findZone looks for the times' zone in the names of their columns, and in other columns.
-func (p *plan) findZone() {
-	t := &p.times
+func (a *assigner) findZone() error {
+	t := &a.times
 	for _, c := range t.all() {
 		switch offset, unclear := c.offsetInName(); {
 		case unclear:
 			t.namesZone = c
-		case offset != nil && (*offset == 0 || p.Zone == nil):
+		case offset != nil && (*offset == 0 || a.Zone == nil):
 			// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
 			t.namedOffset = offset
 		}
 	}
 	isZone := func(text string) bool { _, ok := parseZone(text); return ok }
-	zones := p.free(func(c *column) bool {
-		abbreviates := c.content == text && c.named(zoneNames) && isZone(c.sample[0])
-		isLength := c.says("delay drift lag skew latency duration deviation error")
-		return c.content == offset && c.all(isZone) && !isLength || abbreviates ||
-			c.named("utc_offset tz_offset gmt_offset") && c.content != empty
-	})
-	if t.zone == nil && len(zones) > 0 {
-		at := slices.IndexFunc(zones, (*column).saysZone)
-		t.zone, t.zoneInDoubt = zones[max(at, 0)], at < 0
-		t.zone.taken = true
+	holdsOffsets := func(c *column) bool { return c.content == offset && c.all(isZone) }
+	if t.zone == nil {
+		t.zone = a.take(func(c *column) bool {
+			saysZone := c.word.is(zoneNames+" zone offset") || c.all(func(text string) bool { return text[0] == 'U' || text[0] == 'G' })
+			return holdsOffsets(c) && saysZone || c.content == text && c.word.is(zoneNames) && isZone(c.sample[0]) ||
+				c.word.is(offsetNames) && c.content != empty && (!c.isNumeric() || isZone(c.sample[0]))
+		})
+	}
+	if others := a.find(holdsOffsets); t.zone == nil && !t.hasZone && len(others) > 0 {
+		c := others[0]
+		return &Question{
+			Reason:  fmt.Sprintf("the column %s has cells like %q, which may be the times' offsets from UTC, or delays", list(c), c.sample[0]),
+			Choices: []Choice{{list(c) + " as the offset", flagWords(timeFlag, c)}, {list(c) + " left out", flagWords(dropFlag, c)}},
+		}
 	}
 	namesZones := func(c *column) bool {
-		return c.content == text && (c.named(zoneNames) || zoneNamed(c.sample[0]) != nil) ||
-			c.isNumeric() && c.named(zoneNames+" timezone_offset time_zone_offset timezoneoffset tzoffset utcoffset gmtoffset")
+		return c.content != empty && c.word.is(zoneNames+" "+offsetNames) || c.content == text && zoneNamed(c.sample[0]) != nil
 	}
-	if names := p.free(namesZones); len(names) > 0 {
+	if names := a.find(namesZones); len(names) > 0 {
 		t.zoneName = names[0]
 	}
-}
-
-// saysZone reports whether a column of offsets says that they are a zone's, by its name or as in UTC+02:00.
-func (c *column) saysZone() bool {
-	const words = "tz zone zones timezone offset utc gmt tzoffset utcoffset gmtoffset zoneoffset timezoneoffset tzinfo " +
-		"zeitzone tijdzone tidssone tidszone tidszon aikavyöhyke zona fuseau fuso huso strefa"
-	return c.says(words) || c.all(func(text string) bool { return strings.HasPrefix(text, "UTC") || strings.HasPrefix(text, "GMT") })
+	return nil
 }
 
 // zoneNamed returns nil unless text is a name like Europe/Oslo.
@@ -162,13 +157,9 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 		zone, ok := parseZone(m.text(c, row))
 		if !ok {
 			return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00; %s leaves the column out",
-				list(c), m.text(c, row), flags("--drop-label", c))
+				list(c), m.text(c, row), dropping(c))
 		}
-		if t = t.At(zone); m.times.zoneInDoubt && m.offsetAt(t) != zone.Offset {
-			return t, fmt.Errorf("%s has %.40q, which may be the time's offset from UTC, or a delay; adding %s reads it as the offset, "+
-				"and %s leaves the column out", list(c), m.text(c, row), flags("--time-column", c), flags("--drop-label", c))
-		}
-		return t, nil
+		return t.At(zone), nil
 	}
 	isDate := m.times.clock == nil && m.slots == nil && !m.times.hasTimeOfDay
 	switch c := m.times.namesZone; {
@@ -215,12 +206,12 @@ func (m *mapper) checkAbbreviation(t cell.Time, c *column) (err error) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w; %s leaves the zone's column out", err, flags("--drop-label", c))
+	return fmt.Errorf("%w; %s leaves the zone's column out", err, dropping(c))
 }
 
 // offsetAt returns how many milliseconds Options.Zone is ahead of UTC at an instant.
-func (p *plan) offsetAt(t cell.Time) int64 {
-	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(p.Zone, time.UTC)).Zone()
+func (o Options) offsetAt(t cell.Time) int64 {
+	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(o.Zone, time.UTC)).Zone()
 	return int64(seconds) * 1000
 }
 
@@ -239,7 +230,7 @@ func (m *mapper) checkZoneName(c *column, t cell.Time, row int) error {
 	advice := "name the zone as in --tz Europe/Oslo"
 	switch {
 	case c.isNumeric() && m.Zone != nil && m.contradictsZone(name, t):
-		advice = flags("--drop-label", c) + " leaves the column out, if it holds no offsets; else name its zone with --tz"
+		advice = dropping(c) + " leaves the column out, if it holds no offsets; else name its zone with --tz"
 	case location == nil && (m.Zone != nil || cell.IsAbsent(name) || strings.Trim(name, "+-0.,") == ""):
 		return nil
 	case location != nil && offset(location) == offset(cmp.Or(m.Zone, time.UTC)):

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -127,12 +126,11 @@ func (w *midnightWatch) check() error {
 		switch c := w.files[file]; {
 		case c.rotated <= 2*c.shuffled || c.rotated <= c.ordered && !c.together:
 		case c.latest == 0:
-			return fmt.Errorf("%s: the time 00:00 follows the last time of its own date, so it may mean the day's end; "+
-				"if it does, add --day-start 00:01, and if not, --day-start 00:00", w.origins.place(c.line))
+			return mapping.AskForDayStart(w.origins.place(c.line)+
+				": the time 00:00 follows the last time of its own date, so it may mean the day's end", time.Minute)
 		default:
-			return fmt.Errorf("%s: the times up to this one follow the last time of their own date, so they may belong to "+
-				"the next; if they do, add --day-start %s, and if not, --day-start 00:00",
-				w.origins.place(c.line), time.Time{}.Add(c.start).Format("15:04"))
+			return mapping.AskForDayStart(w.origins.place(c.line)+
+				": the times up to this one follow the last time of their own date, so they may belong to the next", c.start)
 		}
 	}
 	return nil

@@ -31,7 +31,7 @@ func TestADayWithAGapStillShowsThatItRunsPastMidnight(t *testing.T) {
 		g := datedHours(header, 3, hours)
 		for range 2 {
 			got, _ := delivered(t, piped(g.csv()))
-			require(t, got, "!add --day-start "+start)
+			require(t, got, "![--day-start "+start)
 			slices.Reverse(g[1:])
 		}
 	}
@@ -46,7 +46,7 @@ func TestADayWithAGapStillShowsThatItRunsPastMidnight(t *testing.T) {
 	melted := datedHours("date,time,kw", 3, hoursBut(1, 24, 23))
 	slices.SortStableFunc(melted[1:], func(a, b []string) int { return strings.Compare(fmt.Sprintf("%2s", a[2]), fmt.Sprintf("%2s", b[2])) })
 	got, _ := delivered(t, piped(melted.csv()))
-	require(t, got, "!add --day-start 00:01")
+	require(t, got, "![--day-start 00:01")
 }
 
 func TestShuffledOrLateRowsDoNotRunPastMidnight(t *testing.T) {
@@ -103,7 +103,7 @@ func TestADayRunsPastMidnightWhereverItsOffsetStands(t *testing.T) {
 				want, _ := delivered(t, table(start, false))
 				require(t, fmt.Sprint(strings.Count(want, "0=")), "72")
 				got, _ := delivered(t, table(start, true))
-				require(t, got, "!add --day-start "+time.Time{}.Add(flag).Format("15:04"))
+				require(t, got, "![--day-start "+time.Time{}.Add(flag).Format("15:04"))
 				cfg := table(start, true)
 				cfg.Mapping.DayStart = &flag
 				got, _ = delivered(t, cfg)

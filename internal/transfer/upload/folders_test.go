@@ -129,14 +129,14 @@ func TestFoldersOfTimeCutNoSeriesUp(t *testing.T) {
 
 func TestAColumnIsNoLabelInOneFileAndAReadingInAnother(t *testing.T) {
 	requireOfFolder(t, write(t, map[string]string{
-		"a.csv": "time,bay,kw\n2027-05-14,3,1.5\n2027-05-14,4,1.5\n2027-05-15,3,1.5\n2027-05-15,4,1.5\n",
-		"b.csv": "time,bay,kw\n2027-05-16,3,1.5\n",
-	}), "!--label-column bay")
+		"a.csv": "time,bay,kw\n2027-05-14,3a,1.5\n",
+		"b.csv": "time,bay,kw\n2027-05-16,3.1,1.5\n",
+	}), "![--label-column bay] [--value-column kw --value-column bay]")
 }
 
 func TestADryRunCountsEachSeriesOnce(t *testing.T) {
 	other := func(m *files.Manifest) { m.Cluster = "other" }
-	table := filepath.Join(write(t, map[string]string{"c.csv": "time,b,c\n2027-05-14,1,1\n"}), "c.csv")
+	table := filepath.Join(write(t, map[string]string{"c.csv": "time,b,c\n2027-05-14,1.0,1.0\n"}), "c.csv")
 	paths := []string{exported(t, 1, "a@2=1 b@2=1", nil), exported(t, 2, "a@1=5 b@1=1", other), table}
 	preview, _, err := DryRun(t.Context(), Config{Paths: paths, Lost: Restore, Note: func(string) {}})
 	if err != nil || preview.Series != 3 || preview.Samples != 6 || len(preview.First) != 3 || preview.First[0].Value != 5 {

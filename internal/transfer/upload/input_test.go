@@ -3,6 +3,7 @@ package upload
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -51,6 +52,11 @@ func delivered(t *testing.T, cfg Config) (string, Report) {
 			}
 			return nil
 		})
+	}
+	if q, ok := errors.AsType[*mapping.Question](err); ok {
+		for _, choice := range q.Choices {
+			err = fmt.Errorf("%w [%s]", err, mapping.ShellLine(choice.Flags...))
+		}
 	}
 	if err != nil {
 		return "!" + err.Error(), j.report

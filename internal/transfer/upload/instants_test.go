@@ -19,5 +19,5 @@ func TestUnixTimesHaveNoDaysEnd(t *testing.T) {
 		t.Errorf("the import gives %s", got)
 	}
 	got, _ := delivered(t, piped(packed.csv()))
-	require(t, got, "!add --day-start 00:01")
+	require(t, got, "![--day-start 00:01")
 }

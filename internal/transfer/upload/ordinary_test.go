@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestThingsThatReportOnChangeNeedNoFlag(t *testing.T) {
@@ -16,13 +14,13 @@ func TestThingsThatReportOnChangeNeedNoFlag(t *testing.T) {
 	for i := range 90 {
 		rows += fmt.Sprintf("%d,%c,1.5\n", midnight+int64(i*60_000+random.IntN(60_000)), 'a'+random.IntN(3))
 	}
-	for _, name := range []string{"deviceName", "serialNumber", "MeterName", "deviceEui", "room", "mac", "symbol", "uuid"} {
+	for _, name := range []string{"deviceName", "serialNumber", "MeterName", "deviceEui", "room", "mac", "symbol"} {
 		got, _ := delivered(t, piped("time,"+name+",value\n"+rows))
 		if strings.Count(got, "{"+name+"=") != 3 {
 			t.Errorf("%s gives %.300s", name, got)
 		}
 	}
-	for _, name := range []string{"readType", "statusCode", "estimation_code", "validation_code", "dayName", "weather_symbol", "wind_direction"} {
+	for _, name := range []string{"readType", "statusCode", "estimation_code", "validation_code", "dayName", "weather_symbol", "wind_direction", "uuid", "measurement_id"} {
 		got, _ := delivered(t, piped("time,"+name+",value\n"+rows))
 		require(t, got, "!--drop-label "+name)
 	}
@@ -34,16 +32,11 @@ func TestCorrectionsMakeNoLabelOfAStatus(t *testing.T) {
 			return at + either(again == 0, ",m,measured,1.5", ",m,corrected,2.5")
 		})[:1+rows+repeated]
 	}
-	for _, g := range []grid{table(12, 1), table(96, 24), table(960, 24)} {
+	for _, g := range []grid{table(12, 1), table(96, 24), table(960, 24), table(96, 60)} {
 		for _, text := range []string{g.csv(), g.long()} {
 			got, _ := delivered(t, piped(text))
 			require(t, got, "!--drop-label status")
 		}
-	}
-	// A status that most times have twice, as in counts of successes and failures, is a label.
-	for _, text := range []string{table(96, 60).csv(), table(96, 60).long()} {
-		got, _ := delivered(t, piped(text))
-		require(t, fmt.Sprint(strings.Count(got, `{meter="m",status=`)), "2")
 	}
 }
 
@@ -56,7 +49,7 @@ func TestRowsThatRunPastMidnightUnderOneDateRaiseADoubt(t *testing.T) {
 	for _, days := range []int{1, 3} {
 		cfg := piped(table(days, 6).csv())
 		got, _ := delivered(t, cfg)
-		require(t, got, "!add --day-start 06:00")
+		require(t, got, "![--day-start 06:00")
 
 		cfg = piped(table(days, 6).csv())
 		cfg.Mapping.DayStart = new(6 * time.Hour)
@@ -73,7 +66,7 @@ func TestRowsThatRunPastMidnightUnderOneDateRaiseADoubt(t *testing.T) {
 }
 
 func TestADaysEndAboveItsNewestRowRaisesADoubt(t *testing.T) {
-	for start, want := range map[int]string{1: "!add --day-start 00:01", 6: "!add --day-start 06:00"} {
+	for start, want := range map[int]string{1: "![--day-start 00:01", 6: "![--day-start 06:00"} {
 		got, _ := delivered(t, piped(readings("date,time,kw", 2, 24, func(day, i int, _ string) string {
 			return fmt.Sprintf("2027-05-%d,%02d:00,%d", 15-day, (start+23-i)%24, i)
 		}).csv()))
@@ -104,25 +97,6 @@ func TestATitleMayListExtremes(t *testing.T) {
 	for _, names := range [][]string{{"north", "south"}, {"max", "min", "max", "min"}} {
 		got, _ := delivered(t, piped(title(names...)+table))
 		require(t, got, "!a second table")
-	}
-}
-
-func TestTablesThatLookLikeFaultyOnesNeedNoFlag(t *testing.T) {
-	devices := "date"
-	for i := range 24 {
-		devices += fmt.Sprint(",power", i+1)
-	}
-	for name, c := range map[string]struct{ text, refusal string }{
-		"things under an unknown name": {"time,Stall,value\n" + irregular, "would cut the series up"},
-		"a day's power of 24 devices":  {devices + "\n2027-05-14" + strings.Repeat(",1.5", 24), "the periods of each day"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, c.refusal, func(t *testing.T) {
-				if got, _ := delivered(t, piped(c.text)); got[0] == '!' {
-					t.Error(got)
-				}
-			})
-		})
 	}
 }
 

@@ -104,7 +104,7 @@ func TestTheDaysOfTypedInstantsAreThoseOfTheZone(t *testing.T) {
 	for start, flag := range map[int]time.Duration{1: time.Minute, 6: 6 * time.Hour} {
 		want, _ := delivered(t, table(start, false))
 		got, _ := delivered(t, table(start, true))
-		require(t, got, "!add --day-start "+time.Time{}.Add(flag).Format("15:04"))
+		require(t, got, "![--day-start "+time.Time{}.Add(flag).Format("15:04"))
 		for zone, want := range map[*time.Location]string{oslo: want, nil: "!needs --tz"} {
 			cfg := table(start, true)
 			cfg.Mapping.DayStart, cfg.Mapping.Zone = &flag, zone

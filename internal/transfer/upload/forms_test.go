@@ -113,18 +113,15 @@ func TestTheFormOfATableChangesNoSample(t *testing.T) {
 		"readings with the name of a thing": {readings("time,ambient,transformer", 1, 96, func(_, q int, at string) string {
 			return fmt.Sprintf("%s,%d.5,%d", at, q, 55+q*7%5)
 		}), "!--value-column ambient --value-column transformer", false},
-		"meters under an unknown name": {readings("time,Anlage,Ort,Art,value", 4, 24, func(m, q int, at string) string {
+		"what is known of each meter": {readings("time,meter,Ort,Art,value", 4, 24, func(m, q int, at string) string {
 			return fmt.Sprintf("%s,%c,o%d,%s,%d.5", at, 'a'+m, m, either(m < 2, "sun", "wind"), q)
 		}), "4", true},
 		"meters at their own moments": {readings("time,meter,tarif,kw", 3, 24, func(m, q int, at string) string {
-			return fmt.Sprintf("%s,%d,%s,%d.5", ownMoment(m, at), m+1, either(m < 2, "home", "farm"), q)
+			return fmt.Sprintf("%s,m%d,%s,%d.5", ownMoment(m, at), m+1, either(m < 2, "home", "farm"), q)
 		}), "3", true},
 		"series that are spelled out": {readings("time,__name__,firmware,value", 1, 24, func(_, q int, at string) string {
 			return fmt.Sprintf("%s,info,%s,1.0", at, either(q < 12, "old", "new"))
 		}), "2", false},
-		"rooms at their own moments": {readings("time,rom,value", 3, 24, func(m, q int, at string) string {
-			return fmt.Sprintf("%s,%c,%d.5", ownMoment(m, at), 'a'+m, q)
-		}), "3", true},
 		"a status of a meter with gaps": {readings("time,meter,value,x", 2, 96, func(m, q int, at string) string {
 			return fmt.Sprintf("%s,m%d,%s,%s", at, m, either(q%5 == 0, "", "1.5"), either(q < 48, "read", "guessed"))
 		}), "!--drop-label x", false},
@@ -160,34 +157,6 @@ func TestTheFormOfATableChangesNoSample(t *testing.T) {
 	}
 }
 
-func TestTheFlagsThatARefusalNamesSettleIt(t *testing.T) {
-	const text = "time,meter,value,status\n2027-05-14 06:00,a,1,measured\n2027-05-14 07:00,a,2,estimated\n"
-	got, _ := delivered(t, piped(text))
-	require(t, got, "!to leave out: --drop-label status\n  as labels:    --label-column meter --label-column status")
-	cfg := piped(text)
-	cfg.Mapping.Labels = map[string]string{"status": ""}
-	got, _ = delivered(t, cfg)
-	require(t, got, `{meter="a"} 06:00=1 07:00=2`)
-	cfg = piped(text)
-	cfg.Mapping.LabelColumns = []string{"meter", "status"}
-	got, _ = delivered(t, cfg)
-	require(t, got, `{meter="a",status="estimated"} 07:00=2 {meter="a",status="measured"} 06:00=1`)
-}
-
-func TestAShortSeriesBesideALongOneIsToldApart(t *testing.T) {
-	g := readings("time,Anlage,value", 2, 1000, func(m, _ int, at string) string { return fmt.Sprintf("%s,%c,1", at, 'a'+m) })
-	got, _ := delivered(t, piped(g[:1025].long()))
-	require(t, fmt.Sprint(strings.Count(got, "{")), "2")
-}
-
-func TestEveryColumnThatIsLeftOutIsNamed(t *testing.T) {
-	cfg, notes := piped(",series_id,time,meter,kw\n0,8815514374937151000,2027-05-14,a,1.5\n"), ""
-	cfg.Note = func(note string) { notes += note }
-	if delivered(t, cfg); !strings.Contains(notes, `"column1", "series_id" are not read`) {
-		t.Errorf("the notes are %s", notes)
-	}
-}
-
 func TestAMidnightBelowItsDaysLastRowRaisesADoubt(t *testing.T) {
 	day := func(header, format string, hours ...int) (text string) {
 		for _, hour := range hours {
@@ -216,5 +185,5 @@ func TestAMidnightBelowItsDaysLastRowRaisesADoubt(t *testing.T) {
 
 func TestAFolderThatContradictsTheJSONRaisesADoubt(t *testing.T) {
 	dir := write(t, map[string]string{"feeder=f7/a.csv": "labels;time;value\n{\"feeder\":\"f1\"};2027-05-14;1\n"})
-	requireOfFolder(t, dir, "!--label-column feeder or --label-column labels")
+	requireOfFolder(t, dir, "![--label-column feeder] [--label-column labels]")
 }

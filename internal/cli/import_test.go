@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+)
+
+// TestImportScripts runs the files in testdata/import. A case is the word import, and then lines with
+//
+//	flags: FLAG...   the flags, as a shell would get them, if there are any
+//	== PATH          the start of a file, if there are several
+//
+// and the tables. The output has what --dry-run shows. If import asks, each command that it prints
+// goes through a shell, and is followed by its result. To add a case, write it and run with -rewrite.
+func TestImportScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/import", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			dir, flags, name := t.TempDir(), "", "t.csv"
+			texts := make(map[string]string)
+			for line := range strings.Lines(d.Input + "\n") {
+				if rest, ok := strings.CutPrefix(line, "flags: "); ok {
+					flags = strings.TrimSpace(rest)
+				} else if rest, ok := strings.CutPrefix(line, "== "); ok {
+					name = strings.TrimSpace(rest)
+				} else {
+					texts[filepath.Join(dir, name)] += line
+				}
+			}
+			for path, text := range texts {
+				_ = os.MkdirAll(filepath.Dir(path), 0o777) // or the next line fails
+				if err := os.WriteFile(path, []byte(text), 0o666); err != nil {
+					t.Fatal(err)
+				}
+			}
+			out := followImport(t, fmt.Sprintf("sluice import --dry-run %s '%s'", flags, dir), "")
+			return strings.NewReplacer(" "+dir+"\n", "\n", dir+"/", "", os.Args[0]+" import --dry-run", "$").Replace(out)
+		})
+	})
+}
+
+// followImport runs a command line, and then those that it offers.
+func followImport(t *testing.T, line, indent string) string {
+	words, err := exec.CommandContext(t.Context(), "sh", "-c", `printf '%s\0' `+line).Output()
+	if err != nil {
+		t.Fatalf("%s: %v", line, err)
+	}
+	var printed, out strings.Builder
+	Run(t.Context(), strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:], &printed, &printed)
+	routine := regexp.MustCompile(`: times from |: times without a zone|^0 samples|^Run the command|^  # |^Any of these`)
+	for text := range strings.Lines(printed.String()) {
+		if command, ok := strings.CutPrefix(text, "  "); ok && strings.HasPrefix(command, os.Args[0]) {
+			out.WriteString(indent + command + followImport(t, command, indent+"    "))
+		} else if !routine.MatchString(text) && (indent == "" || !strings.Contains(text, " starts at ")) {
+			out.WriteString(indent + text)
+		}
+	}
+	return out.String()
+}

@@ -1,0 +1,106 @@
+package mapping
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+)
+
+// These are the known names. docs/importing.md gives examples of each list.
+const (
+	// things have readings, and their numbers are no readings.
+	things = "meter feeder substation phase site station region device customer account client user serial " +
+		"mpan mprn nmi ean gsrn pod cups esiid ptid dataid zip postcode location host hostname instance job replica " +
+		"zähler zaehler zählpunkt gerät compteur contador medidor contatore måler mätare"
+	// measuredThings also lend their names to their readings, as in the temperatures "ambient" and "transformer".
+	measuredThings = "transformer line bus unit circuit channel sensor plant building house household zone area node " +
+		"inverter turbine room raum flat asset machine vehicle series"
+	// parts name things only with a number or an id. Alone they as often say how a thing is, as battery does.
+	parts = "cell module panel battery rack string charger"
+	// seriesNames tell series apart if they are a column's whole name.
+	seriesNames = "name metric measurement field tag tagname variable parameter register obis topic mac symbol " +
+		"city country shift " + zoneNames
+	idWords = "id no nr num number code key name uuid eui"
+
+	// gauges are those of the units that meters don't add up over a period.
+	gauges = "v kv volt volts voltage amp amps current hz frequency temp temperature humidity pressure"
+	units  = gauges + " w kw mw watts wh kwh mwh var kvar mvar kvarh va kva power energy load consumption usage demand " +
+		"price count total"
+	remarks = "note notes comment comments remark remarks"
+	// indexNames are those of row numbers. pandas writes the first two.
+	indexNames = "unnamed0 indexlevel0 index idx row"
+
+	// timeNames make a column of times the time, the first before the others.
+	timeNames = "timestamp datetime time"
+	// timeWords make numbers times.
+	timeWords  = timeNames + " date day datum zeit fecha epoch unix unixtime utc t ts ds dt"
+	startWords = "start starttime begin beginning from von van fra"
+	endWords   = "end endtime ending stop to bis tot til"
+	hourNames  = "hour he hourending hrend hourbeginning hourofday hourutc utchour stunde heure hora uur time"
+	// A name says "time of day" if it has one of the clockWords, and beside them only clockAdjectives.
+	clockWords = hourNames + " " + startWords + " " + endWords + " timestamp t at clock tod zeit uhrzeit tid klokke " +
+		"klokkeslett kl tijd ora aika czas"
+	clockAdjectives = "of day reading read sample interval period local utc gmt " + zoneWords
+	periodNames     = "period settlementperiod tradingperiod ptu isp"
+	yearNames       = "year yr"
+	monthNames      = "month mo"
+	dayNames        = "day dy"
+	minuteNames     = "minute minutes min mins"
+	secondNames     = "second seconds sec secs"
+	milliNames      = "millisecond millitm"
+	// mayBeMilliNames may also be those of a duration.
+	mayBeMilliNames = "milliseconds millis msec ms"
+	halfNames       = "ampm meridiem meridian"
+	// calendarNames only repeat a part of the time.
+	calendarNames = "year quarter month week weekday dayofweek dayofyear day hour minute second"
+	zoneNames     = "tz timezone zeitzone"
+	offsetNames   = "utcoffset tzoffset gmtoffset timezoneoffset"
+)
+
+// A name is that of a column in lower case, with an underscore between words, for looking it up.
+type name string
+
+var camelBreak = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(\p{Ll})(\p{Lu})`) })
+
+func spaced(text string) string { return camelBreak().ReplaceAllString(text, "$1 $2") }
+
+func nameOf(text string) name {
+	isBreak := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	return name(strings.Join(strings.FieldsFunc(strings.ToLower(spaced(text)), isBreak), "_"))
+}
+
+// isAmong reports whether word is in a list, which spaces part.
+func isAmong(list, word string) bool { return slices.Contains(strings.Fields(list), word) }
+
+func (n name) words() []string { return strings.Split(string(n), "_") }
+
+// is reports whether the whole name is in a list.
+func (n name) is(list string) bool { return isAmong(list, strings.Join(n.words(), "")) }
+
+// has reports whether one of its words is, with or without a number after it.
+func (n name) has(list string) bool {
+	return slices.ContainsFunc(n.words(), func(word string) bool { return isAmong(list, strings.TrimRight(word, "0123456789")) })
+}
+
+func (n name) endsIn(list string) bool {
+	return isAmong(list, string(n[strings.LastIndexByte(string(n), '_')+1:]))
+}
+
+// isIDOf recognises names like meter_id, MeterName and meterid.
+func (n name) isIDOf(list string) bool {
+	if at := strings.LastIndexByte(string(n), '_'); at >= 0 && n.endsIn(idWords) {
+		return n[:at].endsIn(list)
+	}
+	thing, ok := strings.CutSuffix(string(n), "id")
+	return ok && name(thing).endsIn(list)
+}
+
+// isClock reports whether the name is that of a row's time of day, as start_time is and run_time is not.
+func (n name) isClock() bool {
+	isOther := func(word string) bool {
+		return !isAmong(clockWords+" "+clockAdjectives, word) && strings.Trim(word, "0123456789") != "" // as in UTC+1
+	}
+	return n.is(hourNames) || n.has(clockWords) && !slices.ContainsFunc(n.words(), isOther)
+}
