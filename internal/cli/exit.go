@@ -17,6 +17,7 @@ const (
 	exitFailed  exitStatus = 1
 	exitUsage   exitStatus = 2
 	exitPartial exitStatus = 3
+	exitStale   exitStatus = 4
 )
 
 func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }

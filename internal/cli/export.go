@@ -15,6 +15,11 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/export"
 )
 
+const (
+	dayPlaceholder = "{day}"
+	maxLast        = 10_000
+)
+
 type exportCommand struct {
 	servers serverFlags
 	query   queryFlags
@@ -27,6 +32,8 @@ type exportCommand struct {
 	estimate, stats bool
 	quiet           bool
 	day             string // the date that {day} stands for
+	last            int
+	earlierDays     []export.Job // those of --last, the newest first
 }
 
 func newExportCommand() *cobra.Command {
@@ -41,7 +48,7 @@ The last line on standard error is the trailer of the whole export, or the error
 The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3 if
 it is partial. The output has its final name only once it is verified.`,
 		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
-  sluice export --server $URL --match '{plan="p07"}' --day yesterday --out s3://lake/night/{day} --in-cluster --resume
+  sluice export --server $URL --match '{plan="p07"}' --day yesterday --last 14 --if-changed --out s3://lake/night/{day} --in-cluster
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
 ` + queryExample + `
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
@@ -71,8 +78,12 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.IntVar(&job.NativeVersion, "native-version", 0,
 		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 2)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
+	flags.BoolVar(&job.IfChanged, "if-changed", false,
+		"write nothing if --out holds this export and the cluster still agrees with it; else write its stale files again")
+	flags.IntVar(&c.last, "last", 1, "export this `number` of days that end with --day, each to its own {day} in --out")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
-	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export of another cluster or query, or of a longer range of time")
+	flags.BoolVar(&job.Overwrite, "overwrite", false,
+		"replace an export of another cluster or query, of a longer range of time, or from before a loss of data")
 	flags.StringVar(&job.Name, "name", "",
 		"`name` of a job that runs every day, under which the servers show its last success to Prometheus")
 	flags.BoolVar(&c.quiet, "quiet", false,
@@ -111,7 +122,7 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	case c.parts > 0:
 		err = c.writePlan(cmd)
 	default:
-		trailer, err = meter.run(cmd.Context(), c.job)
+		trailer, err = meter.run(cmd.Context(), c.job, c.earlierDays...)
 		if c.stats {
 			fmt.Fprintf(stderr, "%s\n", meter.statistics())
 		}
@@ -156,6 +167,12 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--name has %d bytes; the limit is %d", len(c.job.Name), result.MaxJobName)
 	case given("out") && c.job.Out == "":
 		return usagef("--out is empty; for standard output, leave it out or give -")
+	case c.last < 1 || c.last > maxLast:
+		return usagef("--last must be from 1 to %d", maxLast)
+	case given("last") && (!given("day") || !strings.Contains(c.job.Out, dayPlaceholder) || given("plan") || c.estimate):
+		return usagef("--last needs --day, and %s in --out, and takes no --plan or --estimate", dayPlaceholder)
+	case c.job.IfChanged && (given("parts") || c.estimate):
+		return usagef("--if-changed takes no --parts or --estimate, which export nothing")
 	case given("part"):
 		err = c.readPart(given)
 	default:
@@ -167,6 +184,7 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	if given("shard-wait") {
 		c.job.Query.ShardWait = &c.shardWait
 	}
+	undated := c.job
 	c.job.Out, err = c.expandPath("out", c.job.Out)
 	if err != nil {
 		return err
@@ -180,8 +198,26 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	if err := checked.Check(); err != nil {
 		return err
 	}
-	c.job.Client, err = c.servers.connect(cmd)
-	return err
+	if c.job.Client, err = c.servers.connect(cmd); err != nil {
+		return err
+	}
+	return c.readEarlierDays(given, undated)
+}
+
+// readEarlierDays makes the other jobs of --last. undated still has the placeholders in its paths.
+func (c *exportCommand) readEarlierDays(given func(flag string) bool, undated export.Job) (err error) {
+	newest, _ := parseDate(c.day, time.Time{})
+	for back := 1; back < c.last; back++ {
+		job, query := c.job, c.query
+		query.times.day = newest.AddDate(0, 0, -back).Format(time.DateOnly)
+		if job.Query, err = query.resolve(given, time.Now()); err != nil {
+			return err
+		}
+		job.Query.ShardWait = c.job.Query.ShardWait
+		job.Out = strings.ReplaceAll(undated.Out, dayPlaceholder, query.times.day)
+		c.earlierDays = append(c.earlierDays, job)
+	}
+	return nil
 }
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
@@ -201,7 +237,6 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 
 // expandPath checks the value of a flag that names a path to write, and fills in {day}.
 func (c *exportCommand) expandPath(flag, path string) (string, error) {
-	const placeholder = "{day}"
 	err := export.CheckPath(path)
 	if flag == "out" && s3.IsURL(path) {
 		_, err = s3.Parse(path)
@@ -209,10 +244,10 @@ func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	if err != nil {
 		return "", usagef("--%s: %v", flag, err)
 	}
-	if c.day == "" && strings.Contains(path, placeholder) {
-		return "", usagef("%s in --%s needs --day", placeholder, flag)
+	if c.day == "" && strings.Contains(path, dayPlaceholder) {
+		return "", usagef("%s in --%s needs --day", dayPlaceholder, flag)
 	}
-	return strings.ReplaceAll(path, placeholder, c.day), nil
+	return strings.ReplaceAll(path, dayPlaceholder, c.day), nil
 }
 
 func (c *exportCommand) chooseFormat() {

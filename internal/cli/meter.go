@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -59,14 +61,30 @@ func (m *meter) print(message string) {
 	fmt.Fprintln(m.out, "sluice:", message)
 }
 
-func (m *meter) run(ctx context.Context, job export.Job) (result.Trailer, error) {
+func (m *meter) run(ctx context.Context, job export.Job, earlierDays ...export.Job) (result.Trailer, error) {
 	m.began, job.Progress = time.Now(), m.update
 	// A bar would garble results that go to the same terminal.
 	garbles := (job.Out == "" || job.Out == "-") && job.Format != "none" && isTerminal(job.Stdout)
 	if !m.quiet && isTerminal(m.out) && !garbles {
 		defer m.showBar(ctx, job)()
 	}
-	return export.RunAndReport(ctx, job)
+	if len(earlierDays) == 0 {
+		return export.RunAndReport(ctx, job)
+	}
+	jobs := append([]export.Job{job}, earlierDays...)
+	for i := range jobs {
+		jobs[i].Progress = m.update
+	}
+	days, trailer, err := export.RunDays(ctx, jobs)
+	for _, day := range days {
+		switch {
+		case day.Err != nil:
+			m.print(fmt.Sprintf("%s: %s", day.Out, fault.Printable(day.Err.Error())))
+		case day.Trailer.Partial() || !m.quiet:
+			m.print(fmt.Sprintf("%s: %s", day.Out, bytes.TrimSpace(day.Trailer.Line())))
+		}
+	}
+	return trailer, err
 }
 
 func (m *meter) showBar(ctx context.Context, job export.Job) (hide func()) {

@@ -11,10 +11,12 @@ import (
 	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/export"
 )
 
 func newVerifyCommand() *cobra.Command {
 	var minimum files.Minimum
+	var servers serverFlags
 	cmd := &cobra.Command{
 		Use:   "verify PATH...",
 		Short: "Check an export's order, counts and checksum against its trailer",
@@ -26,12 +28,17 @@ Given the parts of a job that was split by key, it also proves that they are of 
 plan and join with no gap or overlap, and prints the one trailer of the whole. That
 must not be empty, nor below the --min-series or --min-samples of the job's plan.
 
+With --server, it also asks whether that cluster still agrees with each export,
+and names those that are stale. $SLUICE_SERVER alone does not turn this on.
+
 Exit status: 0 complete, 1 damaged, cut short or too small,
 3 sound but not whole: shards are missing, it is one part of a split job,
-or the parts' manifests cannot prove that they join.`,
+or the parts' manifests cannot prove that they join,
+4 sound but stale.`,
 		Example: `  sluice verify night.parquet
   sluice verify night-part-*.parquet
-  sluice verify s3://lake/night/2027-01-03`,
+  sluice verify s3://lake/night/2027-01-03
+  sluice verify --server $URL s3://lake/night`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			verified, err := verifyPaths(cmd, paths)
@@ -55,6 +62,11 @@ or the parts' manifests cannot prove that they join.`,
 					cmd.PrintErrf("sluice: %s: %s\n", v.Name, v.Unchecked)
 				}
 			}
+			if cmd.Flags().Changed("server") {
+				if err := checkFresh(cmd, &servers, verified); err != nil {
+					return err
+				}
+			}
 			isLonePart := len(verified) == 1 && verified[0].IsPart()
 			if isLonePart {
 				cmd.PrintErrf("%s holds one range of keys; name all parts at once to verify the whole job\n", verified[0].Name)
@@ -66,7 +78,33 @@ or the parts' manifests cannot prove that they join.`,
 		},
 	}
 	registerMinimum(cmd, &minimum, "fail")
+	servers.register(cmd)
+	cmd.Flags().Lookup("server").Usage = "also compare with the cluster of the query server at this `URL`; repeat it to name spares"
 	return cmd
+}
+
+// checkFresh names each export that is stale, or that could not be compared with the cluster.
+func checkFresh(cmd *cobra.Command, servers *serverFlags, verified []files.Verified) (outcome error) {
+	client, err := servers.connect(cmd)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for _, v := range verified {
+		if v.Manifest == nil {
+			return fmt.Errorf("%s has no manifest, so it is unknown what to ask the cluster for", v.Name)
+		}
+		switch isStale, err := export.IsStale(cmd.Context(), client, v.Manifest); {
+		case errors.Is(err, export.ErrExpired):
+			cmd.PrintErrf("sluice: %s is not compared, since %v\n", v.Name, export.ErrExpired)
+		case err != nil:
+			return fmt.Errorf("%s: %w", v.Name, err)
+		case isStale:
+			cmd.PrintErrf("sluice: %s is stale: the cluster now has other samples for it\n", v.Name)
+			outcome = exitStale
+		}
+	}
+	return outcome
 }
 
 func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"os"
@@ -143,22 +144,33 @@ func (s *Server) Start() error {
 
 // send reports whether a request below the bucket succeeds.
 func (s *Server) send(method, path, body string) bool {
+	_, ok := s.request(method, path, body)
+	return ok
+}
+
+// Read returns an object's content, if it has one.
+func (s *Server) Read(key string) (content []byte, found bool) {
+	return s.request(http.MethodGet, "/"+key, "")
+}
+
+func (s *Server) request(method, path, body string) (answer []byte, ok bool) {
 	const unsigned = "UNSIGNED-PAYLOAD"
 	r, err := http.NewRequest(method, s.URL+"/"+Bucket+path, strings.NewReader(body))
 	if err != nil {
-		return false
+		return nil, false
 	}
 	r.Header.Set("X-Amz-Content-Sha256", unsigned)
 	keys := aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey}
 	if v4.NewSigner().SignHTTP(r.Context(), keys, r, unsigned, "s3", "us-east-1", time.Now()) != nil {
-		return false
+		return nil, false
 	}
 	response, err := (&http.Client{Timeout: 30 * time.Second}).Do(r)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	defer response.Body.Close()
-	return response.StatusCode/100 == 2
+	answer, err = io.ReadAll(response.Body)
+	return answer, err == nil && response.StatusCode/100 == 2
 }
 
 // Signal may be called from any goroutine, but not beside Start.

@@ -56,6 +56,17 @@ type Manifest struct {
 	JobMinimum Minimum `json:"job_minimum,omitzero"`
 	// JobKeys is what they must cover together.
 	JobKeys KeyRange `json:"job_keys,omitzero"`
+	// Ranges divide a complete export, so that a refresh can tell which files are stale. fd531f7c wrote none.
+	Ranges []Range `json:"ranges,omitempty"`
+}
+
+// A Range is the series of an export that follow the range before it.
+type Range struct {
+	// Through is its last key. In the last range it is the query's.
+	Through series.Key `json:"through,omitempty"`
+	// Files is how many of a folder's files hold it, and nothing else.
+	Files   int            `json:"files,omitempty"`
+	Trailer result.Trailer `json:"trailer"` // with its NaNSum
 }
 
 // A KeyRange is the series after one key, up to and with another. An empty key is no bound.

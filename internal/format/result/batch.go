@@ -14,6 +14,8 @@ type Batch struct {
 	records                  []byte
 	loans                    []loan
 	whole, samples, keyBytes int
+	// EndsSeries says that the last run is known to be the last of its series.
+	EndsSeries bool
 }
 
 // A loan is the bytes from..to of a frame, which belong at some offset of a batch.

@@ -83,7 +83,7 @@ func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
 		}
 		b.err = b.nextFrame(ctx)
 		if errors.Is(b.err, io.EOF) {
-			b.endRun(out)
+			b.endSeries(out)
 		}
 	}
 	out.copyFrom(out.whole)
@@ -132,7 +132,7 @@ func (b *Batcher) take(ctx context.Context, out *Batch) error {
 		return b.takePiece(ctx, out, record)
 	default:
 		if bytes.Compare(b.key, record.Key()) <= 0 {
-			b.endRun(out)
+			b.endSeries(out)
 		}
 		return nil
 	}
@@ -140,7 +140,7 @@ func (b *Batcher) take(ctx context.Context, out *Batch) error {
 
 func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record) error {
 	if !bytes.Equal(b.key, piece.Key()) {
-		b.endRun(out)
+		b.endSeries(out)
 		b.key = append(b.key[:0], piece.Key()...)
 		out.keyBytes += len(b.key)
 	}
@@ -177,5 +177,10 @@ func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record
 
 func (b *Batcher) endRun(out *Batch) {
 	out.whole, out.samples = len(out.records), out.samples+b.samples
-	b.samples = 0
+	b.samples, out.EndsSeries = 0, false
+}
+
+func (b *Batcher) endSeries(out *Batch) {
+	b.endRun(out)
+	out.EndsSeries = true
 }

@@ -87,6 +87,8 @@ type Outcome struct {
 	// State is the task's, with the file added. Done says that the range ends there.
 	State result.State `json:"state"`
 	Done  bool         `json:"done"`
+	// BetweenSeries says that the file is known to end with a whole series.
+	BetweenSeries bool `json:"between_series,omitempty"`
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`

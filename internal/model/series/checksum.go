@@ -97,6 +97,14 @@ func (t *Totals) Join(next Totals) {
 	t.Checksum += next.Checksum
 }
 
+// Since returns the run of series that follows first in t.
+func (t Totals) Since(first Totals) Totals {
+	rest := Totals{Series: t.Series - first.Series, Samples: t.Samples - first.Samples}
+	first.Join(rest)
+	rest.Checksum = t.Checksum - first.Checksum
+	return rest
+}
+
 // A Tally computes Totals from pieces of series, given in order. Its fields are
 // its whole state, so it can be saved and taken up again inside a series.
 type Tally struct {

@@ -25,7 +25,9 @@ type Pipeline struct {
 
 	// These belong to whoever has the turn.
 	State result.State
-	Write Emitter
+	// BetweenSeries says that the State's last series is known to be whole.
+	BetweenSeries bool
+	Write         Emitter
 	// Written is told what each batch has added. A stall of the frames ends a batch, which may then be empty.
 	Written func(series, samples int64, stalled bool) error
 
@@ -149,5 +151,8 @@ func (p *Pipeline) commit(b *batch, last []byte) error {
 	}
 	after := p.State.Tally.Totals()
 	p.Columns.Or(b.columns)
+	if len(b.records) > 0 {
+		p.BetweenSeries = b.planned.EndsSeries
+	}
 	return p.Written(after.Series-before.Series, after.Samples-before.Samples, b.stalled)
 }

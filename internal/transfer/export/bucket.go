@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ type bucketDestination struct {
 	at      s3.Location
 	place   *bucket.Place
 	buffers s3.Buffers
+	stems   *[]string // the checkpoint's
 	// partLimit is that of the last checkpoint that was saved, for a single file. reserveParts raises it.
 	partLimit    atomic.Int32
 	reserveParts func(last int32) error
@@ -67,7 +69,7 @@ func (r *run) openBucket(ctx context.Context) (_ *bucketDestination, err error) 
 	if err := b.takeOver(ctx, &r.checkpoint); err != nil {
 		return nil, err
 	}
-	b.reserveParts = r.reserveParts
+	b.reserveParts, b.stems = r.reserveParts, &r.checkpoint.Stems
 	b.partLimit.Store(r.checkpoint.partLimit())
 	lanes := min(max(r.Parallel, len(r.checkpoint.unfinished())), MaxParallel)
 	b.buffers = s3.NewBuffers(sharedBuffers+buffersPerLane*lanes, s3.PartBytes)
@@ -80,7 +82,7 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	if err != nil {
 		return nil, err
 	}
-	store, err := s3.Open(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
+	store, err := job.days.openStore(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +161,13 @@ func (b *bucketDestination) accept(found bucket.Work, cluster string) (saved *ch
 // begin is not cut short with its attempt, since an upload whose id is unknown cannot be aborted.
 func (b *bucketDestination) begin(key string) (s3.Upload, error) { return b.place.Begin(b.ctx, key) }
 
+func (b *bucketDestination) partKey(lane, number int) string {
+	if stems := *b.stems; stems != nil {
+		return b.place.KeyAfter(stems[lane], number)
+	}
+	return b.place.PartKey(lane, number)
+}
+
 func (b *bucketDestination) open(lane int, was stored) (sink, error) {
 	if b.format.folder {
 		return &partsSink{destination: b, lane: lane, stored: was, next: len(was.Parts), marked: time.Now()}, nil
@@ -191,7 +200,12 @@ func (b *bucketDestination) saveNow(c *checkpoint) error {
 func (b *bucketDestination) earlier() (earlier, error) {
 	found, err := b.place.Earlier(b.ctx)
 	if found.Manifest != nil {
-		return earlierOf(found.Manifest), err
+		was := earlierOf(found.Manifest)
+		was.isUnsettled = found.Publishing
+		was.has = func(f table.File) bool {
+			return slices.Contains(found.Names, f.Name) || !b.format.folder && f.Bytes == found.Bytes
+		}
+		return was, err
 	}
 	return earlier{unreadable: found.Unreadable, holdsData: found.Bytes > 0}, err
 }

@@ -42,6 +42,11 @@ type checkpoint struct {
 	JobMinimum     files.Minimum  `json:"job_minimum,omitzero"`
 	JobKeys        files.KeyRange `json:"-"`
 
+	// Stems has the start of each lane's file names, if the lanes are the ranges of an export that is being refreshed.
+	Stems []string `json:"stems,omitempty"`
+	// Tag ends the names of a folder's files on a disk, if they must differ from those that they replace.
+	Tag string `json:"tag,omitempty"`
+
 	// PartLimit lies above all part numbers that a run may have used for a single file in a bucket.
 	PartLimit int32 `json:"part_limit,omitempty"`
 	// Sealed says that the output is whole, and lacks at most its final name.
@@ -54,6 +59,28 @@ type laneState struct {
 	Stored  stored           `json:"stored"`
 	Columns encode.ColumnSet `json:"columns,omitempty"`
 	Done    bool             `json:"done,omitempty"`
+	Cuts    []cut            `json:"cuts,omitempty"`
+	// kept, if set, stands for all the rest. It is not saved, since a later run must compare it with the cluster again.
+	kept *keptRange
+}
+
+// trailer includes the NaNSum.
+func (l laneState) trailer() result.Trailer {
+	if l.kept != nil {
+		return l.kept.trailer
+	}
+	trailer := l.State.Trailer().Through(l.Through)
+	trailer.NaNSum = l.State.NaNSum
+	return trailer
+}
+
+func (l laneState) isDone() bool { return l.Done || l.kept != nil }
+
+func (l laneState) parts() []table.File {
+	if l.kept != nil {
+		return l.kept.files
+	}
+	return l.Stored.Parts
 }
 
 // A spec is what decides an export's content.
@@ -71,6 +98,10 @@ func (j Job) spec() spec {
 	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.Layout, j.nativeVersion()}
 }
 
+func specOf(m *files.Manifest) spec {
+	return spec{m.Format, m.Compression, m.Query, m.LabelColumns, m.PlainValues, m.Layout, 0}
+}
+
 func (j Job) newCheckpoint() checkpoint {
 	return checkpoint{
 		Spec: j.spec(), Cluster: j.Query.Cluster, Began: time.Now().UTC(), WholeFrom: new(j.Query.Start), Planned: j.Planned,
@@ -83,6 +114,15 @@ func describe(q fetch.Query) files.Query {
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
+}
+
+// queryOf is the reverse of describe.
+func queryOf(q files.Query) fetch.Query {
+	return fetch.Query{
+		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
+		Shards: q.Shards, After: series.After(q.After, q.AfterTime), Through: q.Through,
+	}.WithZoneRules()
 }
 
 func (s spec) String() string {
@@ -120,15 +160,20 @@ func (c *checkpoint) checkUnexpired() error {
 func (c *checkpoint) trailer() result.Trailer {
 	var whole result.Trailer
 	for _, lane := range c.Lanes {
-		whole.Join(lane.State.Trailer().Through(lane.Through))
+		whole.Join(lane.trailer())
 	}
 	return whole
+}
+
+// hasWork reports whether any lane has stored samples.
+func (c *checkpoint) hasWork() bool {
+	return slices.ContainsFunc(c.Lanes, func(l laneState) bool { return l.State.Tally.Totals().Samples > 0 })
 }
 
 // unfinished returns the indices of the lanes that are not done.
 func (c *checkpoint) unfinished() (lanes []int) {
 	for i, lane := range c.Lanes {
-		if !lane.Done {
+		if !lane.isDone() {
 			lanes = append(lanes, i)
 		}
 	}
@@ -138,7 +183,7 @@ func (c *checkpoint) unfinished() (lanes []int) {
 // parts lists a folder's files, in order.
 func (c *checkpoint) parts() (parts []table.File) {
 	for _, lane := range c.Lanes {
-		parts = append(parts, lane.Stored.Parts...)
+		parts = append(parts, lane.parts()...)
 	}
 	return parts
 }
@@ -165,7 +210,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		Layout: c.Spec.Layout, BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
-		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff,
+		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff, Ranges: c.ranges(len(content)),
 	}
 }
 

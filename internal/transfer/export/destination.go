@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 // A destination is where a job's lanes write, and where their outputs become one.
@@ -25,6 +26,10 @@ type earlier struct {
 	manifest   *files.Manifest // nil if there is none that can be read
 	unreadable error           // why not, if there is one
 	holdsData  bool
+	// These come with a manifest. has reports whether one of its files is there, and
+	// isUnsettled that some run has left work that only a run which takes the place can clear away.
+	has         func(table.File) bool
+	isUnsettled bool
 }
 
 func earlierOf(manifest *files.Manifest) earlier {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 
@@ -56,6 +57,26 @@ func renameWith(call func(from, to string) error, from, to string) error {
 			return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
 		}
 	}
+}
+
+// link gives a file a second name, or copies it where the file system has no hard links.
+func (d disk) link(from, to string) error {
+	return d.do(func() error {
+		if os.Link(from, to) == nil {
+			return nil
+		}
+		source, err := os.Open(from)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(copied, source)
+		return errors.Join(err, copied.Sync(), copied.Close())
+	})
 }
 
 func (d disk) mkdirAll(path string) error {

@@ -28,11 +28,13 @@ func (r *run) divide(ctx context.Context) (err error) {
 	}
 	r.checkpoint.Cluster = cmp.Or(survey.Cluster, r.checkpoint.Cluster)
 	for i := range len(survey.Borders) + 1 {
-		part := keyRange(r.Query, survey.Borders, i)
-		lane := laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}
-		r.checkpoint.Lanes = append(r.checkpoint.Lanes, lane)
+		r.checkpoint.Lanes = append(r.checkpoint.Lanes, newLaneState(keyRange(r.Query, survey.Borders, i)))
 	}
 	return nil
+}
+
+func newLaneState(part fetch.Query) laneState {
+	return laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}
 }
 
 // query returns the job's query, which only the cluster that has answered so far may answer.

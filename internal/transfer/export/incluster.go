@@ -40,7 +40,7 @@ func (r *run) drive(ctx context.Context) error {
 	var ranges []driver.Range
 	for _, lane := range r.checkpoint.Lanes {
 		ranges = append(ranges,
-			driver.Range{Through: lane.Through, State: lane.State, Files: len(lane.Stored.Parts), Done: lane.Done})
+			driver.Range{Through: lane.Through, State: lane.State, Files: len(lane.Stored.Parts), Done: lane.isDone()})
 	}
 	output := &driverOutput{bucket: r.bucket, checkpoint: &r.checkpoint}
 	err := r.driverJob().Run(ctx, ranges, output)
@@ -58,7 +58,7 @@ type driverOutput struct {
 }
 
 func (o *driverOutput) Begin(lane, file int) (s3.Upload, s3.Signer, error) {
-	upload, err := o.bucket.begin(o.bucket.place.PartKey(lane, file))
+	upload, err := o.bucket.begin(o.bucket.partKey(lane, file))
 	return upload, o.bucket.store.Signer(upload), err
 }
 
@@ -72,6 +72,9 @@ func (o *driverOutput) Add(index int, file driver.File) {
 		lane.Stored = lane.Stored.withFile(file.Upload, file.File, file.Parts)
 	}
 	lane.State, lane.Columns, lane.Done = file.State, lane.Columns|file.Columns, file.Done
+	if file.BetweenSeries {
+		lane.noteCut()
+	}
 	o.checkpoint.noteOrigin(fetch.Origin{Cluster: o.checkpoint.Cluster, WholeFrom: file.WholeFrom, Warnings: file.Warnings})
 	o.unsaved = true
 }

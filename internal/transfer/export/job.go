@@ -69,6 +69,8 @@ type Job struct {
 	Parallel int
 	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool
+	// IfChanged leaves this same export alone if the cluster still agrees with it, and else writes only its stale files.
+	IfChanged bool
 	// Minimum is the least that may be published. If it is zero, an empty
 	// result is published too, but not in place of one that has data.
 	Minimum files.Minimum
@@ -90,6 +92,7 @@ type Job struct {
 
 	partInterval time.Duration // replaces defaultPartInterval in tests
 	disk         disk
+	days         *days // what the job shares with the others of RunDays
 }
 
 // Progress counts what is verified and written, by earlier runs too.
@@ -107,7 +110,10 @@ type run struct {
 	destination destination
 	bucket      *bucketDestination // the destination, if it is one
 	earlier     earlier            // as the run found it
-	workers     []task.Worker
+	comparison  comparison
+	// stays is the earlier export, if the run has found that it is to stay as it is.
+	stays   *files.Manifest
+	workers []task.Worker
 
 	reporting sync.Mutex
 	progress  Progress
@@ -179,6 +185,8 @@ func (j Job) check() (format, error) {
 		err = errors.New("--format none writes nothing, so it takes no --out")
 	case f.folder && j.streams():
 		err = fmt.Errorf("--format %s writes a folder, whose path --out must give", j.Format)
+	case j.IfChanged && j.streams():
+		err = errors.New("--if-changed compares files with the cluster, so --out must name a file or a folder")
 	case j.Resume && j.streams():
 		err = errors.New("--resume goes on from files, so --out must name a file or a folder")
 	}
@@ -186,6 +194,19 @@ func (j Job) check() (format, error) {
 }
 
 func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
+	if r.IfChanged {
+		if r.stays, err = r.confirm(ctx); err != nil {
+			return trailer, err
+		} else if r.stays != nil {
+			return r.stays.Trailer, nil
+		}
+	}
+	endTurn, err := r.days.awaitTurn(ctx)
+	if err != nil {
+		return trailer, err
+	}
+	defer endTurn()
+	r.checkpoint.Began = time.Now().UTC()
 	switch {
 	case r.toBucket():
 		r.bucket, err = r.openBucket(ctx)
@@ -206,6 +227,9 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	if err = errors.Join(err, closing); err != nil {
 		return trailer, err
 	}
+	if r.stays != nil {
+		return r.stays.Trailer, nil
+	}
 	return r.checkpoint.trailer(), nil
 }
 
@@ -216,6 +240,11 @@ func (r *run) produce(ctx context.Context) (err error) {
 	}
 	if err := r.checkReplaces(r.earlier); err != nil {
 		return err
+	}
+	if r.IfChanged {
+		if r.stays, err = r.judge(ctx, r.earlier); r.stays != nil || err != nil {
+			return err
+		}
 	}
 	if len(r.checkpoint.Lanes) == 0 {
 		if err = r.divide(ctx); err == nil {
@@ -238,6 +267,9 @@ func (r *run) produce(ctx context.Context) (err error) {
 		}
 	}
 	r.progress = Progress{Series: saved.Series, Samples: saved.Samples}
+	if r.IfChanged && r.earlier.manifest != nil {
+		r.keepFreshRanges()
+	}
 	if r.InCluster {
 		err = r.drive(ctx)
 	} else {
@@ -252,7 +284,11 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.checkSkipped(ctx); err != nil {
 		return err
 	}
-	r.noteLineage(ctx)
+	if after := r.noteLineage(ctx); r.IfChanged {
+		if err := r.reviewRefresh(after); err != nil {
+			return err
+		}
+	}
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
 	}
@@ -265,7 +301,7 @@ func (r *run) resumable(err error) bool {
 	if err == nil || errors.Is(err, errRejected) || errors.Is(err, fetch.ErrWrongTrailer) {
 		return false
 	}
-	return r.checkpoint.Sealed || r.checkpoint.trailer().Samples > 0
+	return r.checkpoint.Sealed || r.checkpoint.hasWork()
 }
 
 func (r *run) runLanes(ctx context.Context) error {
@@ -274,9 +310,13 @@ func (r *run) runLanes(ctx context.Context) error {
 		lanes = append(lanes, r.newLane(i, r.checkpoint.Lanes[i]))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxParallel) // a checkpoint of an in-cluster run can have more
+	atOnce := min(len(lanes), MaxParallel) // a checkpoint of an in-cluster run can have more
+	if r.checkpoint.Stems != nil {
+		atOnce = min(atOnce, max(r.Parallel, 1))
+	}
+	group.SetLimit(atOnce)
 	for _, l := range lanes {
-		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+len(lanes)-1)/len(lanes))
+		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+atOnce-1)/atOnce)
 		group.Go(func() error { return l.run(ctx, encoders) })
 	}
 	return group.Wait()

@@ -25,10 +25,12 @@ type lane struct {
 	unmarked   bool           // samples were written since the last mark
 	background errgroup.Group // at most one checkpoint, on its way to the disk
 	saving     atomic.Bool
+
+	cuts []cut // belongs to the checkpoint that is on its way
 }
 
 func (r *run) newLane(index int, saved laneState) *lane {
-	l := &lane{job: r, index: index, saved: saved}
+	l := &lane{job: r, index: index, saved: saved, cuts: saved.Cuts}
 	l.intake = newIntake(r.Client.Open(r.restOf(saved), saved.State.Missing, index))
 	p := &l.pipeline
 	p.Encoding, p.State, p.Batcher.Frames, p.Written = r.format.blocks, saved.State.Clone(), l.intake, l.written
@@ -91,13 +93,17 @@ func (l *lane) written(series, samples int64, stalled bool) error {
 func (l *lane) mark(done bool) (save func() error) {
 	p := &l.pipeline
 	state := laneState{Through: l.saved.Through, State: p.State.Clone(), Columns: p.Columns.Load(), Done: done}
-	persist, origin := l.sink.mark(), *l.intake.origin.Load()
+	persist, origin, isBetweenSeries := l.sink.mark(), *l.intake.origin.Load(), p.BetweenSeries
 	l.unmarked = false
 	return func() (err error) {
 		state.Stored, err = persist()
 		if err != nil {
 			return err
 		}
+		if state.Cuts = l.cuts; isBetweenSeries {
+			state.noteCut()
+		}
+		l.cuts = state.Cuts
 		return l.job.save(l.index, state, origin)
 	}
 }

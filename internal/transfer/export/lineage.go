@@ -10,21 +10,24 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-func (j Job) isBackup() bool { return !j.streams() && j.Query.Step == 0 && j.Query.PromQL == "" }
+// recordsLineage is true of an export that can serve as a backup, or that is to be refreshed.
+func (j Job) recordsLineage() bool {
+	return j.IfChanged || !j.streams() && j.Query.Step == 0 && j.Query.PromQL == ""
+}
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
 func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
-	if !r.isBackup() {
+	if !r.recordsLineage() {
 		return result.Lineage{}, nil
 	}
 	return r.Client.LineageAtStart(ctx)
 }
 
-// noteLineage records the cluster's lineage if the export can serve as a backup. The export is whole
+// noteLineage records the cluster's lineage, if the job does that, and returns it. The export is whole
 // without it, so a failure is only recorded.
-func (r *run) noteLineage(ctx context.Context) {
-	if !r.isBackup() {
-		return
+func (r *run) noteLineage(ctx context.Context) result.Lineage {
+	if !r.recordsLineage() {
+		return result.Lineage{}
 	}
 	lineage, err := r.Client.Lineage(ctx)
 	c := &r.checkpoint
@@ -33,6 +36,7 @@ func (r *run) noteLineage(ctx context.Context) {
 	if err != nil {
 		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
 	}
+	return lineage
 }
 
 // history joins what the cluster said before and after the export. It is nil if neither answer came.

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-var partName = regexp.MustCompile(`^part-\d+-\d+\.parquet$`)
+var partName = regexp.MustCompile(`^part-\d+(-\d+){1,2}(-[a-z2-7]{10})?\.parquet$`)
 
 // occupants are what a new export would replace at its final name.
 type occupants struct {
@@ -91,7 +91,16 @@ func (s *staging) earlier() (earlier, error) {
 	}
 	switch manifest, err := load(path); {
 	case err == nil:
-		return earlierOf(manifest), nil
+		was := earlierOf(manifest)
+		was.has = func(f table.File) bool {
+			if info.IsDir() {
+				return f.Check(table.Disk{}, s.out) == nil
+			}
+			return f.Bytes == info.Size()
+		}
+		was.isUnsettled = exists(s.out+files.UnfinishedSuffix) ||
+			exists(filepath.Join(s.out, files.UnfinishedSuffix)) || exists(filepath.Join(s.out, incompleteName))
+		return was, nil
 	case errors.Is(err, fs.ErrNotExist):
 		return earlier{holdsData: !info.IsDir() && info.Size() > 0}, nil
 	default:

@@ -79,11 +79,7 @@ func (p Plan) Part(i int) (fetch.Query, error) {
 	if i < 0 || i >= p.Parts() {
 		return fetch.Query{}, fmt.Errorf("the plan has parts 0 to %d", p.Parts()-1)
 	}
-	q := p.Query
-	query := fetch.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
-		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
-		Shards: q.Shards, After: series.After(q.After, nil), Through: q.Through, Cluster: p.Cluster,
-	}
-	return keyRange(query.WithZoneRules(), p.Borders, i), nil
+	query := queryOf(p.Query)
+	query.Cluster = p.Cluster
+	return keyRange(query, p.Borders, i), nil
 }

@@ -39,17 +39,26 @@ func (s *staging) ready() string { return filepath.Join(s.path(readyName), filep
 // A renaming takes a file from where it was written to where it is ready.
 type renaming struct{ written, ready string }
 
-// content returns c's files as the manifest lists them, and how each gets its name.
+// content returns c's files as the manifest lists them, and how each new one gets its name.
 func (s *staging) content(c *checkpoint) (content []table.File, renamings []renaming) {
 	if !s.format.folder {
 		whole := c.Lanes[0].Stored
 		file := table.File{Name: filepath.Base(s.out), Bytes: whole.Bytes, Rows: c.trailer().Samples, CRC32C: whole.CRC}
 		return []table.File{file}, []renaming{{s.path(dataName), s.ready()}}
 	}
-	for _, part := range c.parts() {
-		written := filepath.Join(s.path(dataName), part.Name)
-		part.Name = strings.TrimSuffix(part.Name, stagedSuffix)
-		content, renamings = append(content, part), append(renamings, renaming{written, filepath.Join(s.ready(), part.Name)})
+	for i, lane := range c.Lanes {
+		if lane.kept != nil {
+			content = append(content, lane.kept.files...)
+		}
+		for number, part := range lane.Stored.Parts {
+			written := filepath.Join(s.path(dataName), part.Name)
+			part.Name = strings.TrimSuffix(part.Name, parquet.Extension+stagedSuffix)
+			if c.Stems != nil {
+				part.Name = fmt.Sprintf("%s-%05d", c.Stems[i], number)
+			}
+			part.Name += c.Tag + parquet.Extension
+			content, renamings = append(content, part), append(renamings, renaming{written, filepath.Join(s.ready(), part.Name)})
+		}
 	}
 	return content, renamings
 }
@@ -71,11 +80,18 @@ func (s *staging) gather(c *checkpoint) ([]table.File, error) {
 	if err := s.disk.do(func() error { return c.manifest(content).Save(manifest) }); err != nil {
 		return nil, err
 	}
-	for i, r := range renamings {
+	for _, r := range renamings {
 		if err := s.disk.rename(r.written, r.ready); err != nil {
 			return nil, err
 		}
-		if err := s.disk.do(func() error { return content[i].Check(table.Disk{}, dir) }); err != nil {
+	}
+	for _, file := range c.keptFiles() {
+		if err := s.disk.link(filepath.Join(s.out, file.Name), filepath.Join(dir, file.Name)); err != nil {
+			return nil, err
+		}
+	}
+	for _, file := range content {
+		if err := s.disk.do(func() error { return file.Check(table.Disk{}, dir) }); err != nil {
 			return nil, err
 		}
 	}

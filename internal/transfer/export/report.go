@@ -12,24 +12,28 @@ import (
 )
 
 // RunAndReport is Run. Then it tells a server how the job has ended, for its log and its alerts.
-// An export to a stream is reported only if it has a name, since its request is counted anyway.
 func RunAndReport(ctx context.Context, job Job) (result.Trailer, error) {
 	began := time.Now()
 	trailer, err := Run(ctx, job)
-	if ctx.Err() != nil || job.Name == "" && job.streams() {
-		return trailer, err
+	job.reportEnd(ctx, began, trailer, err)
+	return trailer, err
+}
+
+// reportEnd reports an export to a stream only if it has a name, since its request is counted anyway.
+func (j Job) reportEnd(ctx context.Context, began time.Time, trailer result.Trailer, err error) {
+	if ctx.Err() != nil || j.Name == "" && j.streams() {
+		return
 	}
 	ended := result.Job{
-		Name: job.Name, Out: job.Out, Outcome: trailer.Status(),
+		Name: j.Name, Out: j.Out, Outcome: trailer.Status(),
 		Series: trailer.Series, Samples: trailer.Samples, Seconds: time.Since(began).Seconds(),
 	}
 	if err != nil {
 		ended.Outcome, ended.Error = outcomeOf(err), fmt.Sprintf("%.1000v", err)
 	}
-	if unheard := job.Client.Report(ctx, ended); unheard != nil && err == nil && job.Name != "" {
-		job.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
+	if unheard := j.Client.Report(ctx, ended); unheard != nil && err == nil && j.Name != "" {
+		j.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
 	}
-	return trailer, err
 }
 
 // A publishingError is a destination's failure with a whole result.

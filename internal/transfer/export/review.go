@@ -19,6 +19,11 @@ import (
 // errRejected marks a result that arrived whole, but is not to be published.
 var errRejected = errors.New("nothing is published")
 
+// An emptyError rejects a result without any series, where there was no data before either.
+type emptyError struct{ error }
+
+func (e emptyError) Unwrap() error { return e.error }
+
 // review looks for the signs of a mistyped selector or label in a whole result, before it is published.
 func (r *run) review() error {
 	if err := r.checkpoint.checkUnexpired(); err != nil {
@@ -34,6 +39,8 @@ func (r *run) review() error {
 		return err
 	}
 	switch err := r.Minimum.Check(found); {
+	case err != nil && found.Series == 0 && !replaced.holdsData:
+		return emptyError{reject("%v", err)}
 	case err != nil:
 		return reject("%v", err)
 	case r.Minimum.IsZero() && found.Series == 0 && replaced.holdsData:
@@ -44,7 +51,9 @@ func (r *run) review() error {
 	}
 	var filled encode.ColumnSet
 	for _, lane := range r.checkpoint.Lanes {
-		filled |= lane.Columns
+		if filled |= lane.Columns; lane.kept != nil {
+			return nil // the export that wrote it has warned
+		}
 	}
 	for i, label := range r.LabelColumns {
 		if filled&(1<<i) == 0 {

@@ -34,7 +34,7 @@ func (s *partsSink) begin() (err error) {
 		return nil
 	}
 	b := s.destination
-	if s.upload, err = b.begin(b.place.PartKey(s.lane, s.next)); err != nil {
+	if s.upload, err = b.begin(b.partKey(s.lane, s.next)); err != nil {
 		return err
 	}
 	link := b.store.Link()

@@ -18,7 +18,7 @@ import (
 //  1. Warn the readers who would be misled on the way (guard.go).
 //  2. Complete each upload, and confirm its object by token and size.
 //  3. Replace the manifest, and read it back.
-//  4. Delete the earlier export's files, and then the guard.
+//  4. Delete those of the earlier export's files that the new one has not kept, and then the guard.
 //
 // Before step 3 nothing of an earlier folder is touched, so a commit whose upload is lost is undone (undo.go).
 // A request that arrives late harms nothing:
@@ -50,7 +50,11 @@ func (p *Place) newCommit(ctx context.Context, manifest files.Manifest, uploads 
 		return c, err
 	}
 	earlier, err := p.loadManifest(ctx)
-	c.Delete = p.ownFiles(p.owner.record, earlier.Manifest)
+	stays := p.ownFiles(record{}, &manifest)
+	c.Delete = slices.DeleteFunc(p.ownFiles(p.owner.record, earlier.Manifest), func(key string) bool {
+		_, found := slices.BinarySearch(stays, key)
+		return found
+	})
 	return c, err
 }
 

@@ -22,6 +22,9 @@ type Earlier struct {
 	Unreadable error
 	// Bytes is the size of a single file.
 	Bytes int64
+	// Names are a folder's entries, and Publishing says that a commit to the folder has not ended.
+	Names      []string
+	Publishing bool
 }
 
 // Earlier fails if the place is taken by anything but a file or an earlier export's folder. It changes nothing.
@@ -56,6 +59,7 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 			return Earlier{}, err
 		}
 		found, names, err := p.look(ctx)
+		found.Names, found.Publishing = names, r.Commit != nil
 		stranger := p.firstStranger(names, p.ownFiles(r, found.Manifest))
 		switch {
 		case err != nil || stranger == "":

@@ -92,8 +92,9 @@ func (p *Place) Take(ctx context.Context, accept func(found Work) error) (Work, 
 	return Work{}, err
 }
 
-// Publish replaces the export at the place by the one that manifest describes. uploads make its files.
-// The earlier export's files are deleted: those that its manifest or the record names, and no others.
+// Publish replaces the export at the place by the one that manifest describes. uploads make its files, but for those
+// that it keeps of the earlier export, as the run has found that since Take.
+// The earlier export's other files are deleted: those that its manifest or the record names, and no others.
 func (p *Place) Publish(ctx context.Context, manifest files.Manifest, uploads []s3.Upload) error {
 	defer p.lock()()
 	c, err := p.newCommit(ctx, manifest, uploads)

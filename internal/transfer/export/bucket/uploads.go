@@ -17,14 +17,19 @@ import (
 const guardPrefix = "incomplete-"
 
 // uploadName matches what PartKey and newGuardKey name.
-var uploadName = regexp.MustCompile(`^(part-\d{4,}-\d{5,}-|` + guardPrefix + `)[a-z2-7]{10}\.parquet$`)
+var uploadName = regexp.MustCompile(`^(part-\d{2,}(-\d{5,}){1,2}-|` + guardPrefix + `)[a-z2-7]{10}\.parquet$`)
 
 // NewID returns an id for a run or a file.
 func NewID() string { return strings.ToLower(rand.Text()[:10]) }
 
 // PartKey names a file of a folder. No two runs share a name.
 func (p *Place) PartKey(lane, number int) string {
-	return p.config.At.Child(fmt.Sprintf("part-%04d-%05d-%s%s", lane, number, p.config.Run, parquet.Extension))
+	return p.KeyAfter(fmt.Sprintf("part-%04d", lane), number)
+}
+
+// KeyAfter is PartKey for a name that begins with stem.
+func (p *Place) KeyAfter(stem string, number int) string {
+	return p.config.At.Child(fmt.Sprintf("%s-%05d-%s%s", stem, number, p.config.Run, parquet.Extension))
 }
 
 // newGuardKey returns a key that is never used again. It sorts before the parts,

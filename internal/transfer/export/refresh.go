@@ -1,0 +1,198 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// A job with IfChanged judges the export at its place twice. The first time it only reads, which is all that a fresh
+// export needs. The second time it holds the place, so that the files which it keeps cannot go before it publishes.
+
+// A keptRange is one that a refresh takes over from the earlier export, with its files.
+type keptRange struct {
+	files   []table.File
+	trailer result.Trailer
+}
+
+// partStem matches a file's name as far as its lane and its number in the export that first cut the ranges.
+// A range's new files all begin with the stem of its first old one, so the names stay in key order.
+var partStem = regexp.MustCompile(`^part-\d+-\d+`)
+
+// confirm returns the export at the job's place if that is to stay as it is. It changes nothing.
+func (r *run) confirm(ctx context.Context) (*files.Manifest, error) {
+	was, err := r.look(ctx)
+	if err != nil || was.manifest == nil || was.isUnsettled {
+		return nil, err
+	}
+	return r.judge(ctx, was)
+}
+
+func (r *run) look(ctx context.Context) (earlier, error) {
+	if !r.toBucket() {
+		out, err := ospath.Target(r.Out)
+		if err != nil {
+			return earlier{}, err
+		}
+		return (&staging{out: out}).earlier()
+	}
+	b, err := newBucketDestination(ctx, r.Job, r.format, r.id)
+	if err != nil {
+		return earlier{}, err
+	}
+	defer b.cancel()
+	return b.earlier()
+}
+
+// judge returns was's manifest if that export is to stay as it is. It fails if the export may not be replaced either.
+func (r *run) judge(ctx context.Context, was earlier) (stays *files.Manifest, err error) {
+	m := was.manifest
+	if m == nil || !r.isSameExport(m) || m.Trailer.Partial() {
+		return nil, nil
+	}
+	switch err := r.compare(ctx, m); {
+	case errors.Is(err, ErrExpired):
+		r.Notify(fmt.Sprintf("%s is left as it is, since %v", r.Out, ErrExpired))
+		return m, nil
+	case err != nil:
+		return nil, err
+	case slices.Contains(r.comparison.stale, true):
+		return nil, r.checkContinues(was, r.comparison.lineage)
+	case !all(m.Files, was.has):
+		return nil, nil
+	}
+	if err := r.Minimum.Check(m.Trailer.Totals); err != nil {
+		return nil, reject("%v", err)
+	}
+	r.Notify(r.Out + " is fresh")
+	return m, nil
+}
+
+// isSameExport reports whether m describes what the job would write. The rules of a zone matter only if they change the result.
+func (r *run) isSameExport(m *files.Manifest) bool {
+	was, wanted := specOf(m), r.spec()
+	was.NativeVersion, was.Query.ZoneRules = wanted.NativeVersion, wanted.Query.ZoneRules
+	if sameSet(was.Query.Match, wanted.Query.Match) {
+		was.Query.Match = wanted.Query.Match
+	}
+	return was.String() == wanted.String() && m.Planned.Equal(r.Planned)
+}
+
+// compare sets r.comparison, unless that is of m already.
+func (r *run) compare(ctx context.Context, m *files.Manifest) (err error) {
+	if reflect.DeepEqual(r.comparison.manifest, m) {
+		return nil
+	}
+	c := comparison{manifest: m, began: time.Now().UTC()}
+	if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
+		return err
+	}
+	if c.stale, err = staleRanges(ctx, r.Client, m, r.Query); err == nil {
+		r.comparison = c
+	}
+	return err
+}
+
+// keepFreshRanges has the lanes follow the ranges of the export that was judged, and keeps those that are fresh.
+// An export that is stale throughout is cut anew. A resumed run stays with its lanes.
+func (r *run) keepFreshRanges() {
+	c, m := &r.checkpoint, r.comparison.manifest
+	if !c.hasWork() {
+		c.Tag = "-" + r.id
+	}
+	// A range from the beginning may have lost a day by the end of the run, which its kept files would still have.
+	if !r.format.folder || r.Query.Start <= 0 || !reflect.DeepEqual(m, r.earlier.manifest) {
+		return
+	}
+	lanes, stems := r.lanesOf(m)
+	isKept := func(l laneState) bool { return l.kept != nil }
+	switch {
+	case !slices.ContainsFunc(lanes, isKept):
+		return
+	case !c.hasWork():
+		c.Lanes, c.Stems = lanes, stems
+	case slices.Equal(c.Stems, stems) && slices.EqualFunc(c.Lanes, lanes, func(a, b laneState) bool { return slices.Equal(a.Through, b.Through) }):
+		for i, lane := range lanes {
+			if isKept(lane) && len(c.Lanes[i].Stored.Parts) == 0 {
+				c.Lanes[i] = lane
+			}
+		}
+	default:
+		return
+	}
+	if r.comparison.began.Before(c.Began) {
+		c.Began = r.comparison.began
+	}
+	if c.Before.Now > r.comparison.lineage.Now {
+		c.Before = r.comparison.lineage
+	}
+	c.Warnings = result.WithWarnings(c.Warnings, m.Warnings...)
+	r.Notify(fmt.Sprintf("%s is stale; keeping %d of its %d files", r.Out, len(c.keptFiles()), len(m.Files)))
+}
+
+// lanesOf returns a lane for each of m's ranges, and the stem of its files' names. It returns none if m's ranges do not fit its files.
+func (r *run) lanesOf(m *files.Manifest) (lanes []laneState, stems []string) {
+	rest, borders := m.Files, bordersOf(rangesOf(m))
+	for i, was := range m.Ranges {
+		if was.Files < 1 || was.Files > len(rest) || !partStem.MatchString(rest[0].Name) {
+			return nil, nil
+		}
+		lane, held := newLaneState(keyRange(r.Query, borders, i)), rest[:was.Files]
+		if !r.comparison.stale[i] && all(held, r.earlier.has) {
+			lane.kept = &keptRange{held, was.Trailer}
+		}
+		lanes, stems, rest = append(lanes, lane), append(stems, partStem.FindString(held[0].Name)), rest[was.Files:]
+	}
+	return lanes, stems
+}
+
+func (c *checkpoint) keptFiles() (kept []table.File) {
+	for _, lane := range c.Lanes {
+		if lane.kept != nil {
+			kept = append(kept, lane.kept.files...)
+		}
+	}
+	return kept
+}
+
+// reviewRefresh keeps a whole export from being replaced, unasked, by a partial one or by one that a loss has changed.
+func (r *run) reviewRefresh(after result.Lineage) error {
+	m := r.earlier.manifest
+	if m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
+		return nil
+	}
+	if now := r.checkpoint.trailer(); now.Partial() && !m.Trailer.Partial() && !r.Overwrite {
+		return reject("%s is whole, and the new export lacks shard %d; --overwrite replaces it all the same", r.Out, now.Missing[0].Shard)
+	} else if now.Totals == m.Trailer.Totals {
+		return nil
+	}
+	return r.checkContinues(r.earlier, after)
+}
+
+func (r *run) checkContinues(was earlier, now result.Lineage) error {
+	if r.Overwrite || !was.holdsData {
+		return nil
+	}
+	switch err := checkContinuity(was.manifest, r.checkpoint.Cluster, now); {
+	case err == nil:
+		return nil
+	case fault.Is(err, fault.Unavailable):
+		return fmt.Errorf("%s is stale, but %w", r.Out, err)
+	default:
+		return reject("%s differs from the cluster, and may be the better copy: %v; --overwrite replaces it all the same", r.Out, err)
+	}
+}
+
+func all[T any](items []T, holds func(T) bool) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !holds(item) })
+}
