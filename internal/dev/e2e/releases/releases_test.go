@@ -1,0 +1,148 @@
+// Package releases_test opens what the binaries of every release have stored: disks, backups, and unfinished exports.
+// The archives in testdata are never written again. A new release adds its own:
+//
+//	go test ./internal/dev/e2e/releases -run Record -record COMMIT
+package releases_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }
+
+var record = flag.String("record", "", "have the binary of this `commit` write its archives")
+
+// A release is named by its commit.
+type release string
+
+const (
+	first  release = "dc8c9cd"
+	second release = "a9136c6"  // adds the replicated log, deletions and replacements
+	third  release = "3d8839f"  // adds buckets
+	fourth release = "fd531f7c" // adds withdrawals in the log
+)
+
+var releases = []release{first, second, third, fourth}
+
+// since returns r and the releases after it.
+func since(r release) []release { return releases[slices.Index(releases, r):] }
+
+func (r release) isSince(other release) bool { return slices.Contains(since(other), r) }
+
+func (r release) archive(name string) string {
+	return filepath.Join("testdata", string(r), name+".tar.gz")
+}
+
+// forEach runs a test for the oldest release that has an archive, and for those after it.
+func forEach(t *testing.T, oldest release, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range since(oldest) {
+		t.Run(string(r), func(t *testing.T) { t.Parallel(); test(t, r) })
+	}
+}
+
+// recording returns the release to record, if it is not older than the one given. The harness then runs its binary.
+func recording(t *testing.T, oldest release) release {
+	r := release(*record)
+	if !r.isSince(oldest) {
+		t.Skipf("it needs -record, with %s or a later release", oldest)
+	}
+	t.Setenv("SLUICE_TEST_PROGRAM", e2e.Release(t, string(r)))
+	return r
+}
+
+// recordedDir stands for the cluster's folder in a recorded topology.
+const recordedDir = "/cluster"
+
+// pack keeps a stopped cluster's topology and disks.
+func (r release) pack(t *testing.T, name string, c *e2e.Cluster) {
+	topology := read(t, c.TopologyFile())
+	must(t, os.WriteFile(c.TopologyFile(), bytes.ReplaceAll(topology, []byte(c.Dir), []byte(recordedDir)), 0o644))
+	members := []string{filepath.Base(c.TopologyFile())}
+	for _, node := range c.State().Nodes {
+		if node.DataDir != "" {
+			members = append(members, node.Name)
+		}
+	}
+	r.packFiles(t, name, c.Dir, members...)
+	must(t, os.WriteFile(c.TopologyFile(), topology, 0o644))
+}
+
+func (r release) packFiles(t *testing.T, name, dir string, members ...string) {
+	must(t, os.MkdirAll(filepath.Dir(r.archive(name)), 0o755))
+	e2e.Finish(t, exec.Command("tar", append([]string{"-czf", r.archive(name), "-C", dir}, members...)...)).Succeeded()
+}
+
+// unpack returns the cluster that pack has kept, still stopped.
+func (r release) unpack(t *testing.T, name string) *e2e.Cluster {
+	c := e2e.New(t)
+	r.unpackFiles(t, name, c.Dir)
+	topology := bytes.ReplaceAll(read(t, c.TopologyFile()), []byte(recordedDir+"/"), []byte(c.Dir+"/"))
+	must(t, os.WriteFile(c.TopologyFile(), topology, 0o644))
+	return c
+}
+
+func (r release) unpackFiles(t *testing.T, name, dir string) {
+	e2e.Finish(t, exec.Command("tar", "--no-same-owner", "--touch", "-xzf", r.archive(name), "-C", dir)).Succeeded()
+}
+
+const (
+	day     int64 = 24 * 60 * 60 * 1000
+	newYear int64 = 1767225600000
+	allTime       = -400 * day
+)
+
+// batch returns the nth of some sets of samples that interleave in every series.
+// They span days, fill several chunks, and lie on both sides of 1970.
+func batch(n int64) e2e.Samples {
+	samples := e2e.Samples{}
+	add := func(name string, t int64) {
+		samples[e2e.Point{Name: name, Time: t + n}] = math.Round(230+20*math.Sin(float64(t/1000+n))) / 10
+	}
+	for i := range int64(12) {
+		add("long", newYear+i*day)
+		add("epoch", (i-6)*day/10)
+		add(fmt.Sprint("meter", i), newYear+i*1000)
+	}
+	for i := range int64(400) {
+		add("dense", newYear+day-200_000+i*1000)
+	}
+	add(fmt.Sprint("only", n), newYear)
+	return samples
+}
+
+func upSmall(t *testing.T, shards string, more ...string) *e2e.Cluster {
+	return e2e.Up(t, append([]string{"--shards", shards, "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB"}, more...)...)
+}
+
+func requireStatus(t *testing.T, reply e2e.Reply, status int) {
+	t.Helper()
+	if reply.Status != status {
+		t.Fatalf("got %d %s, want %s", reply.Status, reply.Text, http.StatusText(status))
+	}
+}
+
+func read(t *testing.T, path string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	must(t, err)
+	return content
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
