@@ -47,6 +47,9 @@ func (n *Node) Is(other *Node) bool {
 	return n.Name == other.Name
 }
 
+// ID stands for the node's name where a fixed size is needed, as in a shard's roster. It is never 0.
+func (n *Node) ID() uint64 { return max(xxhash.Sum64String(n.Name), 1) }
+
 // Host returns the machine that the node runs on.
 func (n *Node) Host() string {
 	host, _, _ := net.SplitHostPort(n.Address)
