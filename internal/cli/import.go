@@ -40,7 +40,10 @@ cluster overlap, the one that began last decides. Where that is in doubt, import
 A table needs times, and one or more columns of readings, each of which becomes a
 series. A column's role follows from a flag, its type or a known name. Where those
 leave doubt, import stops and prints a command for each reading. --dry-run shows the
-result and saves nothing. Large tables, and exports from a pipe, need room in $TMPDIR.`,
+result and saves nothing. Large tables, and exports from a pipe, need room in $TMPDIR.
+
+Exit status: 0 complete, 1 failed, 2 wrong usage, 3 if the input was only a part of an
+export, or all its samples had expired.`,
 		Example: `  sluice import --server http://127.0.0.1:40100 night.parquet
   sluice import --dry-run --tz Europe/Oslo meters.csv
   sluice import --server http://127.0.0.1:40100 --label __name__=grid_volts --tz Europe/Oslo meters.csv`,
@@ -57,6 +60,8 @@ result and saves nothing. Large tables, and exports from a pipe, need room in $T
 		"for two values at one time in the input: `fail`, first or last")
 	flags.StringVar(&config.Lost, "lost", upload.Fail,
 		"for samples that a later backup lacks, where that need not be a deletion: `fail`, restore or skip")
+	flags.BoolVar(&config.InOrder, "in-order", false,
+		"the backups are named from the oldest to the newest; for those whose manifests show no order")
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")

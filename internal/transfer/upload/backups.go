@@ -28,10 +28,7 @@ type backup struct {
 	// lineage is the latest that any manifest shows to have begun before it ended.
 	lineage int64
 	// forks counts the times that its cluster's logs have diverged from those of an earlier backup.
-	// If it lacks some logs, forksAtMost also counts those that the next backup with all of them shows.
-	forks, forksAtMost int
-	// precedesLogs says that it lacks some logs, and that there is such a next backup.
-	precedesLogs bool
+	forks int
 	// successors are the backups that may decide for some of its samples, the earliest first.
 	successors []*successor
 }
@@ -83,7 +80,7 @@ func (b *backup) wholeFrom() (earliest, latest int64) {
 	// The manifests of earlier releases name no cutoff. If there was one, it lay at or before the oldest sample,
 	// and moved on by a day at each midnight that passed. It does so a little late, hence one more.
 	const day = 24 * 60 * 60 * 1000
-	return m.Query.Start, b.oldest + (m.Finished.UnixMilli()/day-b.began()/day+1)*day
+	return m.Query.Start, b.oldest + (m.Finished.UnixMilli()/day-m.Began.UnixMilli()/day+1)*day
 }
 
 // asked reports whether b's query took in any of the series.

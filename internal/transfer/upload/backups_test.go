@@ -38,7 +38,7 @@ func exported(t *testing.T, began int64, samples string, change func(*files.Mani
 	m := files.Manifest{
 		Cluster: "one", Format: "csv", Began: second, BeganMillis: second.UnixMilli() + began, Finished: second,
 		Query:     files.Query{Match: []string{"*"}, Start: series.MinTime, End: series.MaxTime},
-		WholeFrom: new(series.MinTime), Lineage: midnight,
+		WholeFrom: new(series.MinTime), Lineage: midnight, History: &files.History{Began: second.UnixMilli() + began},
 	}
 	var text strings.Builder
 	var tally series.Tally

@@ -28,27 +28,11 @@ func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 		"a deletion after the backup that follows such a one": {
 			[]backup{{before, all(rolledBack, forked)}, {before, rolledBack}, {after, rolledBack}}, "", after,
 		},
-		"an earlier release made the first backup after a rollback": {
-			[]backup{{before, idleAt(5)}, {after, withoutLineage}, {after, rolledBack}}, "another history", before,
+		"the earlier backup has no log": {
+			[]backup{{before, all(idleAt(5), withoutLog(0))}, {after, idleAt(6)}}, "every shard's log", before,
 		},
-		"an earlier release made the last backup before a rollback": {
-			[]backup{{after, idleAt(5)}, {before, withoutLineage}, {after, rolledBack}}, "another history", before,
-		},
-		"the logs show no rollback around an earlier release's backup": {
-			[]backup{{before, idleAt(5)}, {after, withoutLineage}, {after, idleAt(6)}, {after, rolledBack}}, "", after,
-		},
-		"an earlier release made the first backup after an override": {
-			[]backup{{before, withoutLineage}, {after, withoutLineage}, {after, formattedAt(15)}}, "was run at", before,
-		},
-		"an earlier release's backup shows a deletion before an override": {
-			[]backup{{before, withoutLineage}, {after, withoutLineage}, {after, all(formattedAt(5000), beganLater(6000))}},
-			"earlier releases", before,
-		},
-		"most was lost since an earlier release's backup": {
-			[]backup{{before, withoutLineage}, {"a@1=1", all(rolledBack, formattedAt(1))}}, "lacks 2 of", before,
-		},
-		"replicas of an earlier release reported no log": {
-			[]backup{{before, all(idleAt(5), withoutLog(0))}, {after, idleAt(6)}}, "earlier releases", before,
+		"the first backup after a rollback has no log": {
+			[]backup{{before, idleAt(5)}, {after, all(rolledBack, withoutLog(0))}, {after, rolledBack}}, "every shard's log", before,
 		},
 		"only a missing shard reported no log": {
 			[]backup{{before, all(twoShards, withoutLog(1), missing(1))}, {after, twoShards}}, "", after,
@@ -79,8 +63,6 @@ func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 		})
 	}
 }
-
-func beganLater(millis int64) change { return func(m *files.Manifest) { m.BeganMillis += millis } }
 
 func withoutLog(shard int) change {
 	return func(m *files.Manifest) { m.History.Shards[shard] = files.ShardHistory{} }

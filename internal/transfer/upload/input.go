@@ -83,7 +83,9 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 	}
 	in.unread, in.isPipe, in.isFolder = r, r.IsPipe(), r.IsFolder()
 	if !j.Unchecked && r.IsLonePart() {
-		j.notes.add(r.Name, "it is one file of an export, and is not verified; name the export's folder for that")
+		j.notes.add(r.Name, "it is one file of an export, so the import counts as partial; "+
+			"name the export's folder to verify the whole, or give --unchecked")
+		j.report.Partial = true
 	}
 	switch remapped := j.Mapping.NamesColumns(); {
 	case r.IsTable() && (!r.Exported() || j.Unchecked):

@@ -172,7 +172,8 @@ func (j *job) choices(d difference) string {
 	case !d.later.hasManifest:
 		return "put each manifest beside its file, or leave out one of the two, or give --lost restore to bring back all that either has"
 	case d.later.cannotDecide:
-		return "leave out one of two backups whose order is unknown, or give --lost restore to bring back all that either has"
+		return "if you know their order, name the backups from the oldest to the newest, and give --in-order; " +
+			"or leave out one of the two, or give --lost restore to bring back all that either has"
 	}
 	return "--lost restore brings back the samples that a later backup lacks, and --lost skip leaves them out, as if they had been deleted"
 }

@@ -13,8 +13,6 @@ func formattedAt(millis int64) func(*files.Manifest) {
 	return func(m *files.Manifest) { m.Lineage = m.Began.UnixMilli() + millis }
 }
 
-func withoutLineage(m *files.Manifest) { m.Lineage = 0 }
-
 func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 	const earlier = "a@1=1 a@2=1 b@1=1 b@2=1"
 	type backup struct {
@@ -41,22 +39,9 @@ func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 		"the disk that knew of the loss is gone": {
 			[]backup{{"a@3=2", formattedAt(15)}, {"a@3=2", nil}}, "sluice init", "a@1=1 a@2=1 a@3=2 b@1=1 b@2=1", "a@3=2",
 		},
-		"no lineage, and few samples": {
-			[]backup{{"a@1=1", withoutLineage}}, "lacks 3 of", earlier, "a@1=1",
-		},
-		"no lineage, and only newer samples": {
-			[]backup{{"a@3=2 a@4=2 a@5=2 a@6=2", withoutLineage}}, "lacks 4 of",
-			"a@1=1 a@2=1 a@3=2 a@4=2 a@5=2 a@6=2 b@1=1 b@2=1", "a@3=2 a@4=2 a@5=2 a@6=2",
-		},
 		"the lineage could not be learnt": {
 			[]backup{{"a@1=1 a@2=1 b@1=1", func(m *files.Manifest) { m.LineageUnknown, m.History = true, &files.History{Began: m.BeganMillis} }}},
 			"could not learn", earlier, "a@1=1 a@2=1 b@1=1",
-		},
-		"no lineage, and a deletion":   {[]backup{{"a@1=1 a@2=1", withoutLineage}}, "lacks 2 of", earlier, "a@1=1 a@2=1"},
-		"no lineage, and more samples": {[]backup{{earlier + " b@3=1", withoutLineage}}, "", earlier + " b@3=1", earlier + " b@3=1"},
-		"no lineage, and a small range": {
-			[]backup{{"a@2=1", func(m *files.Manifest) { m.Lineage, m.Query.Match = 0, []string{"a"} }}},
-			"lacks 1 of", earlier, "a@2=1 b@1=1 b@2=1",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,9 +21,9 @@ func TestRestoresCatchMutants(t *testing.T) {
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
 		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
 		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
-		"a backup without one is believed": {here, asks, here + "/order.go", "return m.Lineage == 0", "return false"},
+		"a stated order is assumed":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "!j.InOrder && !isRecorded", "false"},
 		"the logs order nothing":           {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
-		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forksAtMost > earlier.forks", "false"},
+		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forks > earlier.forks", "false"},
 		"another value is a correction":    {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},
 		"a restore of nothing succeeds":    {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
 		"any disk speaks for all":          {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,7 +27,9 @@ type successor struct {
 
 // orderBackups gives each backup its successors.
 func (j *job) orderBackups(ctx context.Context) error {
-	slices.SortStableFunc(j.backups, (*backup).compareAge)
+	if !j.InOrder {
+		slices.SortStableFunc(j.backups, (*backup).compareAge)
+	}
 	traceLosses(j.backups)
 	clusters := clusterSeries{job: j, hashes: make(map[string]map[uint64]struct{}), related: make(map[[2]string]bool)}
 	for i, b := range j.backups {
@@ -34,24 +37,11 @@ func (j *job) orderBackups(ctx context.Context) error {
 			if some, _ := other.sharesShards(b); !some || !other.overlaps(b) {
 				continue
 			}
-			s := &successor{backup: other, isForeign: b.manifest.Cluster != other.manifest.Cluster || !b.isDated()}
-			switch {
-			case !s.isForeign && !isOrdered(b, other):
-				s.doubt, s.cannotDecide = "nothing shows which of the two is the later", true
-			case k < i:
+			s, err := j.relate(ctx, b, other, k > i, &clusters)
+			if err != nil {
+				return err
+			} else if s == nil {
 				continue
-			case s.isForeign:
-				if related, err := clusters.shareSeries(ctx, b.manifest.Cluster, other.manifest.Cluster); err != nil {
-					return err
-				} else if !related {
-					continue
-				}
-				s.doubt = "they are of two clusters, as after a move or a restore"
-				if !b.isDated() {
-					s.doubt = "no manifest says which cluster the first one shows, and when"
-				}
-			default:
-				s.doubt = signOfLoss(b, other)
 			}
 			if j.Mapping.NamesColumns() {
 				s.doubt, s.cannotDecide = "the flags for columns make plain tables of both", true
@@ -63,6 +53,34 @@ func (j *job) orderBackups(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// relate returns other as b sees it, or nil if it has no say over b. follows says that it comes after b in the list.
+func (j *job) relate(ctx context.Context, b, other *backup, follows bool, clusters *clusterSeries) (*successor, error) {
+	s := &successor{backup: other, isForeign: b.manifest.Cluster != other.manifest.Cluster || !b.isDated()}
+	if s.isForeign {
+		if related, err := clusters.shareSeries(ctx, b.manifest.Cluster, other.manifest.Cluster); err != nil || !related {
+			return nil, err
+		}
+	}
+	isRecorded := isOrdered(b, other)
+	switch {
+	case j.InOrder && isRecorded && !s.isForeign && follows && b.compareAge(other) > 0:
+		return nil, fmt.Errorf("--in-order: %s is named before %s, but their manifests show it to be the later", b.Name, other.Name)
+	case !j.InOrder && !isRecorded && b.isDated():
+		s.doubt, s.cannotDecide = "nothing shows which of the two is the later", true
+	case !follows:
+		return nil, nil
+	case !b.isDated():
+		s.doubt = "no manifest says which cluster the first one shows, and when"
+	case s.isForeign:
+		s.doubt = "they are of two clusters, as after a move or a restore"
+	case !isRecorded:
+		s.doubt = "their manifests do not show whether the cluster lost data between the two"
+	default:
+		s.doubt = signOfLoss(b, other)
+	}
+	return s, nil
 }
 
 // addUndated gives a backup as its last successors the exports without a manifest that have some of its series and time.
@@ -81,17 +99,20 @@ func (j *job) addUndated(ctx context.Context, b *backup, clusters *clusterSeries
 	return nil
 }
 
-// began is by a server's clock, or in the manifests of earlier releases by the client's.
+// began is by a server's clock. It is 0 for a backup without a history, and -1 for one that is not even dated.
 func (b *backup) began() int64 {
-	if h := b.manifest.History; h != nil {
+	switch h := b.manifest.History; {
+	case !b.isDated():
+		return -1
+	case h != nil:
 		return h.Began
 	}
-	return cmp.Or(b.manifest.BeganMillis, b.manifest.Began.UnixMilli())
+	return 0
 }
 
-// compareAge goes by the shards' logs. A clock orders only what those do not.
+// compareAge goes by the shards' logs. A server's clock orders only what those do not.
 func (b *backup) compareAge(other *backup) int {
-	return cmp.Or(b.compareLogs(other), cmp.Compare(b.began(), other.began()), b.manifest.Finished.Compare(other.manifest.Finished))
+	return cmp.Or(b.compareLogs(other), cmp.Compare(b.began(), other.began()))
 }
 
 // compareLogs returns 0 if the logs are unknown, the same, or of two histories, or if the backups began together.
@@ -125,14 +146,13 @@ func (b *backup) shardsBeside(other *backup) (own, others []files.ShardHistory) 
 	return m.History.Shards, n.History.Shards
 }
 
-// isOrdered reports whether compareAge can be trusted for two backups of one cluster.
+// isOrdered reports whether compareAge can be trusted. A client's clock is no evidence, so both need a history.
 func isOrdered(a, b *backup) bool {
+	if a.manifest.History == nil || b.manifest.History == nil || a.compareAge(b) == 0 {
+		return false
+	}
 	if a.began() > b.began() {
 		a, b = b, a
-	}
-	onlyClientKnows := func(b *backup) bool { return b.manifest.LineageUnknown && b.manifest.History == nil }
-	if onlyClientKnows(a) || onlyClientKnows(b) || a.manifest.BeganMillis == 0 && a.compareAge(b) == 0 {
-		return false
 	}
 	// If b ended with a shorter log than a began with, either a server's clock is wrong or a shard went back in time.
 	first, second := a.shardsBeside(b)
@@ -145,14 +165,11 @@ func isOrdered(a, b *backup) bool {
 }
 
 // traceLosses hands each sign of a loss on to the cluster's later backups, as the disks forget them in time.
-// It also hands them back to the backups without logs, which may have followed the loss and could not show it.
 func traceLosses(ordered []*backup) {
 	type trace struct {
 		lineage int64
 		forks   int
 		longest map[int]result.Log // by shard, since the last fork
-		// unlogged are the backups since the last that had all logs.
-		unlogged []*backup
 	}
 	traces := make(map[string]*trace)
 	for _, b := range ordered {
@@ -171,35 +188,20 @@ func traceLosses(ordered []*backup) {
 			t.forks++
 		}
 		t.lineage = max(t.lineage, b.manifest.Lineage)
-		b.lineage, b.forks, b.forksAtMost = t.lineage, t.forks, t.forks
-		for _, earlier := range t.unlogged {
-			earlier.forksAtMost, earlier.precedesLogs = t.forks, b.hasAllLogs()
-			if earlier.manifest.Lineage == 0 && t.lineage/1000 <= earlier.manifest.Finished.Unix() { // which has only seconds
-				earlier.lineage = t.lineage
-			}
-		}
-		if t.unlogged = append(t.unlogged, b); b.hasAllLogs() {
-			t.unlogged = nil
-		}
+		b.lineage, b.forks = t.lineage, t.forks
 		if history.Forked {
 			t.forks++
 		}
 	}
 }
 
-func (b *backup) hasAllLogs() bool {
-	h := b.manifest.History
-	return h != nil && !slices.ContainsFunc(h.Shards, func(s files.ShardHistory) bool { return s.End() == 0 })
-}
-
-// hidesLosses reports whether b's manifest would be the same after a loss, as it is if a client or a replica is of an earlier release.
+// hidesLosses reports whether b may have samples of a shard whose log it does not record.
 func (b *backup) hidesLosses() bool {
 	m := b.manifest
-	if m.History == nil {
-		return m.Lineage == 0
-	}
 	for i, shard := range m.History.Shards {
-		isMissing := slices.ContainsFunc(m.Trailer.Missing, func(gap result.MissingShard) bool { return gap.Shard == i })
+		isMissing := slices.ContainsFunc(m.Trailer.Missing, func(gap result.MissingShard) bool {
+			return gap.Shard == i && len(gap.After.Key) == 0 && len(gap.Through) == 0
+		})
 		if shard.End() == 0 && !isMissing && (len(m.Query.Shards) == 0 || slices.Contains(m.Query.Shards, i)) {
 			return true
 		}
@@ -212,13 +214,13 @@ func signOfLoss(earlier, later *backup) string {
 	switch {
 	case later.lineage > earlier.began():
 		return mayHaveLost + "sluice init or an override, or else an upgrade, was run at " + result.FormatTime(later.lineage)
-	case later.forksAtMost > earlier.forks:
+	case later.forks > earlier.forks:
 		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, " +
 			"or on disks that were rolled back, or else the whole shard has restarted too often to rule that out"
 	case later.manifest.LineageUnknown:
 		return mayHaveLost + "the later one could not learn whether sluice init or an override was run"
-	case earlier.hidesLosses() || later.hidesLosses() && !later.precedesLogs:
-		return "one of the two does not record the shards' logs, as earlier releases did not, so a loss looks like an edit"
+	case earlier.hidesLosses() || later.hidesLosses():
+		return "one of the two does not record every shard's log, so a loss looks like an edit"
 	}
 	return ""
 }

@@ -54,8 +54,8 @@ func TestARestoreNeverGuesses(t *testing.T) {
 	const before, after = "a@1=1 a@2=1 b@1=1", "a@1=1 a@2=1"
 	hourAgo := func(m *files.Manifest) { m.Began, m.BeganMillis = m.Began.Add(-time.Hour), m.BeganMillis-hourMillis }
 	serverHourAgo := func(m *files.Manifest) { m.History.Began -= hourMillis }
-	wholeSeconds := func(m *files.Manifest) { m.BeganMillis = 0 }
-	firstRelease := func(m *files.Manifest) { m.Cluster, m.Began, m.BeganMillis = "", time.Time{}, 0 }
+	firstRelease := func(m *files.Manifest) { m.Cluster, m.Began, m.BeganMillis, m.History = "", time.Time{}, 0, nil }
+	sameMoment := func(m *files.Manifest) { m.History.Began = m.Began.UnixMilli() }
 	noCutoff := func(m *files.Manifest) { m.WholeFrom = nil }
 	shardOf := func(name string) int { return series.Placement{Shards: 3}.Shard(named(t, name)) }
 	threeShards := logged(7, [2]uint64{5, 5}, [2]uint64{5, 5}, [2]uint64{5, 5})
@@ -81,17 +81,17 @@ func TestARestoreNeverGuesses(t *testing.T) {
 		"two begin together": {
 			[]backup{{before, logged(7, [2]uint64{5, 9}, [2]uint64{6, 9})}, {after, logged(7, [2]uint64{6, 9}, [2]uint64{5, 9})}}, "", after, after,
 		},
-		"two begin in one second, and name no more": {
-			[]backup{{before, wholeSeconds}, {after, wholeSeconds}}, "which of the two", after + " " + before, "asks",
+		"two have no history": {
+			[]backup{{before, withoutHistory}, {after, withoutHistory}}, "which of the two", after + " " + before, "asks",
 		},
 		"two in no order, and a deletion in doubt": {
-			[]backup{{before, wholeSeconds}, {before, wholeSeconds}, {after, formattedAt(25)}}, "lacks 1 of", before + " b@1=1", after,
+			[]backup{{before, sameMoment}, {before, sameMoment}, {after, formattedAt(25)}}, "lacks 1 of", before + " b@1=1", after,
 		},
 		"two in no order, and a correction in doubt": {
-			[]backup{{"a@1=1", wholeSeconds}, {"a@1=1", wholeSeconds}, {"a@1=9", formattedAt(25)}}, "another value", "asks", "a@1=9",
+			[]backup{{"a@1=1", sameMoment}, {"a@1=1", sameMoment}, {"a@1=9", formattedAt(25)}}, "another value", "asks", "a@1=9",
 		},
 		"only a client's clock dates one": {
-			[]backup{{after, func(m *files.Manifest) { m.LineageUnknown = true }}, {before, nil}}, "which of the two", after + " " + before, "asks",
+			[]backup{{after, withoutHistory}, {before, nil}}, "which of the two", after + " " + before, "asks",
 		},
 		"disks were rolled back":          {[]backup{{before, idleAt(5)}, {after, logged(900, [2]uint64{4, 4})}}, "another history", before, after},
 		"an override, and no entry since": {[]backup{{before, idleAt(5)}, {after, all(idleAt(4), formattedAt(15))}}, "was run at", before, after},
@@ -232,9 +232,4 @@ func TestARestoreNamesABackupThatRanAcrossAnEdit(t *testing.T) {
 			t.Errorf("with an edit at %d, got %s, and the notes %q", lastEdit, got, notes)
 		}
 	}
-}
-
-func TestARestoreAsksAboutASmallLossBetweenBackupsOfEarlierReleases(t *testing.T) {
-	paths := []string{exported(t, 10, "a@1=1 a@2=1 a@3=1", withoutLineage), exported(t, 20, "a@1=1 a@2=1", withoutLineage)}
-	requireAsks(t, Config{Paths: paths}, "--lost restore")
 }

@@ -7,8 +7,8 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 )
 
-// checkParts fails if the input has several parts of a split job, but not all. It only notes a lone part, since each
-// machine may import its own, and ranges of keys that name no plan, since those may be just what was asked for.
+// checkParts fails if the input has several parts of a split job, but not all. A lone part only makes the import partial,
+// since each machine may import its own. Ranges of keys that name no plan may be just what was asked for.
 func (j *job) checkParts() error {
 	var plans [][]files.Verified
 	for _, part := range j.parts {
@@ -21,8 +21,11 @@ func (j *job) checkParts() error {
 	for _, parts := range plans {
 		switch gap := files.CheckNoGap(parts); {
 		case gap == nil:
-		case len(parts) == 1 || parts[0].Manifest.Planned.IsZero():
+		case parts[0].Manifest.Planned.IsZero():
 			j.notes.add(parts[0].Name, "it holds one range of keys, and not all the others are here")
+		case len(parts) == 1:
+			j.notes.add(parts[0].Name, "it is one part of a split job, and the others are not here, so the import is partial")
+			j.report.Partial = true
 		case !j.AllowPartial:
 			return fmt.Errorf("a split job lacks a part: %w; --allow-partial accepts that", gap)
 		default:

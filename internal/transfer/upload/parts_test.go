@@ -35,6 +35,9 @@ func TestASplitJobThatLacksAPartIsPartial(t *testing.T) {
 			t.Errorf("%q are not partial", paths)
 		}
 	}
+	if got, report := restored(t, Config{Paths: []string{b}}); got != "b@1=1" || !report.Partial {
+		t.Errorf("a lone part gives %s, and partial is %v", got, report.Partial)
+	}
 	for name, c := range map[string]struct {
 		paths []string
 		notes int
@@ -42,7 +45,6 @@ func TestASplitJobThatLacksAPartIsPartial(t *testing.T) {
 		"all parts":    {[]string{c, a, b}, 0},
 		"two plans":    {[]string{a, b, c, partOf(t, 2, "a"), partOf(t, 2, "b"), partOf(t, 2, "c")}, 0},
 		"a part twice": {[]string{a, b, partOf(t, 1, "b"), c}, 0},
-		"a lone part":  {[]string{b}, 1},
 		"no plan":      {[]string{partOf(t, 0, "a"), partOf(t, 0, "c")}, 1},
 	} {
 		var notes []string

@@ -11,7 +11,7 @@ type Report struct {
 	// Superseded counts those of a backup for which a later one decides.
 	Superseded int64
 	Skipped
-	// Partial says that some export lacks shards or parts.
+	// Partial says that some export lacks shards or parts, or that every sample had expired.
 	Partial bool
 }
 

@@ -37,6 +37,8 @@ type Config struct {
 	// Lost says what becomes of samples that a later backup lacks, where that need not be a deletion.
 	// Empty means Fail.
 	Lost string
+	// InOrder says that Paths has the backups from the oldest to the newest. That orders those whose manifests do not.
+	InOrder bool
 	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
 	// they are backups of one cluster. Tables come last.
 	Replace bool
@@ -84,6 +86,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	if sendErr := out.finish(&j.report); err == nil || errors.Is(err, errStopped) {
 		err = sendErr
 	}
+	j.report.Partial = j.report.Partial || j.report.Saved == 0 && j.report.Expired > 0
 	return j.report, cmp.Or(err, j.checkRestored(j.report.Saved+j.report.Expired))
 }
 

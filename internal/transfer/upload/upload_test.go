@@ -112,3 +112,17 @@ func TestOnlyExpiredSamplesAreSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportOfNothingButExpiredSamplesIsPartial(t *testing.T) {
+	for expired, want := range map[int]bool{10: true, 9: false} {
+		report, _, err := run(t, rows(10), false, func(_ int64, w http.ResponseWriter) {
+			w.Header().Set(writeproto.WrittenHeader, fmt.Sprint(10-expired))
+			w.Header().Set(writeproto.ExpiredHeader, fmt.Sprint(expired))
+			w.Header().Set(writeproto.EarliestHeader, "1798972210000")
+			http.Error(w, "refused", http.StatusBadRequest)
+		})
+		if err != nil || report.Partial != want {
+			t.Errorf("with %d of 10 expired: %+v, %v", expired, report, err)
+		}
+	}
+}
