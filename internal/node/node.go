@@ -6,8 +6,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +36,8 @@ type Config struct {
 	// Topology is the one that the node starts with.
 	Topology *topology.Topology
 	Self     *topology.Node
-	// TopologyFile is where Topology came from. It is read again only for the address of a peer that has moved.
+	// TopologyFile is where Topology came from. The operator's token may lie beside it.
+	// It is read again only for the address of a peer that has moved.
 	TopologyFile string
 	// Version names the build.
 	Version string
@@ -91,8 +94,8 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 		n.guard.Credentials, serverTLS, peerTLS = credentials, credentials.ServerTLS(), credentials.PeerTLS()
-	} else if err := operator.CreateToken(); err != nil {
-		cfg.Log.Info("there is no operator's token, so only programs that are no proxy may administer this node", "error", err)
+	} else if err := n.loadOperator(); err != nil {
+		return err
 	}
 
 	// The port comes before the disk: it is what stops a second copy of this node.
@@ -106,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
-		TLS: peerTLS, Log: cfg.Log})
+		TLS: peerTLS, Operator: n.guard.Operator, Log: cfg.Log})
 	defer n.network.Close()
 
 	if cfg.Self.Role == topology.Storage {
@@ -122,6 +125,19 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Log.Info("listening", "address", listener.Addr().String(), "role", cfg.Self.Role, "tls", serverTLS != nil,
 		"version", cfg.Version, "budget", humanize.IBytes(uint64(cfg.Self.Memory)))
 	return errors.Join(n.serve(ctx), n.role.close())
+}
+
+// loadOperator guards a node without credentials.
+func (n *node) loadOperator() (err error) {
+	n.guard.Node = n.Self.Name
+	if n.guard.Operator, err = operator.Load(filepath.Dir(n.TopologyFile), n.Topology.Cluster); err != nil {
+		return fmt.Errorf("the operator's token: %w", err)
+	}
+	n.mux.Handle("GET "+operator.Path, n.guard.Operator)
+	if err := operator.CreateUserToken(); err != nil {
+		n.Log.Debug("the user has no token for all clusters", "error", err)
+	}
+	return nil
 }
 
 func (n *node) serve(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
@@ -56,7 +57,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 	case path == transport.Path:
 		return auth.Peer, gate.Link
 	case path == "", // a 404 or 405
-		path == readyPath, path == healthyPath, path == metricsPath, path == "/{$}", path == "/status",
+		path == readyPath, path == healthyPath, path == metricsPath, path == operator.Path, path == "/{$}", path == "/status",
 		strings.HasPrefix(path, status.AssetsPath):
 		return auth.Public, gate.Brief
 	case path == status.Path:

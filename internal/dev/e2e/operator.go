@@ -7,12 +7,13 @@ import (
 )
 
 // asOperator is a transport that sends the operator's token, as the commands do.
-// A test's process needs it whenever any test in it listens beyond loopback, or relays its requests.
 type asOperator struct{ http.RoundTripper }
 
 func (t asOperator) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
-	operator.Prove(r)
+	if err := operator.Prove(r, t.RoundTripper); err != nil {
+		return nil, err
+	}
 	return t.RoundTripper.RoundTrip(r)
 }
 

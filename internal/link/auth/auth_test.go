@@ -75,7 +75,7 @@ func TestTokens(t *testing.T) {
 
 func TestWithoutTokens(t *testing.T) {
 	const local, remote = "127.0.0.1:5000", "192.0.2.1:5000"
-	proof := operatorsHeader(t)
+	token, proof := newOperator(t)
 	for _, c := range []struct {
 		who, from, host, site string
 		trusted               bool
@@ -92,18 +92,18 @@ func TestWithoutTokens(t *testing.T) {
 		r := httptest.NewRequest(http.MethodPost, "http://"+c.host+"/", nil)
 		r.RemoteAddr, r.Header = c.from, proof.Clone()
 		r.Header.Set("Sec-Fetch-Site", c.site)
-		checkAccess(t, c.who, &Guard{TrustedNetwork: c.trusted}, r, c.allowed...)
+		checkAccess(t, c.who, &Guard{Operator: token, TrustedNetwork: c.trusted}, r, c.allowed...)
 	}
 }
 
-func operatorsHeader(t *testing.T) http.Header {
+// newOperator returns the token of nodes that were started by hand, and the header that carries it.
+func newOperator(t *testing.T) (*operator.Token, http.Header) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	if err := operator.CreateToken(); err != nil {
+	token, err := operator.Load(t.TempDir(), "cluster")
+	if err != nil {
 		t.Fatal(err)
 	}
-	r := httptest.NewRequest(http.MethodPost, "http://localhost/api/v1/admin/cancel", nil)
-	operator.Prove(r)
-	return r.Header
+	return token, http.Header{operator.Header: {read(t, filepath.Dir(token.File), filepath.Base(token.File))}}
 }
 
 func TestTheEmptyTokenIsNeverGranted(t *testing.T) {
@@ -115,13 +115,32 @@ func TestTheEmptyTokenIsNeverGranted(t *testing.T) {
 	}
 }
 
-func TestAProxyOnTheSameMachineIsNoOperator(t *testing.T) {
-	r := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:7700/", nil)
+// Such a request is byte for byte that of a script on the node's machine.
+func TestAReverseTunnelIsNoOperator(t *testing.T) {
+	token, proof := newOperator(t)
+	g, r := &Guard{Operator: token}, httptest.NewRequest(http.MethodPost, "http://127.0.0.1:7700/", nil)
 	r.RemoteAddr = "127.0.0.1:5000"
-	checkAccess(t, "a silent proxy", new(Guard), r, Read, Write, Inspect, Peer)
-	r.Header = operatorsHeader(t)
+	checkAccess(t, "a tunnel", g, r, Read, Write, Inspect, Peer)
+	r.Header.Set("Authorization", "Bearer "+proof.Get(operator.Header))
+	checkAccess(t, "the operator's browser", g, r, Read, Write, Inspect, Administer, Peer)
 	r.Header.Set("X-Forwarded-For", "192.0.2.1")
-	checkAccess(t, "a proxy", new(Guard), r, Read, Write, Inspect, Peer)
+	checkAccess(t, "a proxy", g, r, Read, Write, Inspect, Peer)
+}
+
+func TestALinkNeedsTheKeyForItsNode(t *testing.T) {
+	token, _ := newOperator(t)
+	token.GuardsLinks = true
+	g := &Guard{Operator: token, Node: "leaf-0"}
+	for key, allowed := range map[string][]Access{
+		"":                      {Read, Write, Inspect},
+		token.LinkKey("leaf-1"): {Read, Write, Inspect},
+		token.LinkKey("leaf-0"): {Read, Write, Inspect, Peer},
+	} {
+		r := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:7700/", nil)
+		r.RemoteAddr = "127.0.0.1:5000"
+		r.Header.Set(operator.Header, key)
+		checkAccess(t, key, g, r, allowed...)
+	}
 }
 
 func TestOnlyTheClustersNodesArePeers(t *testing.T) {

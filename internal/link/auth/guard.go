@@ -33,6 +33,9 @@ const (
 type Guard struct {
 	// Credentials is nil on a node without tokens and TLS.
 	Credentials *Credentials
+	// Operator takes their place, and Node is the name that links must have a key for.
+	Operator *operator.Token
+	Node     string
 	// TrustedNetwork is the operator's word that only trusted programs reach the node.
 	TrustedNetwork bool
 
@@ -65,12 +68,11 @@ func (g *Guard) checkToken(r *http.Request, access Access) error {
 	case Write:
 		need = Writer
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	token, isSent := bearer(r)
+	if !isSent {
 		return refuse("this request needs the %s token, as \"Authorization: Bearer TOKEN\"; "+
 			"commands read it from SLUICE_TOKEN", need)
 	}
-	token = strings.TrimSpace(token)
 	role, known := g.Credentials.grants[sha256.Sum256([]byte(token))]
 	if !known || token == "" { // which a script grants if its variable is not set
 		return refuse("this cluster does not know that token")
@@ -79,6 +81,11 @@ func (g *Guard) checkToken(r *http.Request, access Access) error {
 		return refuse("this request needs the %s token, and has the %s token", need, role)
 	}
 	return nil
+}
+
+func bearer(r *http.Request) (token string, isSent bool) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
 }
 
 // checkOrigin guards a node without tokens. Whoever reaches it may read and
@@ -104,14 +111,23 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 				host)
 		}
 	}
-	if access != Administer {
+	return g.checkOperator(r, access)
+}
+
+func (g *Guard) checkOperator(r *http.Request, access Access) error {
+	token := r.Header.Get(operator.Header)
+	if sent, isSent := bearer(r); token == "" && isSent {
+		token = sent
+	}
+	switch {
+	case access == Peer && !g.Operator.AdmitsLink(g.Node, token):
+		return refuse("this node links only to those that have the token in %s, which each `sluice up` draws anew", g.Operator.File)
+	case access == Administer && !g.Operator.Admits(token):
+		return refuse("a node without --credentials takes admin requests only from its operator: "+
+			"run `sluice` on its machine, as its user, or send the token in %s as the header %s", g.Operator.File, operator.Header)
+	default:
 		return nil
 	}
-	if err := operator.Check(r); err != nil {
-		return refuse("a node without --credentials takes admin requests only from its operator, and %v; "+
-			"run `sluice` or curl on its machine, as its user, or send the header %s", err, operator.Header)
-	}
-	return nil
 }
 
 // isForwarded reports whether a proxy says that it sent r for another.

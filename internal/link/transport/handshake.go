@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -160,7 +161,7 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	raw := conn
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	if n.cfg.TLS == nil {
-		err = upgrade(conn, address)
+		err = upgrade(conn, address, n.keyHeader(to))
 	} else {
 		conn, err = upgradeSecurely(conn, address, n.cfg.TLS.Clone())
 	}
@@ -176,7 +177,7 @@ func upgradeSecurely(raw net.Conn, address string, config *tls.Config) (net.Conn
 		config.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
 	}
 	conn := tls.Client(&socket.Batching{Conn: raw}, config)
-	err := upgrade(conn, address)
+	err := upgrade(conn, address, "")
 	// Another program may have got the address of a node that is gone. Its certificate has another name.
 	invalid, ok := errors.AsType[*tls.CertificateVerificationError](err)
 	refusesPeer := ok && invalid.UnverifiedCertificates[0].VerifyHostname(config.ServerName) == nil
@@ -189,8 +190,16 @@ func upgradeSecurely(raw net.Conn, address string, config *tls.Config) (net.Conn
 	return conn, err
 }
 
-func upgrade(conn net.Conn, host string) error {
-	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n%s", Path, host, upgradeHeaders); err != nil {
+// keyHeader returns the line that opens a link without TLS.
+func (n *Network) keyHeader(to *topology.Node) string {
+	if n.cfg.Operator == nil {
+		return ""
+	}
+	return operator.Header + ": " + n.cfg.Operator.LinkKey(to.Name) + "\r\n"
+}
+
+func upgrade(conn net.Conn, host, header string) error {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n%s%s", Path, host, header, upgradeHeaders); err != nil {
 		return err
 	}
 	// The peer says nothing more until it is greeted, so the buffer swallows nothing.

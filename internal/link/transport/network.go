@@ -21,6 +21,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	Ledger   *flow.Ledger
 	// TLS, if set, secures the connections that this node dials.
 	TLS *tls.Config
+	// Operator, if set, gives the keys that open links without TLS.
+	Operator *operator.Token
 	// Dial, if set, replaces TCP and HTTP. The other end goes to the peer's Accept.
 	Dial func(ctx context.Context, to *topology.Node) (net.Conn, error)
 	Log  *slog.Logger

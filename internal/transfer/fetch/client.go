@@ -195,11 +195,13 @@ func (c *Client) newRequest(ctx context.Context, server string, request Request)
 	if c.config.Token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
-	operator.Prove(r)
 	return r, nil
 }
 
 func (c *Client) roundTrip(r *http.Request) (*http.Response, error) {
+	if err := operator.Prove(r, c.transport); err != nil {
+		return nil, connectionError(err)
+	}
 	response, err := c.transport.RoundTrip(r)
 	if err != nil {
 		return nil, connectionError(err)

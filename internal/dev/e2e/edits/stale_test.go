@@ -30,7 +30,7 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		request, err := http.NewRequest(http.MethodPost, url+deletePath, nil)
 		must(t, err)
-		operator.Prove(request)
+		must(t, operator.Prove(request, http.DefaultTransport))
 		answers := bufio.NewReader(conn)
 		expect := func(status int) {
 			t.Helper()

@@ -47,10 +47,21 @@ function renderAttention(cluster) {
   $("#attention tbody").replaceChildren(...rows);
 }
 
+function keepToken(text) {
+  sessionStorage.setItem("token", text.trim().replace(/[^!-~]/g, "?"));
+}
+
 async function cancel(query) {
   if (!confirm(`Cancel ${query.id}, from ${query.client}?`)) return;
+  const send = () => call("POST", `api/v1/admin/cancel?id=${encodeURIComponent(query.id)}`);
   try {
-    await call("POST", `api/v1/admin/cancel?id=${encodeURIComponent(query.id)}`);
+    // A cluster without credentials shows its state to all, and asks for a token only now.
+    await send().catch((error) => {
+      const token = error.code === "unauthorized" && prompt(`${error.message}\n\nToken:`);
+      if (!token) throw error;
+      keepToken(token);
+      return send();
+    });
     show($("#notice"), `Cancelled ${query.id}.`);
   } catch (error) {
     show($("#notice"), `Not cancelled: ${error.message}`);
@@ -163,7 +174,7 @@ function refreshWhenSeen() {
 
 $("#login").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", $("#token").value.trim().replace(/[^!-~]/g, "?"));
+  keepToken($("#token").value);
   $("#token").value = "";
   $("#login").hidden = true;
   refresh();
