@@ -10,26 +10,12 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // requireSamples exports all of the metric kw, and checks how many samples it has.
 func requireSamples(t *testing.T, c *e2e.Cluster, want string) {
 	t.Helper()
 	c.Sluice("export", "--match", "kw", "--all-time", "--format", "none").Exited(0, `"samples":`+want+",")
-}
-
-// moveDisks copies a stopped cluster's disks out of its folder, and names the copies in its topology.
-func moveDisks(t *testing.T, c *e2e.Cluster) {
-	t.Helper()
-	edited, err := topology.Load(c.TopologyFile())
-	must(t, err)
-	for _, n := range edited.Replicas(0) {
-		larger := filepath.Join(t.TempDir(), n.Name)
-		must(t, os.CopyFS(larger, os.DirFS(n.DataDir)))
-		n.DataDir = larger
-	}
-	must(t, edited.Save(c.TopologyFile()))
 }
 
 func startEach(c *e2e.Cluster) {
@@ -81,28 +67,6 @@ func TestAFailedUpMovesNoNode(t *testing.T) {
 	if url := c.State().URL; string(after) != string(before) || url != c.URL || c.Node("root-0").URL != url {
 		t.Errorf("the root was at %s, and is now at %s, in:\n%s", c.URL, url, after)
 	}
-}
-
-func TestUpObeysAnEditedDataDir(t *testing.T) {
-	t.Parallel()
-	c := e2e.Up(t, tiny()...)
-	c.Save(e2e.Samples{{Name: "kw", Time: 1000}: 1})
-	c.Down()
-	moveDisks(t, c)
-	startEach(c)
-	c.Save(e2e.Samples{{Name: "kw", Time: 2000}: 2})
-	c.Down()
-	c.Up()
-	requireSamples(t, c, "2")
-	c.Down()
-
-	copied := e2e.New(t)
-	must(t, os.CopyFS(copied.Dir, os.DirFS(c.Dir)))
-	e2e.Run(t, "up", "--dir", copied.Dir).Exited(1, "is a copy of", "both would use")
-	e2e.Run(t, "start", "--dir", copied.Dir, "storage-0-a").Exited(1, "is a copy of", "both would use")
-
-	must(t, os.Remove(filepath.Join(c.Dir, "cluster.json")))
-	e2e.Run(t, "up", "--dir", c.Dir).Exited(1, "it is unclear whether")
 }
 
 func TestStartInACopiedFolderLeavesTheOriginalAlone(t *testing.T) {

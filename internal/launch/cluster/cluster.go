@@ -5,6 +5,7 @@
 //
 //	topology.json  the nodes, as they read it
 //	cluster.json   their processes, for other programs to read
+//	operator.token the secret of a cluster without credentials
 //	logs/          a log for each node
 //	run/           a pid file for each node, and the lock that commands take turns by
 package cluster
@@ -18,11 +19,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -99,6 +102,20 @@ func (f *folder) pidFiles() ([]pidFile, error) {
 		}
 	}
 	return files, err
+}
+
+// hasRunningNode reports whether any node runs that was started here. A copy of a folder has none.
+func (f *folder) hasRunningNode() bool {
+	files, _ := f.pidFiles() // those that can be listed
+	return slices.ContainsFunc(files, func(file pidFile) bool {
+		pid, _ := file.holder()
+		return pid != 0
+	})
+}
+
+// isLoopback reports whether t is a whole cluster on this machine, as Up makes one.
+func isLoopback(t *topology.Topology) bool {
+	return !slices.ContainsFunc(t.Nodes, func(n *topology.Node) bool { return n.Host() != ports.Host })
 }
 
 // NodesOn returns the nodes that t places on a machine.

@@ -1,16 +1,14 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
@@ -46,7 +44,7 @@ func (f *folder) placeDisks(t *topology.Topology) []string {
 }
 
 // followFolder makes a loopback cluster whose folder was moved or copied use what came along,
-// and not what is in the earlier place. A disk outside the folder is the operator's choice, and stays.
+// and not what is in the earlier place.
 //
 // It also follows a mere change of name, as by a link. That may be gone, or lead elsewhere, by the next start.
 func (f *folder) followFolder(t *topology.Topology, state *State) error {
@@ -56,8 +54,6 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	earlier := f.path
 	if len(state.Nodes) > 0 {
 		earlier = filepath.Dir(filepath.Dir(state.Nodes[0].Log))
-	} else if err := cmp.Or(f.requireOneDiskEach(t), f.requireNoStrayCopy(t, "")); err != nil {
-		return err
 	}
 	changed := earlier != f.path
 	bring := func(path *string) {
@@ -66,9 +62,6 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	}
 	for _, n := range t.Nodes {
 		bring(&n.DataDir)
-	}
-	if err := cmp.Or(f.requireOtherDisks(t, earlier), f.requireNoStrayCopy(t, earlier)); err != nil {
-		return err
 	}
 	bring(&state.Credentials)
 	for i := range state.Nodes {
@@ -79,8 +72,13 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 		bring(&n.Log)
 		bring(&n.DataDir)
 	}
-	if err := f.saveInode(); err != nil || !changed {
-		return err
+	if !changed {
+		return nil
+	}
+	if !f.hasRunningNode() {
+		if err := f.drawToken(t, state); err != nil {
+			return err
+		}
 	}
 	if err := t.Save(f.file(TopologyFile)); err != nil {
 		return err
@@ -110,35 +108,14 @@ func (f *folder) isOutside(n *topology.Node) bool {
 	return errors.Join(dirErr, diskErr, err) != nil || !filepath.IsLocal(inside)
 }
 
-// requireOtherDisks refuses a copy that would run on a disk of its original.
-func (f *folder) requireOtherDisks(t *topology.Topology, originalDir string) error {
-	if ospath.Same(originalDir, f.path) || !slices.ContainsFunc(t.Nodes, f.isOutside) {
+// requireOwnDisks refuses a cluster on loopback that has a disk outside its folder. Nothing tells such a folder from
+// a copy of it, which would run on the same disk. So only the operator can vouch for it, by naming the topology.
+func (f *folder) requireOwnDisks(t *topology.Topology) error {
+	i := slices.IndexFunc(t.Nodes, f.isOutside)
+	if i < 0 || !isLoopback(t) {
 		return nil
 	}
-	original, err := topology.Load(filepath.Join(originalDir, TopologyFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // it was moved
-	} else if err != nil {
-		return fmt.Errorf("%s is a copy of %s, whose disks cannot be told: %w", f.path, originalDir, err)
-	}
-	for _, n := range t.Nodes {
-		if twin := original.Node(n.Name); twin != nil && n.Role == topology.Storage && ospath.Same(n.DataDir, twin.DataDir) {
-			return fmt.Errorf(`%s is a copy of %s, and both would use %s; copy that too and change its "data_dir" in %s, `+
-				"or delete the original's %s and this folder's %s", f.path, originalDir, n.DataDir, f.file(TopologyFile), TopologyFile, inodeFile)
-		}
-	}
-	return nil
-}
-
-// requireOneDiskEach is for a folder without a record of its last start, where a move and an edit look alike.
-func (f *folder) requireOneDiskEach(t *topology.Topology) error {
-	for _, n := range t.Nodes {
-		own := f.file(n.Name)
-		if _, err := os.Stat(own); err == nil && n.Role == topology.Storage && !ospath.Same(own, n.DataDir) {
-			return fmt.Errorf(`without %s, it is unclear whether the data of %s is in %s or in %s; `+
-				`change its "data_dir" in %s to the first, or move the first away`,
-				stateFile, n.Name, own, n.DataDir, f.file(TopologyFile))
-		}
-	}
-	return nil
+	return fmt.Errorf(`the disk of %s, %s, lies outside %s, so a copy of that folder may use it too; if each "data_dir" in %s `+
+		"is this cluster's alone, start it with `sluice up --dir %[3]s --topology %[4]s --host %[5]s`",
+		t.Nodes[i].Name, t.Nodes[i].DataDir, f.path, f.file(TopologyFile), ports.Host)
 }

@@ -39,6 +39,11 @@ func Start(ctx context.Context, dir, program, name string, warn func(error)) (No
 	if err := f.followFolder(l.topology, l.state); err != nil {
 		return Node{}, err
 	}
+	if !f.hasRunningNode() { // otherwise `up` has accepted the disks
+		if err := f.requireOwnDisks(l.topology); err != nil {
+			return Node{}, err
+		}
+	}
 	planned := l.topology.Node(name)
 	if planned == nil || !l.state.isLocal(planned) {
 		return Node{}, fmt.Errorf("the cluster in %s has no node %q; %s lists them", f.path, name, stateFile)

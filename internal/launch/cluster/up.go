@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -143,9 +144,6 @@ func (f *folder) create(ctx context.Context, spec Spec, guard *ports.Guard) (*to
 	}
 	err := FormatDisks(ctx, t, t.Nodes)
 	if err == nil {
-		err = f.saveInode()
-	}
-	if err == nil {
 		err = t.Save(f.file(TopologyFile))
 	}
 	if err != nil {
@@ -165,12 +163,15 @@ func (f *folder) reopen(ctx context.Context, t *topology.Topology, state *State,
 		}
 	}
 	if state.Host != "" {
-		return nil
+		return f.requireOwnDisks(t)
 	}
-	if local, _ := NodesOn(t, ports.Host); len(local) < len(t.Nodes) {
+	if !isLoopback(t) {
 		return fmt.Errorf("%s spans machines; name this one with --topology and --host", f.file(TopologyFile))
 	}
 	if err := f.followFolder(t, state); err != nil {
+		return err
+	}
+	if err := f.requireOwnDisks(t); err != nil {
 		return err
 	}
 	return f.reclaimAddresses(ctx, t, guard, opts.Warn)
@@ -205,6 +206,9 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 	if err != nil {
 		return err
 	}
+	if err := f.drawToken(t, state); err != nil {
+		return err
+	}
 	if len(opts.NodeFlags) > 0 {
 		state.NodeFlags = opts.NodeFlags
 	}
@@ -216,6 +220,15 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 		}
 	}
 	return nil
+}
+
+// drawToken gives a stopped cluster on loopback a new secret, so that its nodes work with no others.
+// A copy of the folder has the same id, and may have the same addresses.
+func (f *folder) drawToken(t *topology.Topology, state *State) error {
+	if state.Credentials != "" || !isLoopback(t) {
+		return nil
+	}
+	return operator.Draw(f.path, t.Cluster)
 }
 
 // describe returns the entry of a node that has no process or cgroup yet.
