@@ -20,7 +20,8 @@ func newTopologyCommand() *cobra.Command {
 		Use:   "topology [flags] HOST...",
 		Short: "Write the topology of a new cluster on a list of machines",
 		Long: `Write the topology of a new cluster on three or more machines. List the machines by
-turns from three racks or zones: each shard gets one replica in each of them.`,
+turns from three racks or zones: each shard gets one replica in each of them. The file
+records them as each node's "rack": 1, 2 or 3.`,
 		Example: `  sluice topology --shards 12 --leaves 6 --mids 2 --out fleet.json db1 db2 db3 db4 db5 db6`,
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, hosts []string) error {

@@ -56,6 +56,8 @@ type Disk struct {
 	Lineage int64 `json:"lineage_ms,omitempty"`
 	// Log is set if the replica is ready.
 	Log result.Log `json:"log,omitzero"`
+	// SetAside lists the folders with stores that the replica no longer uses, and that no deletion reaches.
+	SetAside []string `json:"set_aside,omitempty"`
 	// Checked is when the scrub last read all of the store, if it has since the node started.
 	Checked *time.Time `json:"checked,omitempty"`
 }
@@ -120,18 +122,21 @@ type Cluster struct {
 	Skew     *Skew   `json:"skew,omitempty"`
 	Degraded []Shard `json:"degraded_shards"`
 	// Moves lists the replicas that share a rack with a peer.
-	Moves       []topology.Move `json:"moves,omitempty"`
-	Suspects    []Suspect       `json:"suspects"`
-	Queries     []Query         `json:"queries"`
-	MoreQueries int             `json:"more_queries,omitempty"`
-	Nodes       []Node          `json:"nodes"`
+	Moves []topology.Move `json:"moves,omitempty"`
+	// UnknownRacks lists the machines for which the topology states no rack, or several.
+	UnknownRacks []string  `json:"unknown_racks,omitempty"`
+	Suspects     []Suspect `json:"suspects"`
+	Queries      []Query   `json:"queries"`
+	MoreQueries  int       `json:"more_queries,omitempty"`
+	Nodes        []Node    `json:"nodes"`
 }
 
 // summarise joins the reports, in the topology's order. The added roots come last.
 func summarise(t *topology.Topology, added []*topology.Node, server *topology.Node, reports []Report) *Cluster {
 	c := &Cluster{
 		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards, ShardBy: t.ShardBy,
-		Degraded: []Shard{}, Moves: t.Moves(), Suspects: []Suspect{}, Queries: []Query{},
+		Degraded: []Shard{}, Moves: t.Moves(), UnknownRacks: t.HostsOfUnknownRack(),
+		Suspects: []Suspect{}, Queries: []Query{},
 	}
 	byName := make(map[string]Node, len(reports))
 	for _, r := range reports {

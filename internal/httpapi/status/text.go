@@ -51,7 +51,11 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	if len(c.Moves) > 0 {
 		section("Replicas that share a rack with a peer", columns("NODE", "MOVE IT TO ONE OF"), c.moveRows())
-		fmt.Fprintln(&text, `  See SluiceReplicasShareARack in the runbooks. If there are no racks, set "no_racks" in the topology.`)
+		fmt.Fprintln(&text, `  See SluiceReplicasShareARack in the runbooks.`)
+	}
+	if hosts := c.UnknownRacks; len(hosts) > 0 {
+		fmt.Fprintf(&text, "\nMachines with racks unknown: %d, such as %s\n", len(hosts), printable(hosts[0]))
+		fmt.Fprintln(&text, `  Replicas may share a rack. In the topology, give each machine's nodes one "rack", or set "no_racks".`)
 	}
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
 		"CLIENT", "QUERY"), c.queryRows())

@@ -12,7 +12,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-const racks = topology.Racks
+// racks is the number from which a fleet's machines are listed in turn. They are named 1, 2 and 3.
+const racks = topology.Replicas
 
 // A Fleet is a set of machines to spread a cluster over.
 type Fleet struct {
@@ -37,6 +38,12 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 	}
 	t := spec.newTopology()
 	t.NoRacks = f.NoRacks
+	rackOf := make(map[string]string)
+	for i, host := range f.Hosts {
+		if !f.NoRacks {
+			rackOf[host] = strconv.Itoa(1 + i%racks)
+		}
+	}
 	dealt, roots := 0, 0
 	placed := make(map[string]int)
 	for _, n := range t.Nodes {
@@ -53,7 +60,7 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 			return nil, fmt.Errorf("the ports from %d up are too few for the nodes on %s", f.BasePort, host)
 		}
 		placed[host]++
-		n.Address = net.JoinHostPort(host, strconv.Itoa(port))
+		n.Address, n.Rack = net.JoinHostPort(host, strconv.Itoa(port)), rackOf[host]
 		if n.Role == topology.Storage {
 			n.DataDir = filepath.Join(f.DataDir, n.Name)
 		}

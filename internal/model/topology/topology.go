@@ -28,6 +28,8 @@ type Node struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
 	Address string `json:"address"` // host:port, for HTTP and for links between nodes
+	// Rack is that of the node's machine, if the operator has stated it.
+	Rack string `json:"rack,omitempty"`
 	// Memory is the process's budget in bytes.
 	Memory int64 `json:"memory"`
 	// Tier is a query server's height: 1 for leaves, 2 or more for mids, and one more for roots.

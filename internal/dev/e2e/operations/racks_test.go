@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +28,7 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
 	plan := []string{"topology", "--shards", "3", "--leaves", "0", "--mids", "0", "--out", file, "--data-dir", dir, "--base-port", port}
-	e2e.Finish(t, exec.Command(e2e.Release(t, "a9136c6"), append(plan, hosts...)...)).Succeeded()
+	e2e.Run(t, slices.Concat(plan, []string{"--no-racks"}, hosts)...).Succeeded() // as a9136c6 dealt them
 	e2e.Run(t, "certs", "--topology", file, "--out", credentials).Succeeded()
 	token, err := os.ReadFile(filepath.Join(credentials, "admin.token"))
 	if err != nil {
@@ -40,6 +40,13 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	fleet.NoRacks = false
+	save := func() {
+		if err := fleet.Save(file); err != nil {
+			t.Fatal(err)
+		}
+	}
+	save()
 	machines := map[string]*e2e.Cluster{}
 	for _, host := range hosts {
 		machines[host] = e2e.New(t)
@@ -61,7 +68,24 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	load.Stdin = strings.NewReader(table)
 	e2e.Finish(t, load).Succeeded()
 
+	if text := c.Sluice("status", "--check").Succeeded().Stdout; !strings.Contains(text, "racks unknown: 4") {
+		t.Errorf("the check does not miss the racks:\n%s", text)
+	}
+	rackOf := func(n *topology.Node) string { return fmt.Sprint(slices.Index(hosts, n.Host()) % 3) }
+	for _, n := range fleet.Nodes {
+		n.Rack = rackOf(n)
+	}
+	save()
 	const name, advice = "storage-2-b", "share a rack with a peer: 1"
+	restart := func(names ...string) {
+		for _, name := range names {
+			machine := machineOf(fleet.Node(name))
+			machine.Stop(name)
+			machine.Start(name)
+			machine.AwaitReady(name)
+		}
+	}
+	restart(name, root.Name)
 	if text := c.Sluice("status", "--check").Succeeded().Stdout; !strings.Contains(text, advice) {
 		t.Errorf("the check does not speak of racks:\n%s", text)
 	}
@@ -77,18 +101,13 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	machineOf(moved).Stop(name)
 	_, port, _ = net.SplitHostPort(e2e.FreeAddress(t))
 	moved.Address = net.JoinHostPort(cluster.Moves[0].To[0], port)
-	if err := fleet.Save(file); err != nil {
-		t.Fatal(err)
-	}
+	moved.Rack = rackOf(moved)
+	save()
 	e2e.Run(t, "certs", "--topology", file, "--out", credentials).Succeeded()
 	if err := os.RemoveAll(moved.DataDir); err != nil {
 		t.Fatal(err)
 	}
-	for _, n := range []*topology.Node{fleet.Node("storage-2-a"), fleet.Node("storage-2-c"), root} {
-		machineOf(n).Stop(n.Name)
-		machineOf(n).Start(n.Name)
-		machineOf(n).AwaitReady(n.Name)
-	}
+	restart("storage-2-a", "storage-2-c", root.Name)
 	machineOf(moved).Start(name)
 	machineOf(moved).AwaitReady(name)
 	if text := c.Sluice("status").Succeeded().Stdout; strings.Contains(text, "share a rack") {
