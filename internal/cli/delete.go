@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -17,7 +19,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -92,7 +96,36 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), "deleted")
+	defer warnOfSetAside(cmd, conn)
 	return response.Body.Close()
+}
+
+// statusPatience is how long a deletion that has succeeded waits for the status. Each tier with a frozen node takes 1.5 s.
+const statusPatience = 10 * time.Second
+
+// warnOfSetAside names the folders that no deletion reaches.
+func warnOfSetAside(cmd *cobra.Command, conn *fetch.Client) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), statusPatience)
+	defer cancel()
+	var cluster status.Cluster
+	warn := warner(cmd)
+	if err := ask(ctx, conn, fetch.Request{Method: http.MethodGet, Path: status.Path}, &cluster); err != nil {
+		warn(fmt.Errorf("it is unknown whether a damaged/ or overridden/ folder still holds the samples: %w", err))
+	}
+	var silent []string
+	for _, n := range cluster.Nodes {
+		if n.Disk != nil {
+			for _, folder := range n.Disk.SetAside {
+				warn(fmt.Errorf("%s has set a store aside in %q, which may still hold the samples; remove it to erase them", n.Name, folder))
+			}
+		} else if n.Role == topology.Storage {
+			silent = append(silent, n.Name)
+		}
+	}
+	if len(silent) > 0 {
+		warn(fmt.Errorf("%s, such as %s, did not answer, and may still hold the samples",
+			english.Plural(len(silent), "storage node", ""), silent[0]))
+	}
 }
 
 // countSamples reads a count to its last line.

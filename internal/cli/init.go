@@ -18,8 +18,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Format the disk of one storage node, or of all those on one machine, for a new cluster.
 
 Run it once, before the cluster's first start. If you forgot, stop the storage nodes and
-run it then. Never run it on a replacement disk: a formatted disk claims that it has lost
-nothing. Start that node on an empty folder instead, and it refills from its peers.`,
+run it then. A formatted disk claims that it has lost nothing, so init refuses if a running
+peer has data. Start the node of a replaced disk on an empty folder, and it refills.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)
@@ -36,6 +36,9 @@ nothing. Start that node on an empty folder instead, and it refills from its pee
 				nodes = append(nodes, n)
 			} else {
 				return usagef("%s has no storage node named %q", file, name)
+			}
+			if err := cluster.RequireNewShards(cmd.Context(), t, nodes); err != nil {
+				return err
 			}
 			if err := cluster.FormatDisks(cmd.Context(), t, nodes); err != nil {
 				return err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/launch/logfile"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/node"
 )
@@ -83,8 +85,7 @@ func endOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 
 func warnOfSharedRack(cfg node.Config) {
 	if better := cfg.Topology.MoveOf(cfg.Self); len(better) > 0 {
-		cfg.Log.Warn("if the machines were listed in turn from three racks, this replica shares its rack with a peer; "+
-			"move it to one of the machines of the rack that its shard lacks", "machines", better)
+		cfg.Log.Warn("this replica shares its rack with a peer; move it to a machine of a rack that its shard lacks", "machines", better)
 	}
 }
 
@@ -94,11 +95,15 @@ func newLogger(cmd *cobra.Command, level, format string) (*slog.Logger, error) {
 		return nil, usagef("--log-level is debug, info, warn or error, not %q", level)
 	}
 	options := &slog.HandlerOptions{Level: least}
+	out := cmd.ErrOrStderr()
+	if path := os.Getenv(logfile.Variable); path != "" {
+		out = logfile.New(path, os.Stderr, os.Stdout)
+	}
 	switch format {
 	case "text":
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+		return slog.New(slog.NewTextHandler(out, options)), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+		return slog.New(slog.NewJSONHandler(out, options)), nil
 	default:
 		return nil, usagef("--log-format is text or json, not %q", format)
 	}

@@ -73,6 +73,10 @@ func askServer(cmd *cobra.Command, server *serverFlags, request fetch.Request, a
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit,
 		fmt.Errorf("no answer within %v; try another query server", limit))
 	defer cancel()
+	return ask(ctx, conn, request, answer)
+}
+
+func ask(ctx context.Context, conn *fetch.Client, request fetch.Request, answer any) error {
 	response, err := conn.Do(ctx, request)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

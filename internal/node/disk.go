@@ -1,12 +1,15 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -27,6 +30,17 @@ func (s *storageNode) disk(dataDir string) *status.Disk {
 		disk.FreeBytes, disk.SizeBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	}
 	return disk
+}
+
+// setAside returns the folders in which a replica keeps anything that it no longer uses.
+func setAside(dataDir string) (folders []string) {
+	for _, name := range []string{datadir.DamagedDir, datadir.OverriddenDir} {
+		folder := filepath.Join(dataDir, name)
+		if entries, _ := os.ReadDir(folder); len(entries) > 0 { // usually there is no such folder
+			folders = append(folders, folder)
+		}
+	}
+	return folders
 }
 
 // log describes the shard's history, for backups.

@@ -56,6 +56,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Report: func() status.Report {
 			self := n.state()
 			self.Disk = s.disk(n.Self.DataDir)
+			self.Disk.SetAside = setAside(n.Self.DataDir)
 			self.Disk.Lineage, self.Disk.Log = max(record.Began(), r.LastLoss()), s.log()
 			self.Disk.Log.Overridden = max(record.Overridden(), r.LastLoss())
 			return status.Report{Node: self}

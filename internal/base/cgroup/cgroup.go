@@ -123,7 +123,7 @@ func (g Group) delegateMemory() error {
 	}
 	if err := g.write("cgroup.subtree_control", "+memory"); err != nil {
 		return fmt.Errorf("%w; for a cgroup of its own, "+
-			"run the command under `systemd-run --user --scope -p Delegate=yes`", err)
+			"run the command under `systemd-run --user --scope -p Delegate=yes`, or as root without --user", err)
 	}
 	return nil
 }

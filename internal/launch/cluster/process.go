@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/cgroup"
+	"kestrelgrid.example/sluice/internal/launch/logfile"
 )
 
 // A pidFile tells whether a node runs, and as which process.
@@ -133,8 +134,9 @@ func (l launch) start() (int, error) {
 	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()))
 	cmd.Args = append(cmd.Args, l.argv...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
+	cmd.Env = append(os.Environ(), logfile.Variable+"="+l.log)
 	if l.schedule.procs > 0 {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(min(l.schedule.procs, runtime.GOMAXPROCS(0))))
+		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(min(l.schedule.procs, runtime.GOMAXPROCS(0))))
 	}
 	// A process group keeps the terminal's Ctrl-C away. A session would too, but
 	// Linux shares the processors between sessions first, which would give a crowd of nodes the whole machine.

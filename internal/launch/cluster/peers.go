@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// peerPatience is how long a peer may take to say what it holds. In a new cluster, most do not run yet.
+const peerPatience = 3 * time.Second
+
+// RequireNewShards fails if a running peer of one of the storage nodes has data. A disk that is
+// formatted beside that peer would count as an old copy of the shard, where a blank one counts as none.
+func RequireNewShards(ctx context.Context, t *topology.Topology, nodes []*topology.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	// Metrics are public, and `sluice init` has no credentials. A forged answer can only cause a refusal.
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, n := range nodes {
+		replicas := t.Replicas(n.Shard)
+		for _, peer := range slices.DeleteFunc(replicas[:], n.Is) {
+			for _, scheme := range []string{"http://", "https://"} {
+				group.Go(func() error {
+					metrics, _ := Node{Name: peer.Name, URL: scheme + peer.Address}.Metrics(ctx, client) // none without an answer
+					if metrics["sluice_stored_series"] == 0 {
+						return nil
+					}
+					return fmt.Errorf("refusing to format the disk of %s, since its peer %s, at %s, has data; "+
+						"start %[1]s on an empty folder, and it copies that", n.Name, peer.Name, peer.Address)
+				})
+			}
+		}
+	}
+	return group.Wait()
+}
