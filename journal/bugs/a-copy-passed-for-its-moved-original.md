@@ -12,4 +12,6 @@
 A move to another file system looks the same, so it needs one more step: deleting that file, as the message says. A mark on the disk was weighed, but it would go to whichever folder starts first, and that may be the copy.
 A folder that this release has not yet started has no such file, and passes as before.
 
-**Test.** `TestACopyIsNotTakenForItsOriginalThatHasMoved` in `internal/dev/e2e`.
+That has since been replaced: `up --dir` [refuses every disk outside its folder](../refusing-in-place-of-guessing-at-launch.md).
+
+**Test.** `TestOutsideDisksNeedTheTopologyAtEachStart` and the tests beside it in `internal/dev/e2e`.

@@ -10,4 +10,6 @@
 
 **Fix.** The old place holds the original only if it has the noted inode and the same cluster's topology, and the first start notes the inode too. The inode alone was not enough: a tester moved the folder's contents out, and had a new folder get the old number. A copy whose original has left is refused for any outside disk, since an edit before the copying looks like one after it. So the owner of such a copy now always has to delete `folder.inode`. [One case stays](a-copy-that-takes-its-originals-name.md).
 
-**Test.** `TestACopyIsNotTakenForItsOriginalThatHasMoved` and `TestACopyIsNotTakenForAnOriginalWhoseContentsHaveMoved` in `internal/dev/e2e`.
+That has since been replaced: `up --dir` [refuses every disk outside its folder](../refusing-in-place-of-guessing-at-launch.md).
+
+**Test.** `TestOutsideDisksNeedTheTopologyAtEachStart` and the tests beside it in `internal/dev/e2e`.

@@ -1,6 +1,6 @@
 # A copy that takes its original's name runs on the original's disks
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that tested [the fix for stray copies](a-copy-passed-once-its-originals-place-was-taken.md) independently.
 
@@ -9,7 +9,6 @@ A later tester made a proper copy, with disks of its own, and copied that again 
 
 **Cause.** A folder in the place of the last start is taken for the original, whatever its inode. And a folder records only that place, so two copies that have never run know nothing of each other.
 
-**Fix.** None is possible from the folder alone. Byte for byte and inode for inode, this is a folder that was put back from a backup, or the same folder in a new container whose disks are volumes. Refusing it would stop such a cluster at every start.
-A mark on the disks would go to whichever folder starts first.
+**Fix.** Nothing in the folder tells such a copy from a folder that was put back from a backup. So `up --dir` [refuses every disk outside its folder](../refusing-in-place-of-guessing-at-launch.md), and the operator vouches for those with `--topology`.
 
-**Test.** `TestACopyThatTakesItsOriginalsNameIsRefused` and `TestACopyOfACopyThatHasNeverRunIsRefused` in `internal/dev/e2e`, which are expected to fail.
+**Test.** `TestACopyThatTakesItsOriginalsNameIsRefused` and `TestACopyOfACopyThatHasNeverRunIsRefused` in `internal/dev/e2e`.

@@ -10,4 +10,6 @@
 
 **Fix.** Such a folder is treated like [a copy whose original has left](a-copy-passed-once-its-originals-place-was-taken.md): it is refused for any outside disk, until `folder.inode` is deleted.
 
-**Test.** `TestACopyWithoutTheRecordOfItsLastStartIsStillACopy` in `internal/dev/e2e`.
+That has since been replaced: `up --dir` [refuses every disk outside its folder](../refusing-in-place-of-guessing-at-launch.md).
+
+**Test.** `TestOutsideDisksNeedTheTopologyAtEachStart` and the tests beside it in `internal/dev/e2e`.

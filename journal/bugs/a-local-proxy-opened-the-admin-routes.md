@@ -19,4 +19,6 @@ which program holds the other end, and refuses one that it cannot see, or that [
 
 Admin requests without the token cost a list of the machine's sockets, and a search of `/proc`. On macOS they are refused. [One kind of relay](a-reverse-tunnel-passes-for-the-operator.md) still passes.
 
-**Test.** `TestOnlyAProgramThatServesNoOtherMachineNeedsNoToken` and `TestTheTokenProvesTheOperator` in `internal/base/operator`, and `TestAProxyOnTheSameMachineIsNoOperator` in `internal/link/auth`.
+That guard has since been replaced: every admin request needs [a token](../a-token-for-each-cluster.md).
+
+**Test.** `TestAReverseTunnelIsNoOperator` in `internal/link/auth`.

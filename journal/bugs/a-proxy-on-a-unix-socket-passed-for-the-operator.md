@@ -10,4 +10,6 @@
 
 **Fix.** A Unix socket that listens counts too, and so does one that has a listener's path, since that was accepted. A script that only logs to a socket still passes. One that listens on a Unix socket must now send the token.
 
-**Test.** `TestAProxyOnAUnixSocketIsNoOperator` in `internal/base/operator`.
+That guard has since been replaced: every admin request needs [a token](../a-token-for-each-cluster.md).
+
+**Test.** `TestAReverseTunnelIsNoOperator` in `internal/link/auth`.

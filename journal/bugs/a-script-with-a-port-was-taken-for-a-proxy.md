@@ -23,4 +23,6 @@
 **Cost.** A relay of an unknown name that listens only on loopback now [passes](a-reverse-tunnel-passes-for-the-operator.md), if it or its client rewrites `Host`. Its clients are on the node's machine, and the last release took admin requests from all of those.
 A script that listens on all addresses must still send the token.
 
-**Test.** `TestOnlyAProgramThatServesNoOtherMachineNeedsNoToken` in `internal/base/operator`.
+That guard has since been replaced: every admin request needs [a token](../a-token-for-each-cluster.md).
+
+**Test.** `TestAReverseTunnelIsNoOperator` in `internal/link/auth`.

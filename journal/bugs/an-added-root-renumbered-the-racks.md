@@ -10,4 +10,6 @@
 
 **Fix.** The first node of each machine was given the same port. A root does not count if another node of its machine has that one, and a machine with only a root counts if the turn ended before it came back. A first try took the numbering under which most nodes followed each other; it still failed 80 cases of the test, and moves that had been made misled it.
 
-**Test.** `TestTheRootsHideNoSharedRackAndInventNone` in `internal/launch/cluster` tries 2,430 files of 4 to 9 machines.
+The deduction has since been replaced: the topology [records each node's rack](../refusing-in-place-of-guessing-at-launch.md), and without that the status says that racks are unknown.
+
+**Test.** `TestARootAmongTheFirstNodesInventsNoMove` in `internal/launch/cluster`, `TestRacksThatAreNotStatedAreUnknown` in `internal/model/topology`, and `TestAReplicaThatSharesARackIsNamedAndCanBeMoved` in `internal/dev/e2e/operations`.

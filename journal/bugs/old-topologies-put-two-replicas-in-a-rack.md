@@ -15,5 +15,7 @@ At first only that replica's log said so. Now `sluice status`, with or without `
 `--check` still exits 0. It is what a rolling upgrade and the move itself wait on, and a file from the last release's `--no-racks` has the very same layout, and is right. Such a fleet adds `no_racks` to its file, which `--no-racks` now writes.
 No node can move by itself, since only the operator starts processes. The order cannot be read back from a file whose nodes were reordered.
 
-**Test.** `TestFollowingTheAdviceLeavesAReplicaInEachRack` and `TestAMoveToAnAddedMachineHidesNoOther` in `internal/model/topology`. `TestAReplicaThatSharesARackIsNamedAndCanBeMoved` in `internal/dev/e2e/operations` follows the runbook, and then kills the rack.
 A model that tested the first form of the advice independently tried it on 90 files of that release and 90 of this one, for 3 to 37 machines. It named all 213 such shards, and no other.
+The deduction has since been replaced: the topology [records each node's rack](../refusing-in-place-of-guessing-at-launch.md), and without that the status says that racks are unknown.
+
+**Test.** `TestARootAmongTheFirstNodesInventsNoMove` in `internal/launch/cluster`, `TestRacksThatAreNotStatedAreUnknown` in `internal/model/topology`, and `TestAReplicaThatSharesARackIsNamedAndCanBeMoved` in `internal/dev/e2e/operations`.

@@ -12,4 +12,6 @@
 That opens a new case: a copy whose disks lie outside would run on the original's. It is refused. Without `cluster.json` a move and an edit look alike, so `up` stops if both disks could be meant.
 Relative paths in the topology would be simpler, but earlier releases refuse them, and existing folders have absolute ones.
 
-**Test.** `TestUpObeysAnEditedDataDir` in `internal/dev/e2e`.
+That has since been replaced: `up --dir` [refuses every disk outside its folder](../refusing-in-place-of-guessing-at-launch.md).
+
+**Test.** `TestOutsideDisksNeedTheTopologyAtEachStart` and the tests beside it in `internal/dev/e2e`.
