@@ -226,6 +226,9 @@ func (c *checkpoint) load(path string) error {
 	if err := envelope.Unmarshal(text, checkpointVersion, &saved); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if saved.Spec.Format == "native" { // dc8c9cd and a9136c6 left out their default
+		saved.Spec.NativeVersion = max(saved.Spec.NativeVersion, 1)
+	}
 	*c = saved
 	return nil
 }

@@ -62,7 +62,7 @@ func TestRecordUnfinishedExports(t *testing.T) {
 	c, dir := upSmall(t, "1", "--synthetic-series", "200"), t.TempDir()
 	var mu sync.Mutex
 	var changes []byte
-	store := httptest.NewServer(&s3test.Memory{Mishap: func(r *http.Request) s3test.Mishap {
+	store := httptest.NewServer(&s3test.Memory{Mishap: func(*http.Request) s3test.Mishap {
 		return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 			mu.Lock()
 			defer mu.Unlock()
