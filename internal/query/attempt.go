@@ -26,6 +26,8 @@ type attempt struct {
 	// called is when a roll call probed it, and heardWhenCalled what its link had heard by then.
 	called          time.Time
 	heardWhenCalled uint64
+	// formerEnd is when the attempt that it has replaced in a move had ended.
+	formerEnd time.Time
 	// standing is its replica's when it opened, or nil while that is the one which the request expects.
 	standing *stream.Standing
 }
@@ -70,6 +72,15 @@ func (a *attempt) await() {
 	if a != nil {
 		a.stream.Await()
 	}
+}
+
+// endedAt returns when the stream ended, or the zero time. If its node was never reached, the move to it does not count.
+func (a *attempt) endedAt() time.Time {
+	seen := a.stream.Liveness()
+	if !seen.EndedAt.IsZero() && seen.RoundTrip == 0 && !a.formerEnd.IsZero() {
+		return a.formerEnd
+	}
+	return seen.EndedAt
 }
 
 func (a *attempt) isHeld() bool { return a != nil && a.stream.IsHeld() }

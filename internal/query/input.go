@@ -152,20 +152,23 @@ func (in *input) releaseFrame() {
 }
 
 // move takes an input that still has records off a node that is gone, if a sound one is free.
-// The frame at hand stays, and the new stream begins where that ends. It takes over the window, so a move needs no memory.
 func (in *input) move(now time.Time) {
-	if !in.hedge.Move(now) {
-		return
+	if in.hedge.Move(now) {
+		in.followMove()
 	}
+}
+
+// followMove keeps the frame at hand, and the new stream begins where that ends. It takes over the window, so a move needs no memory.
+func (in *input) followMove() {
 	in.run.racedReplica = in.run.racedReplica || in.hedge.Route.Tier == 0
 	window, held := in.primary.window, 0
 	if in.frame != nil {
 		held = cap(in.frame.Bytes)
 	}
-	silent := in.primary.silentSince()
+	silent, ended := in.primary.silentSince(), in.primary.endedAt()
 	in.primary.drop()
 	in.primary = in.openIn(window, window.Restart(held), in.hedge.Primary())
-	in.primary.called, in.primary.heardWhenCalled = silent, in.primary.seen.Heard
+	in.primary.called, in.primary.heardWhenCalled, in.primary.formerEnd = silent, in.primary.seen.Heard, ended
 }
 
 // afterFrame returns the request for what follows the frame at hand.

@@ -15,13 +15,12 @@ import (
 
 // A server that hears nothing from a shard cannot tell whose fault that is. Its parent would believe it, and the
 // client would be told that a sound shard is missing. So it first asks the servers that could stand in for it.
+// A root that reaches none of them has the last word, and leaves that to its client, which alone knows its other roots.
 const (
 	reachMethod = "query.reach" // a shard and a query; the number of its replicas that answer
 	// pingWait is how long a replica may take to answer, and opinionWait a server that counts them.
 	pingWait, opinionWait = 300 * time.Millisecond, 700 * time.Millisecond
 	quorumSize            = 2
-	// sampledNodes is about how many nodes a server pings before it takes itself for cut off.
-	sampledNodes = 32
 )
 
 // An opinion is how many of a shard's replicas a server reaches.
@@ -53,7 +52,7 @@ func (r *run) doubt(shard int, missing error) error {
 				own, shard, other.server.Name, other.replicas)
 		}
 	}
-	if own == 0 && !answered && (r.hasOtherParent() || r.isCutOffFromSpareRoots()) {
+	if own == 0 && !answered && r.hasOtherParent() {
 		return fault.New(fault.Unavailable, "it reaches no replica of shard %d, and no other server", shard)
 	}
 	return missing
@@ -61,20 +60,6 @@ func (r *run) doubt(shard int, missing error) error {
 
 func (r *run) hasOtherParent() bool {
 	return r.req.Parent != nil && r.req.Parent.Name != r.cfg.Self.Name
-}
-
-// isCutOffFromSpareRoots reports whether the client may have another root to go to, and this server reaches no node at all.
-// One that reaches any has the last word: the rest may be down, and the client then needs the shards' names.
-func (r *run) isCutOffFromSpareRoots() bool {
-	t := r.req.topology
-	nodes := slices.Clone(t.Tier(t.Height()))
-	if len(nodes) < 2 {
-		return false
-	}
-	for i := 0; i < len(t.Nodes); i += 1 + len(t.Nodes)/sampledNodes {
-		nodes = append(nodes, t.Nodes[i])
-	}
-	return r.countReached(r.ctx, slices.DeleteFunc(nodes, r.cfg.Self.Is)) == 0
 }
 
 // standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
@@ -117,19 +102,13 @@ func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []by
 
 // countReplicas returns how many of a shard's replicas answer a ping.
 func (e *Engine) countReplicas(ctx context.Context, t *topology.Topology, shard int) int {
-	replicas := t.Replicas(shard)
-	return e.countReached(ctx, replicas[:])
-}
-
-// countReached returns how many of some nodes answer a ping.
-func (e *Engine) countReached(ctx context.Context, nodes []*topology.Node) int {
 	ctx, cancel := context.WithTimeout(ctx, pingWait)
 	defer cancel()
 	var (
 		pings   sync.WaitGroup
 		reached atomic.Int64
 	)
-	for _, node := range nodes {
+	for _, node := range t.Replicas(shard) {
 		pings.Go(func() {
 			if e.cfg.Network.Reaches(ctx, node) {
 				reached.Add(1)

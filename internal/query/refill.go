@@ -125,7 +125,7 @@ func (in *input) poll(a *attempt) error {
 	if err == nil {
 		return nil
 	}
-	if ended := a.stream.Liveness().EndedAt; in.run.missedShard && !ended.IsZero() {
+	if ended := a.endedAt(); in.run.missedShard && !ended.IsZero() {
 		in.hedge.Backdate(a.node, ended) // shards that failed together are waited for together
 	}
 	if a.stream.Liveness().Broken != nil {
@@ -186,6 +186,9 @@ func (in *input) tick() error {
 		m.Excuse(time.Now(), in.primary.stream.HeldUp())
 	}
 	r.tickRollCall(time.Now())
+	if m.Route.Self != nil && m.Route.Self.Is(m.Primary()) {
+		r.takeOverLost(time.Now())
+	}
 	action, err := m.Tick(time.Now(), signs, in.spare.probe())
 	r.timer.Reset(m.NextTick(r.waiting.Load()))
 	switch {

@@ -87,3 +87,23 @@ func (r *run) moveBroken(now time.Time) {
 		}
 	}
 }
+
+// lostAfter is the silence after which a server that stands in for one child stands in for another too.
+const lostAfter = time.Second
+
+// takeOverLost has this server do the job of each child that is gone, since it waits for itself in one's place already.
+// If it is cut off from all of them, it then waits for their shards together, and not for one child's after another's.
+func (r *run) takeOverLost(now time.Time) {
+	var lost []*input
+	for a := range r.attempts {
+		since, in := a.silentSince(), a.input
+		isGone := a.stream.Liveness().Broken != nil || !since.IsZero() && now.Sub(since) > lostAfter
+		if isGone && in.hedge.State() == hedge.Flowing && in.hedge.Route.Self != nil && !a.node.Is(r.cfg.Self) {
+			lost = append(lost, in)
+		}
+	}
+	for _, in := range lost {
+		in.hedge.MoveTo(r.cfg.Self)
+		in.followMove()
+	}
+}

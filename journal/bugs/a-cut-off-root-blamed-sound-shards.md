@@ -8,7 +8,7 @@
 
 **Cause.** A server that reaches nobody fails as unavailable, so that its parent goes to a spare. A root has no parent, and was exempt, although its client has spares. For `--in-cluster`, such a root also offered only itself as a worker, so nobody could contradict it.
 
-**Fix.** In a topology with several roots, one that reaches no other root, and none of about 32 other nodes, fails as unavailable too. That alone mended the exports through a root, and left those in the cluster failing. So a client that is offered one worker now asks its other servers too.
-If all other nodes really are down, the error is now `unavailable`, and [comes late](the-only-node-that-runs-names-no-missing-shard.md). [A root that still reaches some node](a-partly-cut-off-root-has-the-last-word.md) is believed, as before.
+**Fix.** At first a root that reached no other root, and none of about 32 other nodes, failed as unavailable. That left the exports in the cluster failing, so a client that is offered one worker now asks its other servers too.
+The root's guess was [wrong when all other nodes were down](the-only-node-that-runs-names-no-missing-shard.md), and [missed a root that still reached some](a-partly-cut-off-root-has-the-last-word.md). It is gone, and the client asks its other roots instead.
 
-**Test.** `TestARootThatReachesNoNodeBlamesNoShard` in `internal/dev/treesim`, and `TestARootThatFindsOnlyItselfDoesNotNameTheWorkers` in `internal/transfer/fetch`.
+**Test.** `TestAShardIsNotMissingWhileASpareRootReachesIt` and `TestARootThatFindsOnlyItselfDoesNotNameTheWorkers` in `internal/transfer/fetch`.

@@ -1,6 +1,6 @@
 # A root that is partly cut off has the last word on a shard
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** the model that fixed [the case of a root that reaches nothing](a-cut-off-root-blamed-sound-shards.md), by reasoning.
 
@@ -8,6 +8,11 @@
 
 **Cause.** To that root it looks as if the other machines were down, and the client then needs the names of the shards.
 
-**Fix.** None was built. The client could ask each other root first. But a shard that really is missing would then be waited for once for each root, where `--shard-wait` promises one wait. And a gap comes within an answer that has succeeded, so a partial export would have to go back for it.
+**Fix.** Before it believes an error or a gap, the client asks all its other servers which shards they miss, with a partial export of nothing and `shard_wait=0`. It goes on from its cursor on one that has the shard.
+So a shard that really is missing is still waited for once. It turns to each server once until samples come, or two roots that miss different shards would pass it back and forth. Servers of the last release answer that question too.
 
-**Test.** `TestAShardIsNotMissingWhileASpareRootReachesIt` in `internal/transfer/fetch`, which is expected to fail.
+Repeating the export itself with `shard_wait=0` would have needed no question. But the rest of the night would then have waited for no shard.
+
+**Limit.** Prometheus's API and plain HTTP clients get the one root's word.
+
+**Test.** `TestAShardIsNotMissingWhileASpareRootReachesIt` and the two after it in `internal/transfer/fetch`, and `TestAnExportLeavesARootThatIsCutOffFromAShard` in `internal/dev/e2e/nightly`.

@@ -1,6 +1,6 @@
 # A root that is the only node to run names no missing shard
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the fix for a root that is cut off](a-cut-off-root-blamed-sound-shards.md) independently. That fix caused it.
 
@@ -8,6 +8,9 @@
 
 **Cause.** That root cannot tell this from being cut off, so it fails as unavailable after `--shard-wait`. The client renews its patience for an answer that breaks, up to eight times.
 
-**Fix.** None was built. A refused connection would show that a node is dead and the network sound, but a machine without power is silent too. The earlier fix stays, since its bug was worse: it failed the night, or gave an empty partial export, in a sound cluster.
+**Fix.** The root no longer guesses whether it is cut off. It names the shards, and [its client asks another root](a-partly-cut-off-root-has-the-last-word.md).
 
-**Test.** `TestARootThatAloneRunsNamesTheMissingShards` in `internal/dev/treesim`, which is expected to fail.
+That uncovered two waits which added up. A root that stood in for its lost children did so for one after another, as its merge came to them, so 400 leaves would have taken 400 times `shard_wait`. Once it waits for itself, it now takes over every child that is gone.
+And an input that moved from one dead replica to the next began its wait anew. In a simulation with 4 shards, the error came after 47 to 61 s. With 12 shards it now comes after 15 s, or 25 s if the machines are silent.
+
+**Test.** `TestARootThatAloneRunsNamesTheMissingShards` in `internal/dev/treesim`, with a mutant for each wait.

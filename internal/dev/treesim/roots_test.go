@@ -8,44 +8,40 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// The client then goes to another root. It would believe that a shard is missing.
-func TestARootThatReachesNoNodeBlamesNoShard(t *testing.T) {
-	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
-		for _, partial := range []bool{false, true} {
-			scenario(t, fmt.Sprint(tiers, "/partial=", partial), plain(20, 4, tiers...), func(t *testing.T, c *cluster) {
-				t.Cleanup(cutFrom(topology.Storage, topology.Leaf, topology.Mid, topology.Root)(c, "root-1"))
-				req := everything()
-				req.ShardWait, req.AllowPartial = 2*time.Second, partial
-				got := &reading{gaps: map[int]series.Cursor{}}
-				err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, func() {})
-				if !fault.Is(err, fault.Unavailable) || len(got.gaps) > 0 {
-					t.Errorf("got %v, with the gaps %v", err, got.gaps)
-				}
-			})
+// The root cannot tell whether the other nodes are down, or it is cut off from them. Its client asks another root.
+func TestARootThatAloneRunsNamesTheMissingShards(t *testing.T) {
+	for name, afflict := range map[string]mishap{"killed": kill, "vanished": vanish} {
+		for _, tiers := range [][]int{{2}, {8, 2}, {12, 4, 2}} {
+			for _, partial := range []bool{false, true} {
+				scenario(t, fmt.Sprint(name, "/", tiers, "/partial=", partial), plain(20, 12, tiers...), func(t *testing.T, c *cluster) {
+					if err := c.readFrom(t.Context(), c.topology.Node("root-1"), everything(), &reading{}, func() {}); err != nil {
+						t.Fatal(err)
+					}
+					for _, node := range c.topology.Nodes {
+						if node.Name != "root-1" {
+							t.Cleanup(afflict(c, node.Name))
+						}
+					}
+					req := everything()
+					req.AllowPartial = partial
+					began, got := time.Now(), &reading{gaps: map[int]series.Cursor{}}
+					err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, func() {})
+					if partial && (err != nil || len(got.gaps) != 12) || !partial && (err == nil || len(fault.From(err).Shards) != 12) {
+						t.Errorf("got %v, with the gaps %v", err, got.gaps)
+					}
+					took := time.Since(began)
+					if t.Log(took); took > 2*req.ShardWait {
+						t.Errorf("it took %v", took)
+					}
+				})
+			}
 		}
 	}
-}
-
-func TestARootThatAloneRunsNamesTheMissingShards(t *testing.T) {
-	knownbug.Expect(t, "and no other server", func(t *testing.T) {
-		scenario(t, "no leaves", plain(20, 1, 2), func(t *testing.T, c *cluster) {
-			for _, node := range c.topology.Nodes {
-				if node.Name != "root-1" {
-					c.kill(node.Name)
-				}
-			}
-			err := c.readFrom(t.Context(), c.topology.Node("root-1"), everything(), &reading{}, func() {})
-			if !fault.Is(err, fault.ShardUnavailable) {
-				t.Errorf("got %v", err)
-			}
-		})
-	})
 }
 
 func TestARootThatReachesOnlyOtherShardsNamesTheDeadOne(t *testing.T) {

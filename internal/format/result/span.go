@@ -35,6 +35,9 @@ func (s *Span) Reset() {
 // First returns the position of the first sample, or the zero Cursor.
 func (s *Span) First() series.Cursor { return s.first }
 
+// Missing returns the stretch's gaps.
+func (s *Span) Missing() []MissingShard { return s.missing }
+
 func (s *Span) last() series.Cursor { return series.Cursor{Key: s.tally.Key, Time: s.lastTime} }
 
 // AddRecords appends records to the stretch. It reads only their headers and keys, and keeps none of their memory.

@@ -68,8 +68,13 @@ func (m *Machine) Move(now time.Time) bool {
 	if node == nil || rank != healthy {
 		return false
 	}
-	m.primary, m.replaced, m.pace.trial = candidate{node: node}, true, nil
+	m.MoveTo(node)
 	return true
+}
+
+// MoveTo makes a node the primary of an input that is not dry yet.
+func (m *Machine) MoveTo(node *topology.Node) {
+	m.wait, m.primary, m.replaced, m.pace.trial = wait{}, candidate{node: node}, true, nil
 }
 
 func (m *Machine) replacePrimary(now time.Time) error {

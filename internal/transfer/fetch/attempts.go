@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
@@ -39,6 +40,8 @@ type attempts struct {
 	// failing is when they began, and heard when a server last worked on the request or said that it lacks memory.
 	failing, heard time.Time
 	notified       time.Time
+	// opinions is nil until a shard is missed. It then has that of each server which may yet be turned to.
+	opinions []*result.Trailer
 }
 
 // A brokenAnswerError ends an attempt that its server had accepted. Until then it sent heartbeats, however long that was.

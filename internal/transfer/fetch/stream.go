@@ -20,6 +20,9 @@ import (
 // ErrWrongTrailer means that what arrived is not what the server says that it sent.
 var ErrWrongTrailer = errors.New("the result does not match its trailer")
 
+// errTurned ends a response with a gap that another server can fill.
+var errTurned = errors.New("another server reaches the shard")
+
 // A Stream is one export's frames, as result.Frames. When a response breaks, it
 // asks for the rest, so its reader sees each record once. It checks frames, order
 // and each response's trailer; the reader checks the samples, with a result.Decoder.
@@ -83,7 +86,7 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 		switch {
 		case err == io.EOF: //nolint:errorlint // only advance's own io.EOF means whole
 			s.err = err
-		case s.followCutoff(err):
+		case errors.Is(err, errTurned), s.attempts.turnFromError(ctx, err, s.query.Cluster), s.followCutoff(err):
 		case accepted:
 			s.err = s.attempts.failed(ctx, brokenAnswerError{err})
 		default:
@@ -121,7 +124,7 @@ func (s *Stream) advance(ctx context.Context) (*flow.Buffer, error) {
 			return nil, err
 		}
 	}
-	frame, err := s.nextFrame()
+	frame, err := s.nextFrame(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +137,7 @@ func (s *Stream) advance(ctx context.Context) (*flow.Buffer, error) {
 	return frame.Records, s.state.Append(&frame.span)
 }
 
-func (s *Stream) nextFrame() (arrival, error) {
+func (s *Stream) nextFrame(ctx context.Context) (arrival, error) {
 	if len(s.gaps) > 0 {
 		gap, rest, err := stream.Cut(s.gaps)
 		frame := arrival{Frame: native.Frame{Kind: native.Records, Records: flow.NewBuffer(len(gap))}}
@@ -143,12 +146,21 @@ func (s *Stream) nextFrame() (arrival, error) {
 		return frame, err
 	}
 	frame, err := s.response.next()
-	if err == nil {
-		s.attempts.succeeded()
-		s.warnings = result.WithWarnings(s.warnings, frame.warnings...)
-		s.wireBytes.Add(int64(frame.WireBytes))
+	if err != nil {
+		return frame, err
 	}
-	return frame, err
+	for _, gap := range frame.span.Missing() {
+		if s.attempts.turnFrom(ctx, []int{gap.Shard}, s.query.Cluster) {
+			frame.Records.Release()
+			return arrival{}, errTurned
+		}
+	}
+	if s.attempts.succeeded(); !frame.span.First().IsZero() {
+		s.attempts.opinions = nil
+	}
+	s.warnings = result.WithWarnings(s.warnings, frame.warnings...)
+	s.wireBytes.Add(int64(frame.WireBytes))
+	return frame, nil
 }
 
 func (s *Stream) reopen(ctx context.Context) (err error) {

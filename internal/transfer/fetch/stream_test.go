@@ -194,12 +194,20 @@ func TestAWatchdogCountsOnlySilentWaiting(t *testing.T) {
 	})
 }
 
+// withoutOpinion makes a server that is away when it is asked which shards it reaches.
+func withoutOpinion(next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.Handle(trailerPath, http.NotFoundHandler())
+	return mux
+}
+
 // A shard goes missing, the root dies, and the shard is back for the next root.
 func TestAGapOutlivesItsResponse(t *testing.T) {
 	data := apitest.Generate(300, 1440)
 	after := series.Cursor{Key: data[20].Key, Time: series.EndOfSeries}
 	first := apitest.Serve(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: after}, Wrap: cutAfter(300_000)})
-	second := apitest.Serve(t, apitest.Options{Data: data})
+	second := apitest.Serve(t, apitest.Options{Data: data, Wrap: withoutOpinion})
 	query := everything()
 	query.AllowPartial = true
 	trailer, _, err := drain(t, Config{Servers: []string{first.URL, second.URL}}, query)
@@ -212,7 +220,8 @@ func TestAGapOutlivesItsResponse(t *testing.T) {
 // The shard is whole in the first response, and gives nothing to the second.
 func TestAGapAfterResumingNamesWhatCame(t *testing.T) {
 	data := apitest.Generate(300, 1440)
-	first := apitest.Serve(t, apitest.Options{Data: data, Wrap: cutAfter(300_000)})
+	dies := func(next http.Handler) http.Handler { return withoutOpinion(cutAfter(300_000)(next)) }
+	first := apitest.Serve(t, apitest.Options{Data: data, Wrap: dies})
 	second := apitest.Serve(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: {}}})
 	query := everything()
 	query.AllowPartial = true

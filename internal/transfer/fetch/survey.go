@@ -32,6 +32,9 @@ func (c *Client) ask(ctx context.Context, lane int, request Request, answer any)
 			attempts.succeeded()
 			return nil
 		}
+		if attempts.turnFromError(ctx, err, "") {
+			continue
+		}
 		if err := attempts.failed(ctx, err); err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
+const trailerPath = "/api/v1/export/trailer"
+
 // Trailer asks for the trailer that query has now, without the shards in skip. Unless last is zero, the result
 // ends there. The request begins at the lane-th server.
 func (c *Client) Trailer(ctx context.Context, query Query, last series.Cursor, skip []int, lane int) (result.Trailer, error) {
@@ -25,7 +27,7 @@ func (c *Client) Trailer(ctx context.Context, query Query, last series.Cursor, s
 			values.Set("skip_shards", list(skip))
 		}
 		var trailer result.Trailer
-		err := c.ask(ctx, lane, Form("/api/v1/export/trailer", values), &trailer)
+		err := c.ask(ctx, lane, Form(trailerPath, values), &trailer)
 		var moved bool
 		if err != nil {
 			cutoff, moved = c.FollowCutoff(query, cutoff, err)
