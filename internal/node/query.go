@@ -36,7 +36,7 @@ func newQueryServer(n *node) *queryServer {
 	})
 	task.Register(n.mux, task.Config{
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
-		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
+		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
@@ -49,6 +51,7 @@ type Engine struct {
 	health     *hedge.Health
 	watch      *watch
 	spareCores int
+	sweeps     *rate.Limiter
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn int
 	// standings has each shard's as of this server's last read of it. A wrong one only costs a frame.
@@ -78,6 +81,7 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 		e.watch.start()
 	})
+	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.guests = make(map[guest][]*subtree)
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	t := cfg.Topology.Snapshot()
@@ -86,6 +90,7 @@ func NewEngine(cfg Config) *Engine {
 	e.turn = slices.IndexFunc(t.Nodes, cfg.Self.Is)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
+	cfg.Network.Handle(sweepMethod, e.answerSweep)
 	return e
 }
 

@@ -41,6 +41,9 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 // jobFor returns what this server does for a client's query.
 func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) job {
 	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
+	if who.TaskID != "" {
+		j.Lineage[0] = streamOfTask(who.TaskID)
+	}
 	j.retention = newRetention(t, req, who)
 	if j.Tier = e.tierFor(t, req, who.Plan); !who.Task {
 		return j

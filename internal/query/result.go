@@ -33,6 +33,8 @@ type Client struct {
 	// The server then skips
 	// the tiers that it has the memory to do without, and reads far ahead.
 	Task bool
+	// TaskID, if set, is the random id by which another server can end the query's streams, with AbandonTask.
+	TaskID string
 }
 
 // A Result is a client's query, from its admission to its end.

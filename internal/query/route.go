@@ -1,12 +1,9 @@
 package query
 
 import (
-	"context"
 	"iter"
 	"slices"
-	"time"
 
-	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -52,30 +49,4 @@ func groups(t *topology.Topology, tier int, shards []int) iter.Seq[[]int] {
 
 func (j job) children() int {
 	return len(slices.Collect(groups(j.topology, j.Tier, j.Shards)))
-}
-
-// cancelWait is how long a child may take to acknowledge a cancellation. Two
-// frozen tiers must fit into the second within which everything is freed.
-const cancelWait = 250 * time.Millisecond
-
-// releaseWait is that second. A child that answers, and takes longer, has a hung disk or a long queue on its link.
-const releaseWait = time.Second
-
-// abandon ends the descendants of a stream whose server, of the given tier, does not answer.
-func (e *Engine) abandon(t *topology.Topology, id uint64, tier int, shards []int) {
-	if tier == 0 {
-		return
-	}
-	for group := range groups(t, tier, shards) {
-		for _, node := range e.route(t, tier-1, group[0]).Nodes {
-			go func() {
-				ctx, cancel := context.WithTimeout(context.Background(), 4*cancelWait)
-				defer cancel()
-				deeper := time.AfterFunc(cancelWait, func() { e.abandon(t, id, tier-1, group) })
-				if feed.Abandon(ctx, e.cfg.Network, node, id) == nil {
-					deeper.Stop()
-				}
-			}()
-		}
-	}
 }

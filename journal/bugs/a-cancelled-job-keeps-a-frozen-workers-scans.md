@@ -1,6 +1,6 @@
 # A cancelled job keeps the scans of a frozen worker for 8 s
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested the nightly export independently.
 
@@ -8,6 +8,11 @@
 
 **Cause.** A parent tells its grandchildren of a cancellation that its child does not acknowledge. But a task is a call, and its worker is the root of its own tree, with an id that no other server knows. So only the silence of the links frees its scans.
 
-**Fix.** None was tried. The relaying root could draw that id, and tell the leaves and storage nodes. That needs a new message between the nodes, and would leave the case of a frozen root.
+**Fix.** The first id in the lineage of a task's streams is now a hash of the task's id. When the driver hangs up, the root that relays the task pings its worker. If no answer comes within 250 ms, it has every node end that id's streams.
+The order goes down the tree, since a root has no links to the storage nodes, and passes a server that is frozen or of the last release.
 
-**Test.** `TestACancelledJobFreesTheScansOfAFrozenWorker` in `internal/dev/e2e/bucket`, which is expected to fail.
+The id is the attempt's, and not the job's: the driver also hangs up on an attempt that a rival has beaten, while the job goes on.
+
+**Limit.** If the relaying root is frozen, nobody learns that the client is dead, and the tasks end when their links time out. So they do on a worker of the last release.
+
+**Test.** `TestACancelledJobFreesTheScansOfAFrozenWorker` in `internal/dev/e2e/bucket`, and `TestACancelledTaskIsFreedPastItsFrozenWorker` in `internal/dev/treesim`, with a mutant.

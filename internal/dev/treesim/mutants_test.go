@@ -192,6 +192,8 @@ var mutations = map[string]mutation{
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "behind the crowd"},
 
 	// These make a lost machine cost more.
+	"a frozen worker's streams are sought only below the root": {"query/abandon.go", "if tier == 1 {", "if tier > 0 {",
+		here, "TestACancelledTaskIsFreedPastItsFrozenWorker", "still has"},
 	"nobody calls the roll": {"query/refill.go", "r.tickRollCall(time.Now())", "",
 		here, "TestALostMachineCostsOneTimeout/replicas/frozen", "has cost"},
 	"a broken link moves only its own input": {"query/refill.go", "in.run.moveBroken(time.Now())", "",

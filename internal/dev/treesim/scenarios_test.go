@@ -291,6 +291,40 @@ func TestCancellationPassesFrozenServers(t *testing.T) {
 	}
 }
 
+// With more memory, the worker skips more tiers.
+func TestACancelledTaskIsFreedPastItsFrozenWorker(t *testing.T) {
+	for _, children := range []int{0, 4, 8} {
+		for _, victims := range [][]string{{"leaf-1"}, {"mid-0"}, {"root-1"}, {"leaf-0", "mid-0"}} {
+			s := plain(0, 8, 4, 2, 2)
+			r := rand.New(rand.NewPCG(1, 1))
+			for i := range 1000 {
+				s.data.add(heavySeries(r, i, 8, 16<<10), nil)
+			}
+			s.children = children
+			scenario(t, fmt.Sprint(children, victims), s, func(t *testing.T, c *cluster) {
+				worker := c.process(victims[0])
+				result, err := worker.engine.Open(t.Context(), everything(), query.Client{Task: true, TaskID: "a task"})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer result.Close()
+				time.Sleep(time.Second)
+				root := c.process("root-0").engine
+				root.AbandonTask(worker.node, "a task")
+				if time.Sleep(time.Second); len(c.busy(topology.Storage)) < 8 {
+					t.Fatalf("only %v scan for a worker that answers", c.busy(topology.Storage))
+				}
+				for _, victim := range victims {
+					t.Cleanup(freeze(c, victim))
+				}
+				go root.AbandonTask(worker.node, "a task")
+				time.Sleep(900 * time.Millisecond)
+				c.requireIdle(victims...)
+			})
+		}
+	}
+}
+
 func killTwo(c *cluster, shard int) (restart func()) {
 	replicas := c.topology.Replicas(shard)
 	first, second := kill(c, replicas[0].Name), kill(c, replicas[1].Name)

@@ -48,6 +48,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Cancelled may be nil.
 	Cancelled *export.Cancellations
+	// Abandon is query.Engine.AbandonTask. It may be nil.
+	Abandon func(worker *topology.Node, task string)
 	// Store, if set, replaces the network's way to object storage.
 	Store http.RoundTripper
 }
@@ -65,7 +67,11 @@ func Register(mux *http.ServeMux, config Config) {
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
 			}
-			return s.call(ctx, to, method, message)
+			answer, err := s.call(ctx, to, method, message)
+			if method == runCall && err != nil && ctx.Err() != nil && !to.Is(s.Self) {
+				s.abandon(to, message)
+			}
+			return answer, err
 		}))
 	}
 }
@@ -105,4 +111,14 @@ func (s *server) call(ctx context.Context, to *topology.Node, method string, mes
 		return s.calls[method](ctx, to, message)
 	}
 	return s.Network.Call(ctx, to, method, message)
+}
+
+// abandon frees what a task holds on other nodes after its driver has hung up, in case its worker is frozen.
+func (s *server) abandon(worker *topology.Node, message []byte) {
+	var t struct {
+		ID string `json:"id"`
+	}
+	if s.Abandon != nil && json.Unmarshal(message, &t) == nil {
+		go s.Abandon(worker, t.ID)
+	}
 }

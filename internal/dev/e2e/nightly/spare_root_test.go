@@ -12,8 +12,7 @@ func TestAnExportLeavesARootThatIsCutOffFromAShard(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0", "--roots", "2", "--synthetic-series", "100")
 	export := func(more ...string) e2e.Outcome {
-		servers := "http://" + c.Node("root-0").Address + ",http://" + c.Node("root-1").Address
-		return e2e.Run(t, append([]string{"export", "--server", servers, "--match", "*", "--day", "2027-01-03",
+		return c.Sluice("export", append([]string{"--server", c.Node("root-1").URL, "--match", "*", "--day", "2027-01-03",
 			"--format", "none", "--shard-wait", "1s"}, more...)...)
 	}
 	want := export().Succeeded().Stdout

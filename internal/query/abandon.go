@@ -1,0 +1,88 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	// cancelWait is how long a child may take to acknowledge a cancellation. Two
+	// frozen tiers must fit into the second within which everything is freed.
+	cancelWait = 250 * time.Millisecond
+	// releaseWait is that second. A child that answers, and takes longer, has a hung disk or a long queue on its link.
+	releaseWait = time.Second
+
+	sweepMethod = "query.sweep" // a feed.OpenRequest with a tier, its shards, and the id to end
+	// Overload makes every worker look frozen, and each sweep calls every node. So a server begins one a second, after a burst.
+	sweepBurst = 32
+)
+
+// abandon ends the descendants of a stream whose server, of the given tier, does not answer.
+func (e *Engine) abandon(t *topology.Topology, id uint64, tier int, shards []int) {
+	if tier == 0 {
+		return
+	}
+	for group := range groups(t, tier, shards) {
+		for _, node := range e.route(t, tier-1, group[0]).Nodes {
+			go callOr(
+				func(ctx context.Context) error { return feed.Abandon(ctx, e.cfg.Network, node, id) },
+				func() { e.abandon(t, id, tier-1, group) })
+		}
+	}
+}
+
+// AbandonTask ends the streams of a task that has been cancelled, unless its worker answers and so does that itself.
+func (e *Engine) AbandonTask(worker *topology.Node, task string) {
+	ctx, cancel := context.WithTimeout(context.Background(), cancelWait)
+	defer cancel()
+	if t := e.cfg.Topology.Snapshot(); !e.cfg.Network.Reaches(ctx, worker) && e.sweeps.Allow() {
+		e.sweep(t, streamOfTask(task), t.Height(), t.AllShards())
+	}
+}
+
+// streamOfTask returns the first id in the lineage of a task's streams.
+func streamOfTask(task string) uint64 { return xxhash.Sum64String(task) }
+
+// sweep is abandon for streams that may be on any tier, since a worker skips those that it can.
+// Each child sweeps its own part, as it has the links for that.
+func (e *Engine) sweep(t *topology.Topology, id uint64, tier int, shards []int) {
+	e.abandon(t, id, tier, shards)
+	if tier == 1 {
+		return
+	}
+	for group := range groups(t, tier, shards) {
+		part := feed.OpenRequest{Tier: tier - 1, Lineage: []uint64{id}}
+		part.Shards = group
+		go callOr(func(ctx context.Context) error {
+			_, err := e.cfg.Network.Call(ctx, e.route(t, tier-1, group[0]).Nodes[0], sweepMethod, part.Encode())
+			return err
+		}, func() { e.sweep(t, id, tier-1, group) })
+	}
+}
+
+func (e *Engine) answerSweep(_ context.Context, _ *topology.Node, request []byte) ([]byte, error) {
+	part, err := feed.Decode(request)
+	if err != nil {
+		return nil, err
+	}
+	j := job{OpenRequest: part, topology: e.cfg.Topology.Snapshot()}
+	if err := j.check(); err != nil {
+		return nil, err
+	}
+	e.sweep(j.topology, j.Lineage[0], j.Tier, j.Shards)
+	return nil, nil
+}
+
+// callOr makes a call, and runs otherwise unless that has succeeded within cancelWait.
+func callOr(call func(context.Context) error, otherwise func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
+	defer cancel()
+	if timer := time.AfterFunc(cancelWait, otherwise); call(ctx) == nil {
+		timer.Stop()
+	}
+}
