@@ -107,6 +107,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	}
 	cfg := f.config
 	cfg.Paths, cfg.Stdin = paths, cancelio.Reader(cmd.Context(), cmd.InOrStdin())
+	cfg.RetryFor = f.server.config.RetryFor
 	cfg.Note = func(note string) { cmd.PrintErrln("sluice:", note) }
 	if f.dryRun {
 		return previewImport(cmd, cfg)

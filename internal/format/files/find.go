@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 )
 
@@ -44,7 +45,12 @@ type Found struct {
 // means, except that it leaves out hidden names, as other readers do. A manifest stands for its export, so
 // that a file which is missing is noticed. Requests to a bucket, also those of the Inputs, end with ctx.
 func Find(ctx context.Context, paths []string) (Found, error) {
-	f := finder{buckets: make(buckets)}
+	return FindVia(ctx, s3.Link{}, paths)
+}
+
+// FindVia is Find with another way to the store than the default.
+func FindVia(ctx context.Context, link s3.Link, paths []string) (Found, error) {
+	f := finder{buckets: newBuckets(link)}
 	var named []Input
 	for _, name := range paths {
 		in, err := f.buckets.locate(ctx, name)
@@ -57,7 +63,11 @@ func Find(ctx context.Context, paths []string) (Found, error) {
 		}
 		named = append(named, matches...)
 	}
-	for _, in := range withExportsWhole(named) {
+	named, err := withExportsWhole(named)
+	if err != nil {
+		return Found{}, err
+	}
+	for _, in := range named {
 		if err := f.addNamed(in); err != nil {
 			return Found{}, err
 		}
@@ -90,7 +100,7 @@ func expand(in Input) ([]Input, error) {
 }
 
 // withExportsWhole replaces each manifest by its export, and all parts of an export by their folder.
-func withExportsWhole(named []Input) (inputs []Input) {
+func withExportsWhole(named []Input) (inputs []Input, err error) {
 	isNamed := make(map[string]bool)
 	for _, in := range named {
 		isNamed[path.Clean(in.Name)] = true
@@ -101,7 +111,9 @@ func withExportsWhole(named []Input) (inputs []Input) {
 		key := path.Clean(folder.Name)
 		_, isKnown := isWhole[key]
 		if base := in.at.base(); !isKnown && (base == FolderManifest || isPart(base)) {
-			isWhole[key] = isNamed[path.Join(key, FolderManifest)] || folder.isExportOf(isNamed)
+			if isWhole[key], err = folder.isExportOf(isNamed); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, in := range named {
@@ -120,7 +132,7 @@ func withExportsWhole(named []Input) (inputs []Input) {
 			}
 		}
 	}
-	return inputs
+	return inputs, nil
 }
 
 // described returns the file whose manifest in is, which may have been packed or unpacked since.
@@ -137,13 +149,16 @@ func (in Input) described() Input {
 	return file
 }
 
-// isExportOf reports whether the folder has a manifest, and no part but those that are named.
-func (in Input) isExportOf(isNamed map[string]bool) bool {
-	if !in.at.child(FolderManifest).exists() {
-		return false
+// isExportOf reports whether the folder's manifest is named, or it has one, and no part but those that are named.
+func (in Input) isExportOf(isNamed map[string]bool) (bool, error) {
+	if isNamed[path.Join(in.Name, FolderManifest)] {
+		return true, nil
+	}
+	if found, err := in.at.child(FolderManifest).look(); !found {
+		return false, err
 	}
 	parts, err := in.Parts()
-	return err == nil && !slices.ContainsFunc(parts, func(part Input) bool { return !isNamed[path.Clean(part.Name)] })
+	return !slices.ContainsFunc(parts, func(part Input) bool { return !isNamed[path.Clean(part.Name)] }), err
 }
 
 // Parts returns the Parquet files of a folder, in order by name.
@@ -239,7 +254,12 @@ func (f *finder) addFolder(folder Input) error {
 	}
 	// An export that has lost its manifest must fail as one, and not go in as a table.
 	first := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return isPart(e.Name()) && !e.IsDir() })
-	isExport := has[FolderManifest] || first >= 0 && isExportedParquet(folder.at.child(entries[first].Name()))
+	isExport := has[FolderManifest]
+	if !isExport && first >= 0 {
+		if isExport, err = isExportedParquet(folder.at.child(entries[first].Name())); err != nil {
+			return err
+		}
+	}
 	if isExport {
 		f.Inputs = append(f.Inputs, folder)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -23,7 +24,12 @@ type place struct {
 }
 
 // buckets holds those that are open, by name, so that their files share credentials and connections.
-type buckets map[string]fs.FS
+type buckets struct {
+	link s3.Link
+	open map[string]fs.FS
+}
+
+func newBuckets(link s3.Link) buckets { return buckets{link, make(map[string]fs.FS)} }
 
 // locate takes a local path or s3://BUCKET/KEY. Requests to a bucket end with ctx.
 func (b buckets) locate(ctx context.Context, name string) (Input, error) {
@@ -35,14 +41,14 @@ func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 	if err != nil {
 		return Input{}, err
 	}
-	if b[at.Bucket] == nil {
-		bucket, err := s3.Open(ctx, at.Bucket, s3.Link{})
+	if b.open[at.Bucket] == nil {
+		bucket, err := s3.Open(ctx, at.Bucket, b.link)
 		if err != nil {
 			return Input{}, err
 		}
-		b[at.Bucket] = bucket.FS(ctx)
+		b.open[at.Bucket] = &listedBucket{FS: bucket.FS(ctx)}
 	}
-	return Input{name, place{b[at.Bucket], path.Clean(at.Key)}}, nil
+	return Input{name, place{b.open[at.Bucket], path.Clean(at.Key)}}, nil
 }
 
 func (p place) isLocal() bool {
@@ -56,6 +62,22 @@ func (p place) isLocal() bool {
 func (p place) exists() bool {
 	_, err := fs.Stat(p.fsys, p.path)
 	return err == nil
+}
+
+// look is exists for a caller that must not take a failure for a no.
+func (p place) look() (found bool, _ error) {
+	_, err := fs.Stat(p.fsys, p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// IsReadFailure reports whether the disk or the store has failed, so that err says nothing about a file's content.
+func IsReadFailure(err error) bool {
+	_, isDisks := errors.AsType[*fs.PathError](err)
+	_, isStores := errors.AsType[*fault.Error](err)
+	return (isDisks || isStores) && !errors.Is(err, fs.ErrNotExist)
 }
 
 // glob returns the paths that match, in order. Unlike fs.Glob, it does not take a folder that cannot

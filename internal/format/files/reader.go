@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
@@ -66,7 +67,7 @@ type Reader struct {
 // Open opens a file or a folder of Parquet files, and its manifest. path is local, or s3://BUCKET/KEY.
 // The Reader's requests to a bucket end with ctx.
 func Open(ctx context.Context, path string) (*Reader, error) {
-	in, err := make(buckets).locate(ctx, path)
+	in, err := newBuckets(s3.Link{}).locate(ctx, path)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,10 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 		return err
 	}
 	var head [len(arrow.FileMagic)]byte
-	n, _ := file.ReadAt(head[:], 0) // a pipe gives nothing, and is read as a stream
+	n, err := file.ReadAt(head[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) && !r.isPipe { // a pipe gives nothing, and is read as a stream
+		return err
+	}
 	switch start := string(head[:n]); {
 	case strings.HasPrefix(start, parquet.Magic):
 		r.openParquet([]place{r.at})
@@ -246,7 +250,12 @@ func (r *Reader) IsPipe() bool { return r.isPipe }
 func (r *Reader) IsFolder() bool { return r.isFolder }
 
 // IsLonePart reports whether the input is one Parquet file of an export, which cannot be verified by itself.
-func (r *Reader) IsLonePart() bool { return r.IsParquet() && !r.Exported() && isExportedParquet(r.at) }
+func (r *Reader) IsLonePart() (bool, error) {
+	if !r.IsParquet() || r.Exported() {
+		return false, nil
+	}
+	return isExportedParquet(r.at)
+}
 
 // IsCSV reports whether the input is in none of the other formats.
 func (r *Reader) IsCSV() bool {

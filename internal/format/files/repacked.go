@@ -27,7 +27,10 @@ func (p place) formerManifest() (_ *Manifest, path string, _ error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if former := (place{p.fsys, name}); former.exists() {
+		former := place{p.fsys, name}
+		if found, err := former.look(); err != nil {
+			return nil, "", err
+		} else if found {
 			if same, err := sameContent(p, former); err != nil {
 				return nil, "", fmt.Errorf("comparing it with %s, whose manifest may be its own: %w", name, err)
 			} else if !same {

@@ -64,13 +64,15 @@ func openParquetTable(at place) (*parquet.Table, io.Closer, error) {
 }
 
 // isExportedParquet reports whether a file is sound Parquet that an export wrote.
-func isExportedParquet(at place) bool {
+func isExportedParquet(at place) (bool, error) {
 	t, file, err := openParquetTable(at)
-	if err != nil {
-		return false
+	if IsReadFailure(err) {
+		return false, err
+	} else if err != nil {
+		return false, nil
 	}
 	defer file.Close()
-	return t.Exported()
+	return t.Exported(), nil
 }
 
 // csvRuns reads a CSV export in the order of its rows.

@@ -3,6 +3,7 @@ package ndjson
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,7 +61,8 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 			continue
 		}
 		if err := r.parse(r.lines.Bytes()); err != nil {
-			return nil, chunk.Samples{}, fmt.Errorf("line %d: %w", r.number, err)
+			// A failed read leaves half a line.
+			return nil, chunk.Samples{}, fmt.Errorf("line %d: %w", r.number, cmp.Or(r.lines.Err(), err))
 		}
 		if r.trailer == nil {
 			return r.line.Metric, r.samples, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -47,7 +48,7 @@ func (j *job) findFiles(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	found, err := files.Find(ctx, paths)
+	found, err := files.FindVia(ctx, s3.Link{Patience: j.RetryFor}, paths)
 	for _, note := range found.PassedOver {
 		j.Note(note)
 	}
@@ -82,7 +83,9 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 		return err
 	}
 	in.unread, in.isPipe, in.isFolder = r, r.IsPipe(), r.IsFolder()
-	if !j.Unchecked && r.IsLonePart() {
+	if isLone, err := r.IsLonePart(); err != nil {
+		return err
+	} else if isLone && !j.Unchecked {
 		j.notes.add(r.Name, "it is one file of an export, so the import counts as partial; "+
 			"name the export's folder to verify the whole, or give --unchecked")
 		j.report.Partial = true

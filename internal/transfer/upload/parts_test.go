@@ -118,3 +118,12 @@ func TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFileOfAnExportIsPartial(t *testing.T) {
+	part := inFile(t, soundFiles(t)["export-parquet/part-00-00000.parquet"])
+	for _, part.Unchecked = range []bool{false, true} {
+		if got, report := delivered(t, part); got[0] == '!' || report.Partial == part.Unchecked {
+			t.Errorf("with --unchecked=%v, it gives %s, and partial is %v", part.Unchecked, got, report.Partial)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -44,6 +45,8 @@ type Config struct {
 	Replace bool
 	// Requests is how many may be under way at once.
 	Requests int
+	// RetryFor is how long a request to a bucket that keeps failing is tried. Zero means the default.
+	RetryFor time.Duration
 	// Unchecked imports an export without comparing it with its trailer.
 	Unchecked bool
 	// AllowPartial accepts an export that lacks some shards, and a split job that lacks some parts.
@@ -198,7 +201,7 @@ func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) er
 		visitErr = visit(key, samples)
 		return visitErr
 	})
-	if err != nil && visitErr == nil && ctx.Err() == nil {
+	if err != nil && visitErr == nil && ctx.Err() == nil && !files.IsReadFailure(err) {
 		return fmt.Errorf("%w (if it was changed on purpose, or another program wrote it, "+
 			"import it with --unchecked)", err)
 	} else if err != nil {
