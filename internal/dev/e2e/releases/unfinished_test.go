@@ -134,7 +134,8 @@ func TestUnfinishedExportsGoOnWhereTheyStopped(t *testing.T) {
 			requireHolds(finishedObjects)
 			outputs = append(outputs, unfinishedObjects)
 		}
-		onlyTheRest := proxy(t, c, func(isFirstLane bool) bool { return !isFirstLane })
+		// The first release did not note when a job began, so nobody can tell whether its range had ended. It starts again.
+		onlyTheRest := proxy(t, c, func(isFirstLane bool) bool { return !isFirstLane || r == first })
 		for _, out := range outputs {
 			flags := []string{"--resume"}
 			if filepath.Ext(out) == ".native" && !r.isSince(third) {
