@@ -137,6 +137,9 @@ func (m *Migration) resume(ctx context.Context) error {
 	if errors.Is(err, store.ErrCorrupt) { // it is made again
 		err = m.unstage()
 	}
+	if err == nil && m.fresh == nil {
+		err = m.awaitRoom(ctx)
+	}
 	if err != nil {
 		return err
 	}

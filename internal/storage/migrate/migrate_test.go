@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -242,6 +243,53 @@ func TestAStagedStoreThatLacksASourceIsMadeAgain(t *testing.T) {
 		}
 		if !contents(t, all).equal(contents(t, whole)) {
 			t.Error("the shard lacks what only the other two disks had")
+		}
+	})
+}
+
+// A tightDisk has so many bytes free.
+type tightDisk struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (d tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free.Load()}, nil
+}
+
+func TestAConversionWaitsForRoomToSortItsLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, handlers := oneShard(), new(sync.Map)
+		node, fs := cluster.Replicas(0)[0], tightDisk{unpack(t)[0], new(atomic.Uint64)}
+		node.DataDir = "/" + node.Name
+		network := endpoint{node, handlers}
+		m, err := Begin(Config{
+			Topology: cluster, Self: node, Network: network, Log: slog.New(slog.DiscardHandler), FS: fs, Memory: 384 << 10,
+		})
+		must(t, err)
+		layers, err := m.old.Layers("/elsewhere", m.sortMemory())
+		must(t, err)
+		newUnion(layers, newest).Close()
+		names, err := fs.List("/elsewhere")
+		must(t, err)
+		need := m.old.StoredBytes()
+		for _, name := range names {
+			info, err := fs.Stat("/elsewhere/" + name)
+			must(t, err)
+			need += info.Size()
+		}
+
+		fs.free.Store(uint64(need - 1))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = m.Run(ctx) }() // its peers never come
+		for _, hasRoom := range []bool{false, true} {
+			time.Sleep(time.Minute)
+			_, err := network.Call(ctx, node, reportCall, []byte("{}"))
+			if waits := strings.Contains(m.Status(), "waits for free space"); waits == hasRoom || (err == nil) != hasRoom {
+				t.Errorf("with %d of %d bytes free, it says %q, and reports %v", fs.free.Load(), need, m.Status(), err)
+			}
+			fs.free.Add(1)
 		}
 	})
 }

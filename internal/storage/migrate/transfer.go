@@ -195,7 +195,7 @@ func (m *Migration) openOld() (stream.Source, error) {
 	if m.old == nil || m.report.Load().Old == nil {
 		return nil, errGone
 	}
-	layers, err := m.old.Layers(m.folder.path(scratchDir), m.cfg.Memory/4)
+	layers, err := m.old.Layers(m.folder.path(scratchDir), m.sortMemory())
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,10 @@ type sorter struct {
 	fs     vfs.FS
 	dir    string
 	memory int64
-	paths  []string
+	// isDry has it count its bytes, and write no file.
+	isDry bool
+	paths []string
+	bytes int64
 
 	runs    []run
 	samples []sample // in the order of the logs
@@ -51,15 +54,27 @@ func (s *Store) sortLogs(dir string, memory int64) (paths []string, _ error) {
 		return nil, err
 	}
 	sorter := sorter{fs: s.fs, dir: dir, memory: memory, paths: []string{}}
-	for _, number := range s.manifest.Logs {
-		if err := sorter.addLog(s.path(number, "log")); err != nil {
-			return nil, err
-		}
-	}
-	if err := sorter.flush(); err != nil {
+	if err := s.feed(&sorter); err != nil {
 		return nil, err
 	}
 	return sorter.paths, nil
+}
+
+// SortedBytes returns the disk space that Layers takes with so much memory. Each file repeats the keys of its series,
+// so no factor gives that: a log of 100,000 series took from 0.6 to 8.5 times its size. This sorts the logs to find out.
+func (s *Store) SortedBytes(memory int64) (int64, error) {
+	sorter := sorter{fs: s.fs, memory: memory, isDry: true}
+	err := s.feed(&sorter)
+	return sorter.bytes, err
+}
+
+func (s *Store) feed(sorter *sorter) error {
+	for _, number := range s.manifest.Logs {
+		if err := sorter.addLog(s.path(number, "log")); err != nil {
+			return err
+		}
+	}
+	return sorter.flush()
 }
 
 // addLog reads a log once for each window of its keys, since the node that wrote it may have had more memory.
@@ -89,17 +104,24 @@ func (s *sorter) add(key series.Key, samples chunk.Samples) error {
 	return s.flush()
 }
 
-// flush writes the next file. Each piece in it follows its uint32 size, and is sealed with a checksum.
+// flush writes the next file.
 func (s *sorter) flush() error {
-	if len(s.runs) == 0 {
-		return nil
+	if len(s.runs) == 0 || s.isDry {
+		return s.drain(io.Discard)
 	}
 	path := s.fs.PathJoin(s.dir, fmt.Sprint(len(s.paths)))
 	file, err := disk.Create(s.fs, path)
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(file, 64<<10)
+	s.paths = append(s.paths, path)
+	// Without the sync, the dirty pages of many small files would add up.
+	return disk.WriteError(errors.Join(s.drain(file), file.SyncData(), file.Close()))
+}
+
+// drain writes what s holds. Each piece follows its uint32 size, and is sealed with a checksum.
+func (s *sorter) drain(to io.Writer) error {
+	out := bufio.NewWriterSize(to, 64<<10)
 	var encoder chunk.Encoder
 	var encoded, record []byte
 	s.eachSeries(func(key series.Key, samples chunk.Samples) {
@@ -108,15 +130,16 @@ func (s *sorter) flush() error {
 			piece, samples = samples.Cut()
 			encoded = encoder.Append(encoded[:0], piece)
 			record = disk.Seal(stream.AppendPiece(record[:0], key, piece.Summarize(), encoded))
+			size := le.AppendUint32(out.AvailableBuffer(), uint32(len(record)))
+			s.bytes += int64(len(size) + len(record))
 			// Flush reports any error.
-			_, _ = out.Write(le.AppendUint32(out.AvailableBuffer(), uint32(len(record))))
+			_, _ = out.Write(size)
 			_, _ = out.Write(record)
 		}
 	})
 	clear(s.runs)
-	s.paths, s.runs, s.samples = append(s.paths, path), s.runs[:0], s.samples[:0]
-	// Without the sync, the dirty pages of many small files would add up.
-	return disk.WriteError(errors.Join(out.Flush(), file.SyncData(), file.Close()))
+	s.runs, s.samples = s.runs[:0], s.samples[:0]
+	return out.Flush()
 }
 
 // eachSeries yields the series in order. Of several values for one time, the last wins.

@@ -1,5 +1,16 @@
 // Package legacy reads a store of format version 1, and never changes it.
-// docs/upgrading.md describes the format.
+//
+// The store is the folder data_dir/store. Integers are little-endian unless noted, and checksums are CRC-32C.
+// Chunks are of version 1, and the pages of trees are as they are today.
+//
+//   - MANIFEST has "sluice store\n", the uint32 version, JSON and a checksum. It lists the segments and logs,
+//     oldest first. Where two of those hold a sample, the later wins.
+//   - NNNNNNNN.segment has chunks, and a tree whose root the manifest locates. A key of the tree is a series' key, 0x00,
+//     and the entry's last time in 8 bytes, or 0xFF in the series' last entry. Its value is a byte of flags, and 42
+//     bytes for each of up to 32 chunks: times, count, sums, place and checksum.
+//   - NNNNNNNN.log has the uint64 length that is known to be synced, and its checksum. Then come records: a uint32 size,
+//     a checksum XOR the record's offset, and changes. A change is the uvarint 4 × series number + flags, the key's
+//     length and the key if the series is new, and a run of samples.
 package legacy
 
 import (
@@ -123,6 +134,19 @@ func (s *Store) readManifest() error {
 		return fmt.Errorf("the replica's record in %s is unreadable: %q", s.dir, s.manifest.Meta)
 	}
 	return nil
+}
+
+// StoredBytes returns the size of the store's segments and logs.
+func (s *Store) StoredBytes() (total int64) {
+	for _, record := range s.manifest.Segments {
+		total += record.Info.Size
+	}
+	for _, number := range s.manifest.Logs {
+		if info, err := s.fs.Stat(s.path(number, "log")); err == nil { // reading it will tell of a failure
+			total += info.Size()
+		}
+	}
+	return total
 }
 
 // Close unlocks the store.
