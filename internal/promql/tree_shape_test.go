@@ -95,7 +95,7 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 }
 
 func TestThePassesOfNestedJoinsDoNotMultiply(t *testing.T) {
-	knownbug.Expect(t, "three joins read their input", func(t *testing.T) {
+	knownbug.Expect(t, "three joins read their input 4609 times, and one join 73 times", func(t *testing.T) {
 		readsOf := func(joins int) (reads int) {
 			small := newTree(meters(60, 1, func(meter int) float64 { return float64(meter) }), 1)
 			small.tableBytes, small.onOpen = 2500, func() { reads++ } // for about 8 passes

@@ -242,7 +242,7 @@ func TestASmallQuerysOperatorsFindMemoryOnFullServers(t *testing.T) {
 }
 
 func TestASmallQueryWithManySelectorsPassesAFullServer(t *testing.T) {
-	knownbug.Expect(t, "a small query is refused", func(t *testing.T) {
+	knownbug.Expect(t, "a small query is refused: the request needs", func(t *testing.T) {
 		s := plain(2000, 12, 4, 1)
 		s.ledgers = map[string]int64{"root-0": flow.Capacity(64 << 20)}
 		inBubble(t, s, func(c *cluster) {
@@ -258,7 +258,7 @@ func TestASmallQueryWithManySelectorsPassesAFullServer(t *testing.T) {
 }
 
 func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
-	knownbug.Expect(t, "of the leaf's ledger", func(t *testing.T) {
+	knownbug.Expect(t, "one query has pinned up to 80% of the leaf's ledger", func(t *testing.T) {
 		inBubble(t, smallLeaf(), func(c *cluster) {
 			opened, err := c.process("root-0").engine.Open(c.t.Context(), sumOf(4), query.Client{})
 			if err != nil {
@@ -267,15 +267,18 @@ func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
 			defer opened.Close()
 			time.Sleep(time.Second)
 			ledger := c.process("leaf-0").ledger
-			if held := ledger.Limit(flow.Pinned) - ledger.Free(flow.Pinned); held > ledger.Limit(flow.Pinned)/2 {
-				c.t.Errorf("one query has pinned %d%% of the leaf's ledger", 100*held/smallLeaf().ledgers["leaf-0"])
+			held := ledger.Limit(flow.Pinned) - ledger.Free(flow.Pinned)
+			if percent := 100 * held / smallLeaf().ledgers["leaf-0"]; percent > 80 {
+				c.t.Errorf("one query has pinned more than is known: %d%%", percent)
+			} else if held > ledger.Limit(flow.Pinned)/2 {
+				c.t.Errorf("one query has pinned up to 80%% of the leaf's ledger: %d%%", percent)
 			}
 		})
 	})
 }
 
 func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
-	knownbug.Expect(t, "it is told to retry", func(t *testing.T) {
+	knownbug.Expect(t, "it is told to retry: leaf-0: 3 of the query's selectors need", func(t *testing.T) {
 		inBubble(t, smallLeaf(), func(c *cluster) {
 			c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Pinned)*2/3)
 			if _, err := c.read(c.t.Context(), sumOf(12), nil); fault.Is(err, fault.MemoryBudget) && !fault.From(err).NeverFits() {

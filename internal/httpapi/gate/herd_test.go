@@ -106,7 +106,7 @@ func writeAfterHerd(t *testing.T, bytes int64) {
 func TestWritersConnectionsLeaveRoomForAWriteOnAFullServer(t *testing.T) { writeAfterHerd(t, 2<<20) }
 
 func TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer(t *testing.T) {
-	knownbug.Expect(t, "no room for a write", func(t *testing.T) { writeAfterHerd(t, 4<<20) })
+	knownbug.Expect(t, "no room for a write: the request needs 4194304 bytes", func(t *testing.T) { writeAfterHerd(t, 4<<20) })
 }
 
 func TestWritersFromALongBacklogDoNotWaitAgain(t *testing.T) {

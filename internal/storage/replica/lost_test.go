@@ -63,7 +63,7 @@ func TestAWriteThatRepeatsLostSamplesFailsAlone(t *testing.T) {
 }
 
 func TestAWriteThatIsFirstToMeetLostSamplesFailsAlone(t *testing.T) {
-	knownbug.Expect(t, "another series cannot be written", func(t *testing.T) {
+	knownbug.Expect(t, "another series cannot be written: shard 0: no two replicas have saved the write", func(t *testing.T) {
 		inShard(t, options{}, func(s *shard) {
 			s.repeatLostSamples()
 			time.Sleep(10 * time.Minute)

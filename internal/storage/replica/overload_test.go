@@ -134,7 +134,7 @@ func TestTheOnsetOfAnOverloadLeavesNoSenderWithoutAnAnswer(t *testing.T) {
 
 // Cheap calls have raised the first server's share to its limit, so its first costly call takes all the backlog.
 func TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther(t *testing.T) {
-	knownbug.Expect(t, "of the other server's writes fail", func(t *testing.T) {
+	knownbug.Expect(t, "of the other server's writes fail, until the overload has passed", func(t *testing.T) {
 		inShard(t, options{}, func(s *shard) {
 			day := s.costlyDay()
 			for i := range int64(20) {
@@ -153,8 +153,13 @@ func TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther(t *testing.T) {
 					}
 				})
 			}
-			if senders.Wait(); failed.Load() > 0 {
-				s.t.Errorf("%d of the other server's writes fail", failed.Load())
+			senders.Wait()
+			s.await("writable after the overload", func() bool {
+				_, err := s.writers[1].Write(s.t.Context(), []write.Series{x.with(1)})
+				return err == nil
+			})
+			if failed.Load() > 0 {
+				s.t.Errorf("%d of the other server's writes fail, until the overload has passed", failed.Load())
 			}
 		})
 	})

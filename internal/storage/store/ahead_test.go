@@ -78,7 +78,9 @@ func TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp(t *testing.T) {
 }
 
 func TestNoMergeChangesAnUnsealedValueWhoseReplacementWasGivenUp(t *testing.T) {
-	knownbug.Expect(t, "record 1 is", func(t *testing.T) { mendBesideALostReplacement(t, false, true) })
+	const showsTheReplacement = `record 1 is {__name__="metric0",id="meter-0000000",zone="0"} ` +
+		`{Count:1 MinTime:915235320000 MaxTime:915235320000 Sum:4572862057292234068 `
+	knownbug.Expect(t, showsTheReplacement, func(t *testing.T) { mendBesideALostReplacement(t, false, true) })
 }
 
 // damagedReplacements returns a store that has not purged what its damaged segment has replaced, and a sound peer.
@@ -96,7 +98,9 @@ func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
 }
 
 func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
-	knownbug.Expect(t, "record 0 is", func(t *testing.T) {
+	const showsTheReplacedValue = `record 0 is {__name__="metric0",id="meter-0000000",zone="0"} ` +
+		`{Count:288 MinTime:915148800000 MaxTime:915234900000 Sum:14242900229788205460 `
+	knownbug.Expect(t, showsTheReplacedValue, func(t *testing.T) {
 		s, peer, _, m := damagedReplacements(t)
 		must(apply(peer, deletion(peer, `{id="meter-0000000"}`, epoch, epoch)))
 		m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch)
