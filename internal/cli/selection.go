@@ -49,17 +49,19 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 	if req.Lookback, err = parseMillis("lookback", f.lookback); err != nil {
 		return req, err
 	}
-	if err := params.CheckExport(req); err != nil {
-		return req, usagef("--%v", err)
-	}
 	hasDays := false
 	if req.Query != "" {
 		if hasDays, err = promql.UsesZone(req); err != nil {
 			return req, usagef("--query: %v", err)
 		}
 	}
-	err = f.followCalendar(&req, hasDays)
-	return req, err
+	if err := f.followCalendar(&req, hasDays); err != nil {
+		return req, err
+	}
+	if err := params.CheckExport(req); err != nil {
+		return req, usagef("--%v", err)
+	}
+	return req, nil
 }
 
 // followCalendar gives req a Zone if that changes its steps, or the days that its query has.

@@ -64,6 +64,22 @@ func resample(r *rand.Rand, q *wire.Query) {
 		q.Start = q.Start / minute * minute
 		q.End = max(q.End, q.Start)
 	}
+	completeLastStep(q)
+}
+
+// completeLastStep moves the end of a sum or a count, which must have whole steps, to the end of its step.
+func completeLastStep(q *wire.Query) {
+	if q.Agg != "sum" && q.Agg != "count" {
+		return
+	}
+	next := q.Start + ((q.End-q.Start)/q.Step+1)*q.Step
+	if q.Zone != nil {
+		next = q.Start
+		for days := 0; next <= q.End; days += int(q.Step / (24 * hour)) {
+			next = time.UnixMilli(q.Start).In(q.Zone).AddDate(0, 0, days).UnixMilli()
+		}
+	}
+	q.End = next - 1
 }
 
 // exportWhole goes on after failures, on any server, and then fetches the gaps that the trailer names.
@@ -156,6 +172,7 @@ func (c *checker) calendarQuery(ctx context.Context, r *rand.Rand) {
 	if q.Agg == "" {
 		q.LookBack = 15 * minute
 	}
+	completeLastStep(&q)
 	c.export(ctx, "calendar", pick(r, c.servers), q, 0)
 }
 
@@ -175,6 +192,7 @@ func (c *checker) readAll(ctx context.Context, r *rand.Rand) error {
 		q, g := c.written(), c.generated()
 		q.Shard, g.Shard, g.End = &shard, &shard, g.Start
 		q.Step, q.Agg = century, "count"
+		completeLastStep(&q)
 		queries = append(queries, q, g)
 	}
 	for _, q := range queries {

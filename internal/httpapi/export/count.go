@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,14 +66,13 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 		return nil, err
 	}
 	defer form.Release()
-	if err := params.RefuseOthers(form.Values, "match[]", "start", "end", "shard_wait", "cluster"); err != nil {
+	selectors, err := form.Selectors()
+	req := stream.Request{Selectors: selectors}
+	err = cmp.Or(err, form.CheckCluster(s.Topology), form.ReadRange(&req), form.ReadShardWait(&req), form.RefuseUnread())
+	if err := cmp.Or(err, params.CheckExport(req)); err != nil {
 		return nil, err
 	}
-	parsed, err := form.ExportRequest(s.Topology)
-	if err != nil {
-		return nil, err
-	}
-	req := stream.Request{Selectors: selector.Written(parsed.Selectors), Start: parsed.Start, End: parsed.End, ShardWait: parsed.ShardWait}
+	req.Selectors = selector.Written(selectors)
 	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
 	return s.open.Stored(r.Context(), req, who)
 }

@@ -96,7 +96,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		return nil, err
 	}
 	defer form.Release()
-	e.match = fmt.Sprintf("%.200q", form.Values["match[]"][:min(len(form.Values["match[]"]), 4)])
+	e.match = fmt.Sprintf("%.200q", form.All("match[]")[:min(len(form.All("match[]")), 4)])
 
 	if form.Get("query") != "" {
 		e.match = fmt.Sprintf("%.400q", form.Get("query"))
@@ -126,7 +126,8 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if e.req, e.plan, err = form.ExportPlan(e.Topology); err != nil {
 		return nil, err
 	}
-	if err := e.Cancelled.Check(form.Get("continues")); err != nil {
+	form.Allow(native.VersionParameter) // which other formats need not read
+	if err := cmp.Or(e.Cancelled.Check(form.Get("continues")), form.RefuseUnread()); err != nil {
 		return nil, err
 	}
 	who.Plan, who.Continues = e.plan, !e.req.After.IsZero()

@@ -67,8 +67,12 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer form.Release()
+	text := form.Get("job")
+	if err := form.RefuseUnread(); err != nil {
+		return err
+	}
 	var job result.Job
-	switch err := json.Unmarshal([]byte(form.Get("job")), &job); {
+	switch err := json.Unmarshal([]byte(text), &job); {
 	case err != nil:
 		return fault.New(fault.BadRequest, "job: %.200v", err)
 	case !slices.Contains(result.JobOutcomes(), job.Outcome):

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -25,7 +26,7 @@ type Retention struct {
 
 // serveRetention learns the cutoffs from the shards, by a query of all time that selects next to nothing.
 func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
-	if err := params.RefuseOthers(r.URL.Query()); err != nil {
+	if err := params.OfURL(r).RefuseUnread(); err != nil {
 		return err
 	}
 	all := query.CutoffProbe(nil, series.MinTime)
@@ -46,7 +47,7 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 // With skipped_before, it checks the cutoff that an export has followed instead.
 func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
 	followed, err := form.Time("skipped_before", series.MinTime)
-	if err != nil {
+	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return err
 	}
 	reads := []stream.Request{req}

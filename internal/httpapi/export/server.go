@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
@@ -72,6 +73,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 }
 
 // aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
+// serve reads its own, and refuses the others.
 func (s *server) aboutExport(
 	serve func(http.ResponseWriter, *http.Request, *params.Form, stream.Request, *promql.Plan) error,
 ) http.HandlerFunc {
@@ -85,6 +87,7 @@ func (s *server) aboutExport(
 		if err != nil {
 			return err
 		}
+		form.Allow("format", native.VersionParameter, "continues") // the rest of an export's
 		return serve(w, r, form, req, plan)
 	})
 }

@@ -123,17 +123,21 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	form.Release()
-	running, _ := s.striped.Load(form.Get("id"))
+	id, keep, resend := form.Get("id"), form.Get("keep"), form.Get("resend")
+	if err := form.RefuseUnread(); err != nil {
+		return err
+	}
+	running, _ := s.striped.Load(id)
 	n, ok := running.(*nativeExport)
 	if !ok {
 		return errCannotJoin()
 	}
-	if keep, err := strconv.Atoi(form.Get("keep")); err == nil {
+	if keep, err := strconv.Atoi(keep); err == nil {
 		n.stripes.setKeep(keep)
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	if sequence, err := strconv.ParseUint(form.Get("resend"), 10, 64); err == nil {
+	if sequence, err := strconv.ParseUint(resend, 10, 64); err == nil {
 		return n.resend(w, sequence)
 	}
 	return n.serveJoined(w, r)

@@ -55,6 +55,9 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *param
 	if req.Thin > 1 {
 		return fault.New(fault.BadRequest, "a survey chooses its own sample, and takes no thin")
 	}
+	if err := form.RefuseUnread(); err != nil {
+		return err
+	}
 
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
 	account := flow.NewAccount(s.Ledger.Empty(flow.Pinned))

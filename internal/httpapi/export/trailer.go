@@ -25,6 +25,9 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *para
 			return fault.New(fault.BadRequest, "through_time is in Unix milliseconds, and needs through")
 		}
 	}
+	if err := form.RefuseUnread(); err != nil {
+		return err
+	}
 	who := query.Client{
 		Address: r.RemoteAddr, Purpose: "trailer", Plan: plan, Overhead: 4*typicalKeyBytes + decoderBytes,
 		Overrides: new(stream.OverrideSet),

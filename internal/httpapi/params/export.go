@@ -8,7 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -18,21 +21,11 @@ import (
 // MaxShardWait limits shard_wait.
 const MaxShardWait = time.Hour
 
-// ExportRequest reads an export's parameters. Its Shards is empty but not nil
-// if they leave no shard to read.
-func (f *Form) ExportRequest(cluster *topology.Topology) (stream.Request, error) {
-	req, _, err := f.ExportPlan(cluster)
-	return req, err
-}
-
-// ExportPlan is ExportRequest, with the request's plan if it has a step.
+// ExportPlan reads an export's parameters, and compiles its plan if it has a step.
+// The request's Shards is empty but not nil if they leave no shard to read.
 func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan *promql.Plan, err error) {
-	if err := RefuseOthers(f.Values, exportNames...); err != nil {
+	if err := f.CheckCluster(cluster); err != nil {
 		return req, nil, err
-	}
-	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
-		return req, nil,
-			badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
 	}
 	for _, read := range []func(*stream.Request) error{
 		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
@@ -48,17 +41,26 @@ func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan 
 	if req.Selectors, err = f.Selectors(); err != nil {
 		return req, nil, err
 	}
+	digest := f.Get("tz_digest")
 	if err := CheckExport(req); err != nil || req.Step == 0 {
 		return req, nil, err
 	}
 	if plan, err = f.Plan(&req); err != nil {
 		return req, nil, err
 	}
-	if digest := f.Get("tz_digest"); digest != "" && digest != plan.Zone.Digest() {
+	if digest != "" && digest != plan.Zone.Digest() {
 		return req, nil, fault.New(fault.Unavailable,
 			"the export began with other rules for the zone %q than this server's tzdata has; ask another server, or start again", req.Zone)
 	}
 	return req, plan, nil
+}
+
+// CheckCluster fails if the parameter cluster names another.
+func (f *Form) CheckCluster(cluster *topology.Topology) error {
+	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
+		return badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
+	}
+	return nil
 }
 
 // ReadLookback reads lookback_delta into req.
@@ -131,10 +133,39 @@ func CheckExport(req stream.Request) error {
 	case req.Lookback != 0 && req.Agg != "":
 		return badRequest("lookback does not go with agg, which takes the samples of each step and no others")
 	}
-	if err := promql.CheckAgg(string(req.Agg)); err != nil || req.Agg == "" || req.Step != 0 {
+	if err := promql.CheckAgg(string(req.Agg)); err != nil || req.Agg == "" {
 		return err
 	}
-	return badRequest("agg needs a step")
+	if req.Step == 0 {
+		return badRequest("agg needs a step")
+	}
+	return checkWholeSteps(req)
+}
+
+// checkWholeSteps refuses a sum or a count whose last step the range cuts short: that point would look like
+// a fall in the load. The other aggregations do not grow with their step, and no sample lies beyond all time.
+func checkWholeSteps(req stream.Request) error {
+	if req.Agg != "sum" && req.Agg != "count" || req.End == series.MaxTime {
+		return nil
+	}
+	zone, err := calendar.Load(req.Zone, req.ZoneRules)
+	if err != nil {
+		return badRequest("tz: %.100v; names look like Europe/Oslo", err)
+	}
+	ticks := calendar.NewTicks(req.Start, req.Step, zone)
+	steps := ticks.Through(req.End)
+	last, next := ticks.Time(steps-1), ticks.Time(steps)
+	if req.End == next-1 {
+		return nil
+	}
+	endBefore := func(t int64) string { return time.UnixMilli(t - 1).UTC().Format(time.RFC3339Nano) }
+	ends := endBefore(next)
+	if steps > 1 {
+		ends = endBefore(last) + " or " + ends
+	}
+	span := func(millis int64) model.Duration { return model.Duration(time.Duration(millis) * time.Millisecond) }
+	return badRequest("agg %s needs a range of whole steps, and the last would have only %v of its %v; "+
+		"choose a step that divides the range, or set --end (end) to %s", req.Agg, span(req.End+1-last), span(next-last), ends)
 }
 
 func (f *Form) readKeyRange(req *stream.Request) (err error) {
@@ -197,6 +228,11 @@ func (f *Form) readMissingShards(req *stream.Request) (err error) {
 			return badRequest("allow_partial is %.64q, and not true or false", text)
 		}
 	}
+	return f.ReadShardWait(req)
+}
+
+// ReadShardWait reads shard_wait into req.
+func (f *Form) ReadShardWait(req *stream.Request) (err error) {
 	req.ShardWait, err = f.Duration("shard_wait", stream.DefaultShardWait)
 	if req.ShardWait > MaxShardWait {
 		return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
@@ -225,7 +261,7 @@ func (f *Form) shardsToRead(cluster *topology.Topology) ([]int, error) {
 // shardList reads a parameter that may repeat and may hold commas.
 func (f *Form) shardList(name string, total int) ([]int, error) {
 	var shards []int
-	for _, list := range f.Values[name] {
+	for _, list := range f.All(name) {
 		for text := range strings.SplitSeq(list, ",") {
 			shard, err := strconv.Atoi(strings.TrimSpace(text))
 			if err != nil || shard < 0 || shard >= total {

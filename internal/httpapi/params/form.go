@@ -34,7 +34,10 @@ const (
 
 // A Form is a request's parameters, with the memory that reading them takes.
 type Form struct {
-	url.Values
+	values url.Values
+	// declared has the names that the endpoint has read, and whether each may repeat.
+	declared map[string]bool
+
 	ctx    context.Context // of the request
 	ledger *flow.Ledger
 	memory *flow.Reservation
@@ -102,7 +105,7 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
 	r.Body = http.MaxBytesReader(w, r.Body, body)
-	if f.Values, err = readValues(r, f.reserveEntries); err != nil {
+	if f.values, err = readValues(r, f.reserveEntries); err != nil {
 		f.Release()
 		if _, ok := errors.AsType[*fault.Error](err); ok {
 			return nil, err
@@ -122,7 +125,7 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 
 // FromValues is Read for parameters that came in a call from another node.
 func FromValues(ctx context.Context, values url.Values, ledger *flow.Ledger) (f *Form, err error) {
-	f = &Form{Values: values, ctx: ctx, ledger: ledger}
+	f = &Form{values: values, ctx: ctx, ledger: ledger}
 	f.memory, err = f.reserve(formCopies * int64(len(values.Encode())))
 	return f, err
 }
@@ -131,8 +134,8 @@ func FromValues(ctx context.Context, values url.Values, ledger *flow.Ledger) (f 
 // left out, a newcomer that differed only there would take a refused request's place.
 func (f *Form) content(path string) []string {
 	content := []string{path}
-	for _, name := range slices.Sorted(maps.Keys(f.Values)) {
-		content = append(append(content, name), f.Values[name]...)
+	for _, name := range slices.Sorted(maps.Keys(f.values)) {
+		content = append(append(content, name), f.values[name]...)
 	}
 	return content
 }
@@ -145,12 +148,12 @@ func (f *Form) Release() { f.memory.Release() }
 
 // Selectors parses the match[] parameters, of which there may be none.
 func (f *Form) Selectors() ([]selector.Selector, error) {
-	memory, err := f.reserveParser(f.Values["match[]"], lexed.checkAsSelectors)
+	memory, err := f.reserveParser(f.All("match[]"), lexed.checkAsSelectors)
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Release()
-	return selector.Parse(f.Values["match[]"]...)
+	return selector.Parse(f.All("match[]")...)
 }
 
 // Plan compiles a request with a Query or a Step, and sets req.Selectors to those that it reads.

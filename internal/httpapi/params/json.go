@@ -27,8 +27,11 @@ func ReserveJSON(ctx context.Context, ledger *flow.Ledger, message []byte) (*flo
 	return reserve(ctx, ledger, int64(jsonCopies*len(message)+elementBytes*elements))
 }
 
-// ReadJSON decodes r's body, which may have no unknown field. The caller releases the reservation.
+// ReadJSON decodes r's body, which may have no unknown field, nor its URL a parameter. The caller releases the reservation.
 func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into any) (*flow.Reservation, error) {
+	if err := OfURL(r).RefuseUnread(); err != nil {
+		return nil, err
+	}
 	size := r.ContentLength
 	if size < 0 || size > MaxFormBytes {
 		size = MaxFormBytes

@@ -92,7 +92,7 @@ func TestWhatUsersBringFitsTheSmallestServer(t *testing.T) {
 		`kw{meter=~"` + numbered("meter-000#|", 10_000) + `x"}`, `kw{meter=~"(` + numbered(`grid\\.000#|`, 10_000) + `x)"}`,
 		`kw{customer=~"(?i)` + numbered(".*customer #.*|", 500) + `x"}`,
 	} {
-		f := &Form{Values: url.Values{"match[]": {text}}, ctx: t.Context(), ledger: flow.NewLedger(flow.Capacity(64 << 20))}
+		f := &Form{values: url.Values{"match[]": {text}}, ctx: t.Context(), ledger: flow.NewLedger(flow.Capacity(64 << 20))}
 		if _, err := f.Selectors(); err != nil {
 			t.Errorf("%.40s: %v", text, err)
 		}
@@ -114,7 +114,7 @@ func TestReadingParametersTakesWhatWasReserved(t *testing.T) {
 		var err error
 		got := allocated(func() {
 			if f, err = Read(httptest.NewRecorder(), r, flow.NewLedger(2<<30)); err == nil {
-				err = RefuseOthers(f.Values)
+				err = f.RefuseMisplaced()
 			}
 		})
 		if err != nil {

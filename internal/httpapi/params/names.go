@@ -2,37 +2,77 @@ package params
 
 import (
 	"maps"
-	"net/url"
+	"net/http"
 	"slices"
 	"strings"
 )
 
-var (
-	exportNames = []string{
-		"match[]", "query", "start", "end", "step", "agg", "lookback_delta", "tz", "format", "native_version",
-		"allow_partial", "shard_wait", "shards", "skip_shards", "after", "after_time", "through", "continues", "cluster",
-		"thin", "tz_rules", "tz_digest", "cutoff",
-	}
-	// knownNames mean something to some endpoint, or as a flag of the command line.
-	knownNames = append([]string{"time", "timeout", "limit", "match", "lookback", "day", "dry_run"}, exportNames...)
-	// repeatedNames may have several values. Grafana adds a data source's timeout to that of each query.
-	repeatedNames = []string{"match[]", "shards", "skip_shards", "timeout"}
-)
+// An endpoint declares a parameter by reading it. Once it has read them all, and before
+// it does any work, it refuses the rest: its answer would not be what their sender meant.
 
-// RefuseOthers fails if values has a parameter that means something in Sluice, but is not among those that an
-// endpoint takes, or two values where it takes one. The answer would not be what its sender meant.
-// Other parameters pass, since clients send some that are meant for other servers and for proxies.
-func RefuseOthers(values url.Values, takes ...string) error {
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		differs := func(value string) bool { return value != values.Get(name) }
-		switch {
-		case !slices.Contains(knownNames, name):
-		case len(takes) == 0:
-			return badRequest("this endpoint takes no parameters, and would ignore %s", name)
-		case !slices.Contains(takes, name):
-			return badRequest("this endpoint would ignore %s; it takes %s", name, strings.Join(takes, ", "))
-		case !slices.Contains(repeatedNames, name) && slices.ContainsFunc(values[name], differs):
+// OfURL is Read for an endpoint whose body, if it has one, holds no parameters. The Form needs no release.
+func OfURL(r *http.Request) *Form { return &Form{values: r.URL.Query(), ctx: r.Context()} }
+
+// Get returns a parameter that may have one value, or "".
+func (f *Form) Get(name string) string {
+	f.declare(name, false)
+	return f.values.Get(name)
+}
+
+// All returns a parameter that may repeat.
+func (f *Form) All(name string) []string {
+	f.declare(name, true)
+	return f.values[name]
+}
+
+// IsEmpty reports whether a parameter is given without a value.
+func (f *Form) IsEmpty(name string) bool {
+	f.declare(name, false)
+	return slices.Contains(f.values[name], "")
+}
+
+// Allow lets parameters pass that cannot change the answer.
+func (f *Form) Allow(names ...string) {
+	for _, name := range names {
+		f.declare(name, true)
+	}
+}
+
+func (f *Form) declare(name string, mayRepeat bool) {
+	if f.declared == nil {
+		f.declared = make(map[string]bool)
+	}
+	f.declared[name] = f.declared[name] || mayRepeat
+}
+
+// RefuseUnread fails if f has a parameter that has not been read, or two values where one was.
+func (f *Form) RefuseUnread() error { return f.refuse(func(string) bool { return true }) }
+
+// misplaceable names mean something to some endpoint, or as a flag of the command line.
+var misplaceable = []string{
+	"match[]", "query", "time", "start", "end", "step", "agg", "lookback_delta", "tz", "timeout", "limit",
+	"format", "native_version", "allow_partial", "shard_wait", "shards", "skip_shards", "after", "after_time", "through",
+	"continues", "cluster", "thin", "tz_rules", "tz_digest", "cutoff", "match", "lookback", "day", "dry_run",
+}
+
+// RefuseMisplaced is RefuseUnread for the endpoints of Prometheus's API. It lets the parameters
+// pass that mean nothing in Sluice, since their clients send some for other servers and for proxies.
+func (f *Form) RefuseMisplaced() error {
+	return f.refuse(func(name string) bool { return slices.Contains(misplaceable, name) })
+}
+
+func (f *Form) refuse(matters func(unread string) bool) error {
+	for _, name := range slices.Sorted(maps.Keys(f.values)) {
+		differs := func(value string) bool { return value != f.values.Get(name) }
+		switch mayRepeat, isRead := f.declared[name]; {
+		case isRead && !mayRepeat && slices.ContainsFunc(f.values[name], differs):
 			return badRequest("%s is given more than once, with different values", name)
+		case isRead || !matters(name):
+		case len(f.declared) == 0:
+			return badRequest("this endpoint takes no parameters, and would ignore %.64s", name)
+		default:
+			return badRequest("this endpoint would ignore %.64s; it takes %s",
+				name, strings.Join(slices.Sorted(maps.Keys(f.declared)), ", "))
 		}
 	}
 	return nil

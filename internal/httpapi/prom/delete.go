@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -39,23 +40,17 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer form.Release()
-	for name := range form.Values {
-		if name != "match[]" && name != "start" && name != "end" { // a misspelt bound would mean all time
-			return fault.New(fault.BadRequest, "unknown parameter %.64q; a deletion takes match[], start and end", name)
-		}
-		if slices.Contains(form.Values[name], "") { // so would a shell's variable that is not set
+	for _, name := range []string{"match[]", "start", "end"} {
+		if form.IsEmpty(name) { // as from a shell's variable that is not set, which would mean all time
 			return fault.New(fault.BadRequest, "%s is empty; to leave the range open on a side, leave its bound out", name)
 		}
 	}
-	if err := params.RefuseOthers(form.Values, "match[]", "start", "end"); err != nil {
-		return err
-	}
-	if size := len(strings.Join(form.Values["match[]"], "")); size > maxDeletionBytes {
+	if size := len(strings.Join(form.All("match[]"), "")); size > maxDeletionBytes {
 		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
 			size, maxDeletionBytes)
 	}
 	req, err := s.listRequest(form, stream.Keys, "")
-	if err != nil || req.Start > req.End {
+	if err := cmp.Or(err, form.RefuseUnread()); err != nil || req.Start > req.End { // so would a misspelt bound
 		return err
 	}
 	for _, m := range slices.Concat(req.Selectors...) {
@@ -65,6 +60,6 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 	}
 	err = s.delete(r.Context(), wire.Deletion{Selectors: req.Selectors, Start: req.Start, End: req.End})
 	s.log.Warn("an operator deletes samples", "client", r.RemoteAddr,
-		"selectors", form.Values["match[]"], "start", req.Start, "end", req.End, "error", err)
+		"selectors", form.All("match[]"), "start", req.Start, "end", req.End, "error", err)
 	return err
 }

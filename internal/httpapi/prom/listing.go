@@ -56,11 +56,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 		return err
 	}
 	defer form.Release()
-	// Grafana adds a data source's parameters to every call. The last two cannot change a list.
-	err = params.RefuseOthers(form.Values, "match[]", "start", "end", "limit", "timeout", "lookback_delta", "tz")
-	if err != nil {
-		return err
-	}
+	form.Allow("lookback_delta", "tz") // Grafana adds a data source's parameters to every call
 	ctx, cancel, err := withTimeout(r.Context(), form, 0)
 	if err != nil {
 		return err
@@ -73,8 +69,8 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if l.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	if req.Start > req.End {
-		return nil
+	if err := form.RefuseMisplaced(); err != nil || req.Start > req.End {
+		return err
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()}
 	result, err := s.open(ctx, req, who)

@@ -1,7 +1,6 @@
 package prom
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -59,6 +58,9 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 		return err
 	}
 	defer cancel()
+	if err := form.RefuseMisplaced(); err != nil {
+		return err
+	}
 	plan, err := form.Plan(&req)
 	if err != nil {
 		return err
@@ -84,16 +86,12 @@ func queryRequest(form *params.Form, isRange bool) (req stream.Request, err erro
 	if req.Query == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}
-	// vmalert sends a step with each instant query, whose one point it cannot change.
-	takes := []string{"query", "time", "timeout", "limit", "lookback_delta", "step", "tz"}
-	if isRange {
-		takes = []string{"query", "start", "end", "step", "timeout", "limit", "lookback_delta", "tz"}
-	}
-	if err := cmp.Or(params.RefuseOthers(form.Values, takes...), form.ReadLookback(&req)); err != nil {
+	if err := form.ReadLookback(&req); err != nil {
 		return req, err
 	}
 	req.Zone = form.Get("tz")
 	if !isRange {
+		form.Allow("step") // which vmalert sends with each instant query
 		req.Start, err = form.Time("time", time.Now().UnixMilli())
 		req.End = req.Start
 		return req, err

@@ -29,6 +29,7 @@ var errTimeout = fault.New(fault.Unavailable,
 func withTimeout(
 	ctx context.Context, form *params.Form, otherwise time.Duration,
 ) (context.Context, context.CancelFunc, error) {
+	form.Allow("timeout") // Grafana adds a data source's to that of each query, and the first counts
 	timeout, err := form.Duration("timeout", otherwise)
 	if err != nil || timeout == 0 {
 		return ctx, func() {}, err

@@ -34,7 +34,7 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Writer) error {
-	if err := params.RefuseOthers(reader.request.URL.Query()); err != nil {
+	if err := params.OfURL(reader.request).RefuseMisplaced(); err != nil {
 		return err
 	}
 	// The reader sets the pace from here on, so the memory is not of the short-lived class.

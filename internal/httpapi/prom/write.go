@@ -126,7 +126,11 @@ func writeStatus(err error) int {
 
 func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error {
 	ctx := reader.request.Context()
-	if err := params.RefuseOthers(reader.request.URL.Query()); err != nil {
+	refuse := (*params.Form).RefuseMisplaced
+	if reader.request.URL.Path == writeproto.ReplacePath { // which is Sluice's own
+		refuse = (*params.Form).RefuseUnread
+	}
+	if err := refuse(params.OfURL(reader.request)); err != nil {
 		return err
 	}
 	version, err := writeproto.VersionOf(reader.request.Header.Get("Content-Type"))

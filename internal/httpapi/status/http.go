@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
@@ -55,8 +56,14 @@ func servePage(w http.ResponseWriter, r *http.Request, file string) {
 }
 
 func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
+	form := params.OfURL(r)
+	checks := form.Get(CheckParameter) == "true"
+	if err := form.RefuseUnread(); err != nil {
+		respond.Error(w, err)
+		return
+	}
 	s.serveGathered(w, r, func() any {
-		if r.URL.Query().Get(CheckParameter) == "true" {
+		if checks {
 			return s.check(r.Context())
 		}
 		return s.Gather(r.Context())
@@ -65,6 +72,10 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 
 // serveLineage sends heartbeats, so that an export can tell a wait for silent nodes from a frozen server.
 func (s *Service) serveLineage(w http.ResponseWriter, r *http.Request) {
+	if err := params.OfURL(r).RefuseUnread(); err != nil {
+		respond.Error(w, err)
+		return
+	}
 	err := export.AnswerJSON(w, r, func() (lineage any, err error) {
 		err = s.inTurn(r.Context(), func() { lineage = s.Lineage(r.Context()) })
 		return lineage, err
@@ -95,7 +106,12 @@ func (s *Service) inTurn(ctx context.Context, gather func()) error {
 }
 
 func (s *Service) serveCancel(w http.ResponseWriter, r *http.Request) {
-	id := r.URL.Query().Get("id")
+	form := params.OfURL(r)
+	id := form.Get("id")
+	if err := form.RefuseUnread(); err != nil {
+		respond.Error(w, err)
+		return
+	}
 	if id == "" {
 		respond.Error(w, fault.New(fault.BadRequest, "the URL needs the parameter id"))
 		return

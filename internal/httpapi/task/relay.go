@@ -86,7 +86,8 @@ func (s *server) serve(heartbeats time.Duration,
 			return err
 		}
 		defer form.Release()
-		if err := params.RefuseOthers(form.Values); err != nil {
+		worker, message := form.Get(task.ServerField), form.Get(task.MessageField)
+		if err := form.RefuseUnread(); err != nil {
 			return err
 		}
 		memory, err := s.Ledger.Reserve(flow.Work, answerBytes)
@@ -98,7 +99,7 @@ func (s *server) serve(heartbeats time.Duration,
 		defer func() { excess.Release() }()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
 			ctx := params.Holding(r.Context(), form.Bytes()+memory.Bytes())
-			answer, err := ask(ctx, form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
+			answer, err := ask(ctx, worker, []byte(message))
 			// An outcome with gaps can be much larger than that, and the encoder copies it.
 			excess = s.Ledger.Charge(flow.Background, max(0, 2*int64(len(answer))-answerBytes))
 			return json.RawMessage(answer), err

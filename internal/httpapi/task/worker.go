@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -124,7 +125,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	defer form.Release()
 	req, plan, err := form.ExportPlan(s.Topology.Snapshot())
-	if err != nil {
+	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return task.Outcome{}, err
 	}
 	who := query.Client{

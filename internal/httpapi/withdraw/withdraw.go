@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/write"
@@ -20,6 +21,9 @@ const maxBodyBytes = 1 << 10
 // Register adds the endpoint to mux.
 func Register(mux *http.ServeMux, coordinator *write.Coordinator) {
 	mux.Handle("POST "+writeproto.WithdrawPath, respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
+		if err := params.OfURL(r).RefuseUnread(); err != nil {
+			return err
+		}
 		var body writeproto.Withdrawal
 		if err := json.NewDecoder(io.LimitReader(r.Body, maxBodyBytes)).Decode(&body); err != nil {
 			return fault.New(fault.BadRequest, "a withdrawal: %v", err)

@@ -45,7 +45,7 @@ func TestAnExportFollowsItsClientsCalendarOnEveryServer(t *testing.T) {
 
 func TestThePartsOfAJobFollowOneCalendar(t *testing.T) {
 	r, dir := newRig(t, "--synthetic-series", "40"), t.TempDir()
-	job := []string{"--match", "*", "--step", "1d", "--agg", "sum", "--tz", zone,
+	job := []string{"--match", "*", "--step", "1d", "--agg", "avg", "--tz", zone,
 		"--start", "2026-03-20T00:00:00Z", "--end", "2026-03-24T00:00:00Z"}
 	want := r.run(append([]string{"export", "--format", "none"}, job...)...).Succeeded().LastLine()
 	plan, parts := filepath.Join(dir, "plan.json"), []string{filepath.Join(dir, "0"), filepath.Join(dir, "1")}
@@ -68,11 +68,11 @@ func TestAnHTTPExportFollowsItsRootsCalendarAndResumesOnlyThere(t *testing.T) {
 	r, roots := rigOfManyCalendars(t)
 	form := url.Values{
 		"match[]": {"*"}, "start": {"2026-03-20T00:00:00Z"}, "end": {"2026-03-24T00:00:00Z"},
-		"step": {"1d"}, "agg": {"sum"}, "tz": {zone},
+		"step": {"1d"}, "agg": {"avg"}, "tz": {zone},
 	}
 	ask := func(root string) e2e.Reply { return e2e.Post(t, root+"/api/v1/export?"+form.Encode(), nil, nil) }
 	first := ask(roots[0])
-	want := r.run("reference", "--synthetic-series", "40", "--match", "*", "--step", "1d", "--agg", "sum",
+	want := r.run("reference", "--synthetic-series", "40", "--match", "*", "--step", "1d", "--agg", "avg",
 		"--start", form.Get("start"), "--end", form.Get("end")).Succeeded().Stdout // root-0's clocks never change
 	if !strings.HasSuffix(first.Text, want) {
 		t.Errorf("the export ends with %s, want %s", first.Text[max(len(first.Text)-200, 0):], want)
@@ -92,7 +92,7 @@ func TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar(t *testing.T) {
 	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--synthetic-series", "40")
 	form := url.Values{
 		"match[]": {"*"}, "start": {"2026-03-20T00:00:00Z"}, "end": {"2026-03-24T00:00:00Z"},
-		"step": {"1d"}, "agg": {"sum"}, "tz": {zone},
+		"step": {"1d"}, "agg": {"avg"}, "tz": {zone},
 	}
 	ask := func() e2e.Reply { return e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil) }
 	first := ask()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
 // importCSV saves a table.
@@ -75,7 +76,7 @@ func TestNoParameterThatCouldChangeAnAnswerIsIgnored(t *testing.T) {
 		"count?match[]=low&" + minutes:                  {"step=60", "shards=0", "after={}"},
 		"labels?" + minutes:                             {"query=low", "match=low", "shards=0"},
 	} {
-		expect(t, path, post(t, c, "/api/v1/"+path+"&nocache=1"), 200, "")
+		expect(t, path, post(t, c, "/api/v1/"+path), 200, "")
 		for _, parameter := range refused {
 			name, _, _ := strings.Cut(parameter, "=")
 			expect(t, path+"&"+parameter, post(t, c, "/api/v1/"+path+"&"+parameter), 400, strings.TrimSuffix(name, "_delta"))
@@ -83,6 +84,50 @@ func TestNoParameterThatCouldChangeAnAnswerIsIgnored(t *testing.T) {
 	}
 	allTime := post(t, c, "/api/v1/label/__name__/values", "start", "-9223309901257974", "end", "9223309901257974")
 	expect(t, "Prometheus's least and greatest times", allTime, 200, `["high","low"]`)
+}
+
+func TestOnlyPrometheussEndpointsLetAnUnknownParameterPass(t *testing.T) {
+	t.Parallel()
+	c := meters(t, time.Unix(600, 0))
+	const low = "?match[]=low&start=600&end=720&"
+	for _, path := range []string{"query?query=low&", "query_range?query=low&start=600&end=720&step=60&", "series" + low, "labels?"} {
+		expect(t, path, post(t, c, "/api/v1/"+path+"aggregate=sum"), 200, "")
+	}
+	const refusal = "would ignore aggregate"
+	for _, path := range []string{
+		"export" + low, "export/survey" + low, "export/trailer" + low, "export/cutoff" + low, "count" + low,
+		"export/stripe?id=1&", "export/job?job={}&", "admin/tsdb/delete_series" + low, "admin/cancel?id=1&", "admin/override?",
+	} {
+		expect(t, path, post(t, c, "/api/v1/"+path+"aggregate=sum"), 400, refusal)
+	}
+	for _, path := range []string{writeproto.ReplacePath, writeproto.WithdrawPath} {
+		expect(t, path, post(t, c, path+"?aggregate=sum"), 400, refusal)
+	}
+}
+
+func TestASumOrACountNeedsWholeSteps(t *testing.T) {
+	t.Parallel()
+	c := meters(t, time.Unix(600, 0))
+	const fits = "1970-01-01T00:11:59.999Z"
+	export := func(agg, end string) e2e.Reply {
+		return post(t, c, "/api/v1/export", "match[]", "low", "start", "600", "end", end, "step", "2m", "agg", agg)
+	}
+	for _, agg := range []string{"sum", "count"} {
+		expect(t, agg, export(agg, "720"), 400, "only 1ms of its 2m")
+		expect(t, agg, export(agg, "720"), 400, fits+" or 1970-01-01T00:13:59.999Z")
+		expect(t, agg, export(agg, "719"), 400, "to "+fits)
+		expect(t, agg, export(agg, fits), 200, `"samples":1,`)
+	}
+	expect(t, "an average", export("avg", "720"), 200, `"samples":2,`)
+
+	sum := func(flags ...string) e2e.Outcome {
+		return c.Sluice("export", append(flags, "--match", "low", "--agg", "sum", "--tz", "Europe/Oslo")...)
+	}
+	sum("--step", "6h", "--day", "2026-10-25").Exited(2, "only 1h of its 6h", "--end", "2026-10-25T21:59:59.999Z")
+	sum("--step", "1h", "--day", "2026-10-25").Succeeded()
+	sum("--step", "1d", "--day", "2026-10-25").Succeeded()
+	sum("--step", "1d", "--day", "today").Succeeded()
+	sum("--step", "7d", "--all-time").Succeeded()
 }
 
 func TestARenamedMetricIsNotSilentlyCountedTwice(t *testing.T) {

@@ -89,7 +89,7 @@ func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 				}
 				for agg, value := range map[string]float64{"count": 3, "sum": 21, "max": 9} {
 					requireExport(t, c, reference(termOf(of("rolled", 0, value))), "--match", "rolled",
-						"--start", "0", "--end", "9", "--step", "10", "--agg", agg, "--format", "none")
+						"--start", "0", "--end", "9.999", "--step", "10", "--agg", agg, "--format", "none")
 				}
 			}
 			exports()

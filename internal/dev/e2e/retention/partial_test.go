@@ -139,7 +139,7 @@ func TestAPartialExportOutlastsAShardThatDiesBeforeItsLastCheck(t *testing.T) {
 		kill(0)
 		const lastCheck = "shard_wait=10.000&skip_shards=0" // the first questions wait less
 		out := exportAround(t, c, lastCheck, func() { kill(1) }, "--match", `{__name__=~"meter.+"}`,
-			"--start", seconds(daysAgo(3)), "--end", seconds(daysAgo(0)), "--step", "1d", "--agg", "sum", "--shard-wait", "10s")
+			"--start", seconds(daysAgo(3)), "--end", "today", "--step", "1d", "--agg", "sum", "--shard-wait", "10s")
 		if out.Status == 1 && strings.Contains(out.Stderr, "shard_unavailable") {
 			t.Fatalf("%s: %s", failed, out.Stderr)
 		}
