@@ -44,6 +44,10 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 			return c.instant(selector, g, selectTime).dropName()
 		}
 	}
+	if prometheus.FunctionCalls[e.Func.Name] == nil {
+		c.fail("the function %s is not supported", e.Func.Name)
+		return asVector(constant(g, 0))
+	}
 	if slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix) {
 		return c.overRange(e, e.Func.Name, g).dropName()
 	}

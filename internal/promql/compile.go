@@ -124,7 +124,7 @@ func (c *compiler) scalar(expr parser.Expr, g grid) *scalar {
 		}
 		return &scalar{Grid: g, Operator: "*", Left: c.scalar(e.Expr, g), Right: constant(g, -1)}
 	case *parser.BinaryExpr:
-		return &scalar{Grid: g, Operator: operator(e.Op.String()), Left: c.scalar(e.LHS, g), Right: c.scalar(e.RHS, g)}
+		return &scalar{Grid: g, Operator: c.operator(e), Left: c.scalar(e.LHS, g), Right: c.scalar(e.RHS, g)}
 	case *parser.Call:
 		switch e.Func.Name {
 		case "time":
@@ -261,7 +261,7 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
 		return c.join(e, c.vector(e.LHS, g), c.vector(e.RHS, g))
 	}
-	op, verdict := operatorOf(e)
+	op, verdict := c.operator(e), verdictOf(e)
 	p := &pointwise{Grid: g, Operator: op, Verdict: verdict, ScalarFirst: e.LHS.Type() == parser.ValueTypeScalar}
 	series, number := e.LHS, e.RHS
 	if p.ScalarFirst {
@@ -275,18 +275,27 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 	return v.then(operation{Pointwise: p}).dropName()
 }
 
-func operatorOf(e *parser.BinaryExpr) (operator, verdict) {
-	if e.ReturnBool {
-		return operator(e.Op.String()), asBool
+// operator refuses those that only the parser knows, such as </ for native histograms.
+func (c *compiler) operator(e *parser.BinaryExpr) operator {
+	op := operator(e.Op.String())
+	if !op.isKnown() && !e.Op.IsSetOperator() {
+		c.fail("the operator %s is not supported", op)
 	}
-	return operator(e.Op.String()), keepLeft
+	return op
+}
+
+func verdictOf(e *parser.BinaryExpr) verdict {
+	if e.ReturnBool {
+		return asBool
+	}
+	return keepLeft
 }
 
 // join applies e's operator to two vectors.
 func (c *compiler) join(e *parser.BinaryExpr, left, right vector) vector {
 	c.sends(left, e.VectorMatching.MatchingLabels...)
 	c.sends(right, e.VectorMatching.MatchingLabels...)
-	op, verdict := operatorOf(e)
+	op, verdict := c.operator(e), verdictOf(e)
 	return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, left, right)
 }
 
@@ -371,7 +380,11 @@ func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 		open := func(ev *evaluation, _ span) columns { return best(ev.Env, r, v.members(ev, groups, r, span{})) }
 		return vector{grid: g, open: open, nameless: v.nameless, agreement: v.agreementOfGroups()}
 	}
-	return v.reduce(groups, reducer(e.Op.String()))
+	r := reducer(e.Op.String())
+	if !r.isKnown() {
+		c.fail("the aggregation %s is not supported", r)
+	}
+	return v.reduce(groups, r)
 }
 
 func checkK(_ *evaluation, k float64) error {

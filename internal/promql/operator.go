@@ -39,9 +39,11 @@ var comparisons = map[operator]func(a, b float64) bool{
 	">=": func(a, b float64) bool { return a >= b },
 }
 
+func (op operator) isKnown() bool { return arithmetic[op] != nil || comparisons[op] != nil }
+
 // UnmarshalText refuses the operators of later releases.
 func (op *operator) UnmarshalText(text []byte) error {
-	if *op = operator(text); arithmetic[*op] == nil && comparisons[*op] == nil {
+	if *op = operator(text); !op.isKnown() {
 		return fmt.Errorf("unknown operator %.64q", text)
 	}
 	return nil

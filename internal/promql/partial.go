@@ -17,13 +17,20 @@ const (
 	only reducer = "scalar"
 )
 
+func (r reducer) isKnown() bool {
+	switch r {
+	case unique, only, "min", "max", "sum", "avg", "count", "group", "stddev", "stdvar":
+		return true
+	}
+	return false
+}
+
 // UnmarshalText refuses the reducers of later releases.
 func (r *reducer) UnmarshalText(text []byte) error {
-	switch *r = reducer(text); *r {
-	case unique, only, "min", "max", "sum", "avg", "count", "group", "stddev", "stdvar":
-		return nil
+	if *r = reducer(text); !r.isKnown() {
+		return fmt.Errorf("unknown aggregation %.64q", text)
 	}
-	return fmt.Errorf("unknown aggregation %.64q", text)
+	return nil
 }
 
 // A quantity is what a column of a partial holds. The numbers travel between nodes.

@@ -141,6 +141,10 @@ func (s *slider) keep(rest chunk.Samples) {
 	case s.total != nil && s.isDisjoint():
 		s.total.add(rest.Values)
 		rest = chunk.Samples{}
+	case s.held.Len() > 0 && rest.Len() > freeSamples:
+		// rest is the end of s.held. To copy it after each run would take quadratic time, so append moves it when it must.
+		s.held = rest
+		return
 	}
 	s.held.Times, s.held.Values = append(s.held.Times[:0], rest.Times...), append(s.held.Values[:0], rest.Values...)
 }

@@ -47,7 +47,7 @@ func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
 	if r.IntN(3) > 0 { // only a range that has ended is compared when it is resumed
 		q.End = min(q.End, p.now-hour-r.Int64N(hour))
 	}
-	for p.audits[q.End] != nil {
+	for completeLastStep(&q); p.audits[q.End] != nil; completeLastStep(&q) {
 		q.End++
 	}
 	p.audits[q.End] = p.record.Audit("export to "+p.out, q)

@@ -1,0 +1,42 @@
+package promql
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A counter rises by 1 each millisecond, and each step has a hundred runs of it in its range.
+func TestALongRangeIsNotCopiedForEachRun(t *testing.T) {
+	const runs, run, span = 400, 1000, 100_000
+	env, points := unlimited(func() error { return nil }), 0
+	w := &window{Grid: newGrid(calendar.Ticks{Start: 2 * span, Step: run}, runs*run-1), Function: "increase", Range: span}
+	s := &slider{window: w, env: env, memory: env.hold("the range"), emit: func(c column) error {
+		for _, v := range c.values {
+			if points++; v < span-0.001 || v > span+0.001 {
+				t.Errorf("the increase is %v", v)
+			}
+		}
+		return nil
+	}}
+	s.chooseKernel()
+	moved := 0
+	for first := int64(0); first < runs*run; first += run {
+		var samples chunk.Samples
+		for at := first; at < first+run; at++ {
+			samples.Append(at, float64(at))
+		}
+		before := s.held
+		if err := s.add(series.Key("m"), samples); err != nil {
+			t.Fatal(err)
+		}
+		if kept := s.held.Len() - run; kept > 0 && &s.held.Times[kept-1] != &before.Times[before.Len()-1] {
+			moved += kept
+		}
+	}
+	if err := s.endSeries(); err != nil || points != w.Grid.Steps || moved > 8*runs*run {
+		t.Errorf("%d points of %d moved %d samples of %d: %v", points, w.Grid.Steps, moved, runs*run, err)
+	}
+}
