@@ -116,7 +116,8 @@ func warnOfSetAside(cmd *cobra.Command, conn *fetch.Client) {
 	for _, n := range cluster.Nodes {
 		if n.Disk != nil {
 			for _, folder := range n.Disk.SetAside {
-				warn(fmt.Errorf("%s has set a store aside in %q, which may still hold the samples; remove it to erase them", n.Name, folder))
+				warn(fmt.Errorf("%s has set a store aside in %q, which may still hold the samples; "+
+					"remove it once you need nothing else in it", n.Name, folder))
 			}
 		} else if n.Role == topology.Storage {
 			silent = append(silent, n.Name)

@@ -22,7 +22,9 @@ func TestPageInBrowser(t *testing.T) {
 		mux := http.NewServeMux()
 		c.services["root-0"].Register(mux)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasPrefix(r.URL.Path, "/api/") && r.Header.Get("Authorization") != "Bearer secret" {
+			token := r.Header.Get("Authorization")
+			isAllowed := token == "Bearer operator" || token == "Bearer secret" && !strings.Contains(r.URL.Path, "/admin/")
+			if strings.HasPrefix(r.URL.Path, "/api/") && !isAllowed {
 				respond.Error(w, fault.New(fault.Unauthorized, "unknown token"))
 				return
 			}
@@ -45,7 +47,8 @@ func TestPageInBrowser(t *testing.T) {
 		await("document.documentElement.scrollWidth <= innerWidth")
 		tab.Screenshot(fmt.Sprint("status-", shape[0]))
 
-		run(chromedp.Evaluate[chromedp.Void](`window.confirm = () => true; document.querySelector("button[value=q1]").click()`))
+		run(chromedp.Evaluate[chromedp.Void](`window.confirm = () => true; window.prompt = () => "operator";
+			document.querySelector("button[value=q1]").click()`))
 		shows("Cancelled q1.")
 		has("#queries tbody tr", 1)
 		server.Close()
