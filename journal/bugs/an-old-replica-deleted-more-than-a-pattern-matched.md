@@ -1,6 +1,6 @@
 # In a rolling upgrade, an old replica deleted more than a pattern matched
 
-**Class:** loss. **State:** open. It is fixed behind an upgraded query server.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that tested the new matcher independently, on a lead from another.
 
@@ -18,5 +18,6 @@ The rule also refuses sound patterns, such as `[Tt]est.*|dev`, until the shard i
 
 The refusal first advised a selector for each alternative. A model that read the change followed that for `!~`, where the union of those selectors is every series, and deleted 40 in place of 10. It now only says to wait.
 
-**Test.** `TestNoReplicaOfTheLastReleaseDeletesMoreThanAPatternMatches` in `internal/dev/e2e/upgrade`, and `TestPrometheusAgreesUnlessAPatternMixesCase` in `internal/model/selector`.
-`TestAQueryServerOfTheLastReleaseDeletesNoMoreThanAPatternMatches` in the former is expected to fail.
+**The rest.** [No such release runs beside this one any more](../only-the-last-release-runs-beside-us.md). So the rule is gone too. Replicas still read the other field, which fd531f7c sends.
+
+**Test.** `TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded` in `internal/dev/e2e/upgrade`. `TestRollingUpgradeFromTheLastRelease` deletes by such a pattern in both mixes with fd531f7c.

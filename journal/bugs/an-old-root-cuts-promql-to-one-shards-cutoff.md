@@ -1,6 +1,6 @@
 # A root of the last release cuts PromQL to one shard's cutoff
 
-**Class:** wrong answer, in mixed releases. **State:** open until that root is upgraded.
+**Class:** wrong answer, in mixed releases. **State:** fixed.
 
 **Found by** the model that fixed [the same for raw samples](an-old-root-let-one-cutoff-cut-a-backup.md), from its own reasoning.
 
@@ -8,6 +8,8 @@
 
 **Cause.** That root moves the start of a look-back to the cutoff that a shard names, and does not tell the client.
 
-**Fix.** None was tried, since the fault is in the released root. The manual says to change retention before or after the upgrade.
+**Fix.** None was tried, since the fault is in the released root. The manual said to change retention before or after the upgrade.
 
-**Test.** `TestOneShardsCutoffCutsNoPromQLBehindARootOfTheLastRelease` in `internal/dev/e2e/upgrade` is expected to fail.
+**The rest.** [No such release runs beside this one any more](../only-the-last-release-runs-beside-us.md).
+
+**Test.** `TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded` in `internal/dev/e2e/upgrade`. `TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease` has the same query behind a root of fd531f7c.

@@ -1,6 +1,6 @@
 # An override through an old root still filed samples under other series
 
-**Class:** wrong answer. **State:** open. It is fixed for this release's command.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** a model that tested the operator's tools independently.
 
@@ -11,5 +11,6 @@
 **Fix.** The command's request has a field that earlier releases refuse as unknown. Asking the server for its release first was considered, but the override could then go to a spare that was not asked.
 An old client or curl, with an old server, runs no code of this release.
 
-**Test.** `TestAnOverrideIsNotSentThroughAnOlderServer` in `internal/dev/e2e/upgrade`.
-`TestAPlainOverrideThroughAnOldRootIsRefusedBesideAnOlderRelease` in `internal/dev/e2e/replicas` is expected to fail. It shows that the override is taken, and not the wrong samples that can follow.
+**The rest.** [No such release runs beside this one any more](../only-the-last-release-runs-beside-us.md).
+
+**Test.** `TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded` in `internal/dev/e2e/upgrade`.

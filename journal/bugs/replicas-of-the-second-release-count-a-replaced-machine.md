@@ -1,6 +1,6 @@
 # In an upgrade from a9136c6, its replicas count a replaced machine that boots
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that followed leads in the core.
 
@@ -8,6 +8,8 @@
 
 **Cause.** That release takes any process with a peer's name for the peer, and any contradiction for an override.
 
-**Fix.** None is possible in this release, since the faulty code runs in the old processes. The new replica could refuse to fill an empty disk beside them, but a lost disk in the middle of an upgrade would then leave the shard with no spare. The manual says to upgrade a shard before replacing one of its machines.
+**Fix.** None is possible in this release, since the faulty code runs in the old processes. The new replica could refuse to fill an empty disk beside them, but a lost disk in the middle of an upgrade would then leave the shard with no spare. The manual said to upgrade a shard before replacing one of its machines.
 
-**Test.** `TestAReplacedMachineIsRefusedInAnUpgradeFromTheSecondRelease` in `internal/dev/e2e/replicas`, expected to fail.
+**The rest.** [No such release runs beside this one any more](../only-the-last-release-runs-beside-us.md).
+
+**Test.** `TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded` in `internal/dev/e2e/upgrade`.
