@@ -1,6 +1,6 @@
 # Numbers of devices that neither name nor rhythm shows are read as readings
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that fixed [the numbers of panels](numbers-of-panels-became-readings.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** Cell for cell, such a table may have the stage of one pump.
 
-**Fix.** None. To stop at every column of a few whole numbers would refuse states, stages and counters that import rightly. `--label-column` gives the right result.
+**Why it stayed open for a release.** To stop at every column of a few whole numbers would refuse states, stages and counters that import rightly. `--label-column` gives the right result.
 
-**Test.** `TestDevicesThatNeitherNameNorRhythmShowsAreNoReadings` in `internal/format/mapping`, which is expected to fail.
+**Fix.** [Roles follow from flags, types and names](../roles-follow-from-names.md). Whole numbers under an unknown name, beside other numbers, stop the import.
+
+**Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/numbers`, which runs each command that import prints.

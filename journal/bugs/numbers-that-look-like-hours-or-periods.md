@@ -1,6 +1,6 @@
 # Sound tables stop if their numbers look like hours or periods
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that retested [the question about periods](periods-beside-a-local-midnight-became-a-label.md), which causes it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Both the name and the cells fit hours or periods, which the last release saved at midnight, in silence.
 
-**Fix.** None. [Narrower rules](guesses-about-periods-stopped-sound-tables.md) brought the count down from 286. To pass the rest would also pass a reading a day beside its `hour`, and periods under `slot`.
+**Why it stayed open for a release.** [Narrower rules](guesses-about-periods-stopped-sound-tables.md) brought the count down from 286. To pass the rest would also pass a reading a day beside its `hour`, and periods under `slot`.
 
-**Test.** `TestNumbersThatLookLikeHoursOrPeriodsNeedNoFlag`, expected to fail, in `internal/format/mapping`.
+**Fix.** [Roles follow from flags, types and names](../roles-follow-from-names.md), so it is no longer promised that such a table needs no flag. Import prints the command that takes it.
+
+**Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/times`, which runs each command that import prints.

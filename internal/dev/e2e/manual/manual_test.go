@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -231,6 +232,23 @@ func TestDeletingAndReplacing(t *testing.T) {
 	labels := map[string]string{"__name__": "grid_volts", "feeder": "f0", "meter": "m00", "plan": "p07", "region": "north"}
 	want.add(t, labels, []int64{utc(25, 1, 0)}, []float64{230.5})
 	r.holds("*", utc(1, 0, 0), utc(31, 0, 0)).mustBe(t, want)
+}
+
+func TestImportsOtherExamples(t *testing.T) {
+	t.Parallel()
+	dir, tables := t.TempDir(), e2e.Snippets(t, "docs/importing.md", "csv")
+	dryRun := func(name string, table e2e.Snippet) *exec.Cmd {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte(table.Text), 0o666))
+		cmd := e2e.Command(t, "import", "--dry-run", name)
+		cmd.Dir, cmd.Args[0] = dir, "sluice"
+		return cmd
+	}
+	_, question, _ := strings.Cut(e2e.Recipe(t, "docs/importing.md", "pumps.csv"), "\n")
+	e2e.Finish(t, dryRun("pumps.csv", tables[1])).Exited(1, question)
+	const want = `{meter="m1"} starts at 2027-01-13T00:00:00Z with 1.5` + "\n4 samples would be saved, in 1 series"
+	if got := e2e.Finish(t, dryRun("days.csv", tables[2])).Succeeded().Stdout; !strings.Contains(got, want) {
+		t.Errorf("a row for each day gives %s", got)
+	}
 }
 
 func TestImportingATableAndAnExport(t *testing.T) {
