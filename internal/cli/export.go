@@ -23,6 +23,7 @@ const (
 type exportCommand struct {
 	servers serverFlags
 	query   queryFlags
+	derived derivedFlags
 	job     export.Job
 
 	shardWait time.Duration
@@ -58,6 +59,7 @@ it is partial. The output has its final name only once it is verified.`,
 	cmd.SetFlagErrorFunc(exportUsage)
 	c.servers.register(cmd)
 	c.query.register(cmd)
+	c.derived.register(cmd.Flags())
 	flags, job := cmd.Flags(), &c.job
 	flags.StringVar(&job.Format, "format", "",
 		"one of "+strings.Join(export.Formats(), ", ")+
@@ -189,6 +191,9 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.prepareDerived(given); err != nil {
+		return err
+	}
 	c.chooseFormat()
 	c.job.Stdout = cmd.OutOrStdout()
 	checked := c.job
@@ -215,6 +220,7 @@ func (c *exportCommand) readEarlierDays(given func(flag string) bool, undated ex
 		}
 		job.Query.ShardWait = c.job.Query.ShardWait
 		job.Out = strings.ReplaceAll(undated.Out, dayPlaceholder, query.times.day)
+		job.Derived = c.derived.of(query.times.day)
 		c.earlierDays = append(c.earlierDays, job)
 	}
 	return nil
@@ -238,7 +244,7 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 // expandPath checks the value of a flag that names a path to write, and fills in {day}.
 func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	err := export.CheckPath(path)
-	if flag == "out" && s3.IsURL(path) {
+	if flag != "plan" && s3.IsURL(path) {
 		_, err = s3.Parse(path)
 	}
 	if err != nil {

@@ -172,16 +172,17 @@ func (f *file) call(request func(Link) error) error {
 
 func (f *file) get(link Link, start, end int64) (io.ReadCloser, error) {
 	b := f.fsys.bucket
-	out, err := b.client.GetObject(f.fsys.ctx, &s3.GetObjectInput{
-		Bucket: &b.name, Key: &f.object.Key, IfMatch: &f.object.ETag,
-		Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
-	}, b.via(link, objectBody))
+	in := s3.GetObjectInput{Bucket: &b.name, Key: &f.object.Key, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1))}
+	if f.object.ETag != "" {
+		in.IfMatch = &f.object.ETag
+	}
+	out, err := b.client.GetObject(f.fsys.ctx, &in, b.via(link, objectBody))
 	if err != nil {
 		return nil, err
 	}
 	// A whole object, or a gateway's page, must not pass for the bytes at start.
 	isRange := strings.HasPrefix(aws.ToString(out.ContentRange), fmt.Sprintf("bytes %d-", start))
-	if isWhole := start == 0 && aws.ToString(out.ETag) == f.object.ETag; !isRange && !isWhole {
+	if isWhole := start == 0 && in.IfMatch != nil && aws.ToString(out.ETag) == f.object.ETag; !isRange && !isWhole {
 		out.Body.Close()
 		return nil, lacks("the range that was asked for")
 	}

@@ -72,6 +72,19 @@ func (c *column) flush(dst []byte) ([]byte, format.ColumnMetaData) {
 	return dst, metadata
 }
 
+// flushColumns flushes all columns of a row group into an empty block.
+func flushColumns(block []byte, columns []*column, rows int) ([]byte, format.RowGroup) {
+	group := format.RowGroup{NumRows: int64(rows)}
+	for _, c := range columns {
+		var metadata format.ColumnMetaData
+		block, metadata = c.flush(block)
+		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
+		group.TotalByteSize += metadata.TotalUncompressedSize
+		group.TotalCompressedSize += metadata.TotalCompressedSize
+	}
+	return block, group
+}
+
 // appendUnlessThere is append, but copies nothing if p follows dst in memory already.
 func appendUnlessThere(dst, p []byte) []byte {
 	if spare := dst[len(dst):cap(dst)]; len(p) > 0 && len(spare) >= len(p) && &spare[0] == &p[0] {

@@ -179,15 +179,7 @@ func (e *Encoder) assemble() []byte {
 		e.setSpace(slices.Grow(e.space[:0], room+rest), room)
 		e.values.data.stored = append(e.values.data.stored, values...)
 	}
-	block := e.space[e.room-head : e.room-head]
-	group := format.RowGroup{NumRows: int64(e.runs.Rows())}
-	for _, c := range e.columns {
-		var metadata format.ColumnMetaData
-		block, metadata = c.flush(block)
-		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
-		group.TotalByteSize += metadata.TotalUncompressedSize
-		group.TotalCompressedSize += metadata.TotalCompressedSize
-	}
+	block, group := flushColumns(e.space[e.room-head:e.room-head], e.columns, e.runs.Rows())
 	if e.labelBoundsOnly {
 		keepLabelBounds(group.Columns)
 	}

@@ -22,7 +22,7 @@ const createdBy = "sluice version 1.0.0"
 
 var le = binary.LittleEndian
 
-// newSchema returns the root, and then the columns in order. A column's field id is its place, from 1.
+// newSchema returns the root, and then the columns in order.
 func newSchema(columns table.Columns, layout table.Layout) []format.SchemaElement {
 	leaf := func(name string, kind format.Type) format.SchemaElement {
 		return format.SchemaElement{Name: name, Type: thrift.New(kind), RepetitionType: thrift.New(format.Required)}
@@ -42,7 +42,6 @@ func newSchema(columns table.Columns, layout table.Layout) []format.SchemaElemen
 	timestamp.LogicalType.Value = &format.TimestampType{IsAdjustedToUTC: true, Unit: unit}
 
 	schema := []format.SchemaElement{
-		{Name: "sample", NumChildren: thrift.New(int32(len(columns.Names())))},
 		text(table.Labels, format.Required),
 		timestamp,
 		leaf(table.Value, format.Double),
@@ -52,6 +51,12 @@ func newSchema(columns table.Columns, layout table.Layout) []format.SchemaElemen
 	for _, label := range columns {
 		schema = append(schema, text(label, format.Optional))
 	}
+	return withRoot("sample", schema)
+}
+
+// withRoot makes a schema of columns. A column's field id is its place, from 1.
+func withRoot(name string, columns []format.SchemaElement) []format.SchemaElement {
+	schema := append([]format.SchemaElement{{Name: name, NumChildren: thrift.New(int32(len(columns)))}}, columns...)
 	for id := 1; id < len(schema); id++ {
 		schema[id].FieldID = int32(id)
 	}

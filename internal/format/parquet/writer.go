@@ -27,11 +27,14 @@ type Writer struct {
 
 // NewWriter returns a Writer that has written nothing yet.
 func NewWriter(out io.Writer, columns table.Columns, layout table.Layout) *Writer {
-	schema := newSchema(columns, layout)
+	return newWriter(out, newSchema(columns, layout), format.KeyValue{Key: table.VersionKey, Value: table.Version})
+}
+
+func newWriter(out io.Writer, schema []format.SchemaElement, note format.KeyValue) *Writer {
 	return &Writer{out: out, metadata: format.FileMetaData{
 		Version: 1, // which the format asks of every writer, whatever features it uses
 		Schema:  schema, CreatedBy: createdBy,
-		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
+		KeyValueMetadata: []format.KeyValue{note},
 		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(schema)-1),
 	}}
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"kestrelgrid.example/sluice/internal/base/ospath"
 )
 
 // A disk makes the calls that publishing consists of. Its zero value is the real one.
@@ -92,23 +94,11 @@ func (d disk) writeFile(path, text string) error {
 // sync makes the names in some folders durable.
 func (d disk) sync(dirs ...string) error {
 	for _, dir := range dirs {
-		if err := d.do(func() error { return syncDir(dir) }); err != nil {
+		if err := d.do(func() error { return ospath.SyncDir(dir) }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	err = dir.Sync()
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		err = nil // SMB shares, among others, have no way to sync a folder
-	}
-	return errors.Join(err, dir.Close())
 }
 
 // exists is for a choice in which either answer is safe.

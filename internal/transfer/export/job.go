@@ -59,8 +59,9 @@ type Job struct {
 	// NativeVersion is the version of a native file. Zero means the newest.
 	NativeVersion int
 	// Out is a path or s3://BUCKET/KEY. Empty and "-" mean Stdout.
-	Out    string
-	Stdout io.Writer
+	Out     string
+	Stdout  io.Writer
+	Derived Derived
 
 	// InCluster has the query servers write the files.
 	InCluster bool
@@ -140,13 +141,11 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if job.Warn == nil {
 		job.Warn = job.Notify
 	}
-	trailer, err := newRun(job, format).do(ctx)
-	hasMoved := errors.Is(err, result.ErrExpiredMidway) || errors.Is(err, errCutoffWentBack)
-	if hasMoved && !job.streams() { // the cutoff will now stay for a day
-		job.Notify("the retention cutoff has moved across samples of the export; starting again")
-		job.Resume = false
-		trailer, err = newRun(job, format).do(ctx)
-	}
+	var trailer result.Trailer
+	err = job.withDerived(ctx, func() (err error) {
+		trailer, err = job.export(ctx, format)
+		return err
+	})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		aftermath, leftAny := errors.AsType[bucket.Aftermath](err)
@@ -158,6 +157,17 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 		if !job.streams() {
 			err = fmt.Errorf("%w; make room, then run the same command with --resume", err)
 		}
+	}
+	return trailer, err
+}
+
+func (j Job) export(ctx context.Context, format format) (result.Trailer, error) {
+	trailer, err := newRun(j, format).do(ctx)
+	hasMoved := errors.Is(err, result.ErrExpiredMidway) || errors.Is(err, errCutoffWentBack)
+	if hasMoved && !j.streams() { // the cutoff will now stay for a day
+		j.Notify("the retention cutoff has moved across samples of the export; starting again")
+		j.Resume = false
+		trailer, err = newRun(j, format).do(ctx)
 	}
 	return trailer, err
 }
@@ -189,6 +199,8 @@ func (j Job) check() (format, error) {
 		err = errors.New("--if-changed compares files with the cluster, so --out must name a file or a folder")
 	case j.Resume && j.streams():
 		err = errors.New("--resume goes on from files, so --out must name a file or a folder")
+	default:
+		err = j.checkDerived()
 	}
 	return f, err
 }

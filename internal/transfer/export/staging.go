@@ -127,13 +127,13 @@ func (s *staging) save(c *checkpoint) error {
 	if s.format.folder && exists(s.path(dataName)) {
 		dir = s.path(dataName)
 	}
-	if err := syncDir(dir); err != nil {
+	if err := ospath.SyncDir(dir); err != nil {
 		return err
 	}
 	if err := c.store(s.path(checkpointName)); err != nil {
 		return err
 	}
-	return syncDir(s.dir)
+	return ospath.SyncDir(s.dir)
 }
 
 func (s *staging) finish(c *checkpoint) error {

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/spf13/pflag"
+
+	"kestrelgrid.example/sluice/internal/transfer/export"
+	"kestrelgrid.example/sluice/internal/transfer/lake"
+)
+
+// derivedFlags say what is made from each day's export.
+type derivedFlags struct {
+	table, seriesOut string
+	keep             model.Duration
+	lake             lake.Lake
+}
+
+func (f *derivedFlags) register(flags *pflag.FlagSet) {
+	flags.StringVar(&f.table, "table", "",
+		"also commit each --day to the Iceberg table at this `path` or s3://BUCKET/PREFIX; timestamps are then in microseconds")
+	flags.Var(&f.keep, "table-keep",
+		"how long the table keeps a snapshot that a commit has replaced, and its files (default: as before, at first "+
+			model.Duration(lake.DefaultKeep).String()+")")
+	flags.Lookup("table-keep").DefValue = "0" // which the help leaves out
+	flags.StringVar(&f.seriesOut, "series-out", "",
+		"also write parquet with a row for each series to this `folder`, which takes {day}; with --table, a second table")
+}
+
+// prepareDerived checks those flags, and gives c.job what they ask for.
+func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
+	f := &c.derived
+	isDated := func(path string) bool { return strings.Contains(path, dayPlaceholder) }
+	switch {
+	case given("table") && f.table == "" || given("series-out") && f.seriesOut == "":
+		return usagef("--table and --series-out need a path")
+	case given("table-keep") && f.table == "":
+		return usagef("--table-keep goes with --table")
+	case (f.table != "" || f.seriesOut != "") && given("parts"):
+		return usagef("--parts only writes the plan, and takes no --table or --series-out")
+	case f.table != "" && (isDated(f.table) || isDated(f.seriesOut)):
+		return usagef("a table holds all days, so with --table neither it nor --series-out takes %s", dayPlaceholder)
+	case f.table == "" && f.seriesOut != "" && c.last > 1 && !isDated(f.seriesOut):
+		return usagef("--last needs %s in --series-out, or else --table", dayPlaceholder)
+	}
+	for flag, path := range map[string]string{"table": f.table, "series-out": f.seriesOut} {
+		if _, err := c.expandPath(flag, path); err != nil {
+			return err
+		}
+	}
+	if given("table-keep") {
+		f.lake.Keep = new(time.Duration(f.keep))
+	}
+	f.lake.Link.Patience = c.servers.config.RetryFor
+	c.job.Derived, c.job.Layout.Micros = f.of(c.day), f.table != ""
+	return nil
+}
+
+func (f *derivedFlags) of(day string) export.Derived {
+	return export.Derived{Table: f.table, SeriesOut: strings.ReplaceAll(f.seriesOut, dayPlaceholder, day), Date: day, Lake: &f.lake}
+}

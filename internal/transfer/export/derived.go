@@ -1,0 +1,91 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/transfer/lake"
+)
+
+// Derived is what a job makes from its export, once that is published or found fresh.
+type Derived struct {
+	// Table and SeriesOut are local paths, or s3://BUCKET/PREFIX. Either may be empty.
+	Table, SeriesOut string
+	// Date is the job's day, if it has one.
+	Date string
+	Lake *lake.Lake
+}
+
+func (d Derived) isWanted() bool { return d.Table != "" || d.SeriesOut != "" }
+
+// checkDerived is a part of Job.Check.
+func (j Job) checkDerived() error {
+	d := j.Derived
+	switch {
+	case !d.isWanted():
+		return nil
+	case j.Format != "parquet":
+		return errors.New("--table and --series-out go with parquet")
+	case j.Query.After.AfterTime() != nil:
+		return errors.New("--table and --series-out take whole series, and so no --after-time")
+	case d.Table == "":
+	case d.Date == "" || len(j.Query.After.Key) > 0 || len(j.Query.Through) > 0:
+		return errors.New("--table holds whole days, so it needs --day, and takes no --plan or range of keys")
+	case j.Query.AllowPartial:
+		return errors.New("--table takes no --allow-partial, since the table's readers would not learn what is missing")
+	case slices.ContainsFunc(j.LabelColumns, func(label string) bool { return strings.EqualFold(label, lake.NightColumn) }):
+		return fmt.Errorf("--table has a column %q of its own, so that label cannot be among --label-columns", lake.NightColumn)
+	}
+	paths := [][2]string{{"--out", j.Out}, {"--table", d.Table}, {"--series-out", d.SeriesOut}}
+	for i, a := range paths {
+		for _, b := range paths[:i] {
+			if a[1] != "" && b[1] != "" && overlap(a[1], b[1]) {
+				return fmt.Errorf("%s and %s must lie apart, or the readers of one would read the other's files", a[0], b[0])
+			}
+		}
+	}
+	return nil
+}
+
+// overlap reports whether one of two folders holds the other, or is the other.
+func overlap(a, b string) bool {
+	prefix := func(path string) string {
+		if !s3.IsURL(path) {
+			if target, err := ospath.Target(path); err == nil { // or else the job will say what is wrong with it
+				path = target
+			}
+		}
+		return strings.TrimSuffix(path, "/") + "/"
+	}
+	a, b = prefix(a), prefix(b)
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+}
+
+// withDerived calls export, and then brings what is derived up to date. It finds most obstacles before the work.
+func (j Job) withDerived(ctx context.Context, export func() error) error {
+	d := j.Derived
+	if !d.isWanted() {
+		return export()
+	}
+	night := lake.Night{
+		Out: j.Out, Date: d.Date, Table: d.Table, SeriesOut: d.SeriesOut,
+		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
+		Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify,
+	}
+	if err := d.Lake.Check(ctx, night); err != nil {
+		return err
+	}
+	if err := export(); err != nil {
+		return err
+	}
+	if err := d.Lake.Update(ctx, night); err != nil {
+		return publishingError{fmt.Errorf("%s is published, but %w; the next run goes on from there", j.Out, err)}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package lake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/iceberg"
+)
+
+// An attempt is one try to make an export a table's night.
+type attempt struct {
+	*table
+	origin origin
+	night  Night
+	source source
+	// base is the version at which it began, and replaced is that version's night, if it has one.
+	base     *version
+	replaced *heldNight
+	// prefix begins the names of its files.
+	prefix string
+}
+
+// A heldNight is a night's manifest in a table. Its files are those of the export that have rows.
+type heldNight struct {
+	iceberg.Manifest
+	export *files.Manifest
+}
+
+func decodeHeldNight(file []byte) (held *heldNight, err error) {
+	held = new(heldNight)
+	if held.Manifest, err = iceberg.DecodeManifest(file); err == nil {
+		held.export, err = files.ParseManifest(held.Note)
+	}
+	return held, err
+}
+
+func (t *table) newAttempt(base *version, night Night, from source) *attempt {
+	return &attempt{
+		table: t, origin: origin{night.Date, from.digest, base.number}, night: night, source: from, base: base,
+		prefix: fmt.Sprintf("%s-%d-%s", night.Date, base.number, newID()),
+	}
+}
+
+func (a *attempt) dataName(file int) string {
+	return fmt.Sprintf("%s/%s/%s-%05d.parquet", dataDir, a.night.Date, a.prefix, file)
+}
+
+// run also succeeds if another job has come between. The table then shows what is left to do.
+func (a *attempt) run(ctx context.Context) (err error) {
+	if err := a.checkTakes(a.base, a.night); err != nil {
+		return err
+	}
+	if listed, isHeld := a.base.nights[a.night.Date]; isHeld {
+		if a.replaced, err = readNeeded(ctx, a.at, path.Base(listed.Path), decodeHeldNight); err != nil {
+			return err
+		}
+		if err := a.night.checkKeepsData(a.at, a.replaced.export, a.source.Manifest); err != nil {
+			return err
+		}
+	}
+	if err := a.begin(ctx); err != nil {
+		return err
+	}
+	var manifest iceberg.Manifest
+	if manifest.Files, err = a.rows.write(ctx, a); err != nil {
+		return err
+	}
+	// On a disk, another export's files may have the same names.
+	if now, err := a.night.loadSource(ctx, a.source.folder); err != nil || now.digest != a.source.digest {
+		return err
+	}
+	if manifest.Note, err = a.source.Text(); err != nil {
+		return err
+	}
+	return a.commit(ctx, manifest)
+}
+
+// begin leaves a mark, by which a later run finds the attempt's files if this one is killed.
+// With it, it makes sure that the store honours the conditions on which commits rest.
+func (a *attempt) begin(ctx context.Context) error {
+	mark := inMetadata(a.prefix + ".begun")
+	if err := putNew(ctx, a.at, mark, []byte(a.source.String())); err != nil {
+		return err
+	}
+	for _, wrong := range []string{"", `"00000000000000000000000000000000"`} {
+		err := a.at.put(ctx, mark, wrong, []byte("again"))
+		if err == nil {
+			return fault.New(fault.BadRequest, "the store of %v ignores If-Match or If-None-Match, so it cannot hold a table", a.at)
+		} else if !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// putNew writes a file whose name is random. If it is there already, an earlier try has written it.
+func putNew(ctx context.Context, at folder, name string, content []byte) error {
+	if err := at.put(ctx, name, "", content); !errors.Is(err, errChanged) {
+		return err
+	}
+	_, err := at.size(ctx, name)
+	return err
+}
+
+func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
+	date, err := iceberg.ParseDate(a.night.Date)
+	if err != nil {
+		return err
+	}
+	first := a.newMetadata(a.source.Manifest)
+	content, err := manifest.Encode(first, date, a.rows.times(a.source.Manifest))
+	if err != nil {
+		return err
+	}
+	name := inMetadata(a.prefix + "-" + a.source.digest + ".avro")
+	if err := putNew(ctx, a.at, name, content); err != nil {
+		return err
+	}
+	_, err = a.change(ctx, func(current, next *version) (bool, error) {
+		if current.hasOvertaken(a.origin) { // as its own commit does
+			return false, nil
+		}
+		if err := a.checkTakes(current, a.night); err != nil {
+			return false, err
+		}
+		if current.number == 0 {
+			maps.Copy(first.Properties, next.Properties)
+			next.Metadata = first
+		}
+		snapshot := a.newSnapshot(current, next)
+		next.nights[a.night.Date] = manifest.Listed(next.path(name), len(content), date, snapshot)
+		return true, a.addSnapshot(ctx, next, snapshot)
+	})
+	return err
+}
+
+func (a *attempt) newSnapshot(current, next *version) iceberg.Snapshot {
+	s := iceberg.Snapshot{
+		ID: 1 + rand.Int64N(math.MaxInt64), Sequence: next.number, Millis: a.now().UnixMilli(),
+		ManifestList: next.path(inMetadata(fmt.Sprintf("snap-%d-%s.avro", next.number, newID()))),
+		Summary:      map[string]string{"operation": "append", nightSummary: a.night.Date},
+	}
+	if current.number > 0 { // readers refuse a log of snapshots that goes back in time
+		s.ParentID, s.Millis = current.Current().ID, max(s.Millis, current.Current().Millis+1)
+	}
+	if replaced, isHeld := current.nights[a.night.Date]; isHeld {
+		s.Summary["operation"], s.Summary[replacedSummary] = "overwrite", path.Base(replaced.Path)
+	}
+	return s
+}
+
+// addSnapshot writes the list of next's nights, and makes s its current snapshot.
+func (a *attempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snapshot) error {
+	var list []iceberg.Listed
+	var rows, files int64
+	for _, date := range slices.Sorted(maps.Keys(next.nights)) {
+		manifest := next.nights[date]
+		list, rows, files = append(list, manifest), rows+manifest.Rows, files+int64(manifest.Files)
+	}
+	s.Summary["total-records"], s.Summary["total-data-files"] = strconv.FormatInt(rows, 10), strconv.FormatInt(files, 10)
+	next.Snapshots, next.Properties[jobProperty] = append(next.Snapshots, s), describeJob(a.source.Manifest)
+	next.expire(a.now())
+	content, err := iceberg.EncodeList(s, list)
+	if err != nil {
+		return err
+	}
+	return putNew(ctx, a.at, inMetadata(path.Base(s.ManifestList)), content)
+}

@@ -1,0 +1,147 @@
+package lake
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/gofrs/flock"
+
+	"kestrelgrid.example/sluice/internal/base/ospath"
+	columns "kestrelgrid.example/sluice/internal/format/table"
+)
+
+// Whoever holds a folder's lock may write its temporary file. Readers pass over both names.
+const lockName, temporaryName = ".lock", ".tmp"
+
+// A diskFolder is an absolute path.
+type diskFolder string
+
+func openDiskFolder(path string) (folder, error) {
+	path, err := ospath.Abs(path)
+	return diskFolder(path), err
+}
+
+func (d diskFolder) String() string { return string(d) }
+
+func (d diskFolder) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d diskFolder) get(_ context.Context, name string) ([]byte, string, error) {
+	content, err := os.ReadFile(d.path(name))
+	if err != nil {
+		return nil, "", unlessMissing(err)
+	}
+	return content, fmt.Sprint(xxhash.Sum64(content)), nil
+}
+
+func (d diskFolder) put(ctx context.Context, name, tag string, content []byte) error {
+	return d.replace(ctx, name, func(w io.Writer) error {
+		if _, found, err := d.get(ctx, name); err != nil || found != tag {
+			return cmp.Or(err, errChanged)
+		}
+		_, err := w.Write(content)
+		return err
+	})
+}
+
+func (d diskFolder) create(_ context.Context, name string, fill func(io.Writer) error) error {
+	return inFolderOf(d.path(name), func(string) error { return writeFile(d.path(name), fill) })
+}
+
+func (d diskFolder) replace(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return inFolderOf(d.path(name), func(dir string) error {
+		lock := flock.New(filepath.Join(dir, lockName), flock.SetPermissions(0o666))
+		defer lock.Close()
+		if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+			return err
+		}
+		temporary := filepath.Join(dir, temporaryName)
+		if err := writeFile(temporary, fill); err != nil {
+			return err
+		}
+		return os.Rename(temporary, d.path(name))
+	})
+}
+
+// adopt makes a hard link. Where that fails, as between file systems, a copy works or says why not.
+func (d diskFolder) adopt(_ context.Context, name string, from folder, file columns.File) (linked bool, _ error) {
+	source, isLocal := from.(diskFolder)
+	if !isLocal {
+		return false, nil
+	}
+	if err := file.Check(columns.Disk{}, string(source)); err != nil {
+		return false, err
+	}
+	err := inFolderOf(d.path(name), func(string) error {
+		linked = os.Link(source.path(file.Name), d.path(name)) == nil
+		return nil
+	})
+	return linked, err
+}
+
+func (d diskFolder) size(_ context.Context, name string) (int64, error) {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (d diskFolder) open(_ context.Context, name string) (reader, error) {
+	return os.Open(d.path(name))
+}
+
+func (d diskFolder) list(_ context.Context, dir string) (names []string, _ error) {
+	entries, err := os.ReadDir(d.path(dir))
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, unlessMissing(err)
+}
+
+func (d diskFolder) remove(_ context.Context, name string) error {
+	return unlessMissing(os.Remove(d.path(name)))
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// inFolderOf makes the folder of path, has change work in it, and makes the names durable.
+func inFolderOf(path string, change func(dir string) error) error {
+	dir := filepath.Dir(path)
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		if err := inFolderOf(dir, func(string) error { return os.MkdirAll(dir, 0o777) }); err != nil {
+			return err
+		}
+	}
+	if err := change(dir); err != nil {
+		return err
+	}
+	return ospath.SyncDir(dir)
+}
+
+// writeFile leaves no file if it fails.
+func writeFile(path string, fill func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if err = fill(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}

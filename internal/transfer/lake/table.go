@@ -1,0 +1,99 @@
+package lake
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/iceberg"
+)
+
+// NightColumn has each row's Night.Date, and partitions a table.
+// Iceberg's own day(timestamp) would not do: a local day spans two of UTC.
+const NightColumn = "night"
+
+// A table is an Iceberg table in which each night is one partition, with one manifest.
+//
+// An attempt at a night reads the table's version, then the export, and commits only if that night has had no commit
+// since. So a night never goes back to an older export, and no clock is needed to tell which files are garbage.
+type table struct {
+	*catalog
+	rows rows
+	// tidied is the newest version whose garbage this process has removed.
+	tidied atomic.Int64
+}
+
+func (t *table) check(ctx context.Context, night Night) error {
+	v, err := t.current(ctx)
+	if err != nil {
+		return err
+	}
+	return t.checkTakes(v, night)
+}
+
+// checkTakes refuses other columns even with Overwrite. A new one would be null in the earlier nights,
+// and a filter on it would pass over them in silence.
+func (t *table) checkTakes(v *version, night Night) error {
+	if v.number == 0 {
+		return nil
+	}
+	if wanted := t.rows.columns(night.Asked.LabelColumns); !slices.Equal(v.Columns(), fields(wanted)) {
+		var has []string
+		for _, column := range v.Columns() {
+			has = append(has, column.Name)
+		}
+		return fault.New(fault.BadRequest, "the table %v has the columns %s, and this export would give it %s; "+
+			"give the same --label-columns, or begin a new table", t.at, strings.Join(has, ","), strings.Join(wanted, ","))
+	}
+	return night.checkSameJob(t.at, v.Properties[jobProperty])
+}
+
+// newMetadata describes the table before its first snapshot.
+func (t *table) newMetadata(export *files.Manifest) iceberg.Metadata {
+	m := iceberg.NewMetadata(t.at.String(), fields(t.rows.columns(export.LabelColumns)), NightColumn)
+	m.Properties = map[string]string{
+		keepProperty: strconv.FormatInt(DefaultKeep.Milliseconds(), 10),
+		// The bounds of time are the night's, so no engine may take them for its first and last sample.
+		"write.metadata.metrics.default": "counts",
+		// Iceberg's vectorized reader for Spark lacks the delta and split encodings.
+		"read.parquet.vectorization.enabled": "false",
+	}
+	return m
+}
+
+func (t *table) update(ctx context.Context, night Night, from folder) error {
+	var last *attempt
+	var failure error
+	for range contests {
+		v, err := t.change(ctx, expire)
+		if err != nil {
+			return err
+		}
+		s, err := night.loadSource(ctx, from)
+		switch {
+		case err != nil:
+			return err
+		case v.holds(night.Date, s.digest):
+			if err := t.tidy(ctx, v, last); err != nil { // the next run does the same
+				night.Notify(fmt.Sprintf("warning: removing the old files of %v failed: %v", t.at, err))
+			}
+			return ctx.Err()
+		case failure != nil && last.source.digest == s.digest && !v.hasOvertaken(last.origin):
+			return failure // which was no other job's doing
+		}
+		last = t.newAttempt(v, night, s)
+		failure = last.run(ctx)
+	}
+	return errRestless(t.at)
+}
+
+// expire is the edit that commits only what version.next has done.
+func expire(current, next *version) (bool, error) {
+	isSame := len(next.Snapshots) == len(current.Snapshots) && next.Properties[keepProperty] == current.Properties[keepProperty]
+	return current.number > 0 && !isSame, nil
+}

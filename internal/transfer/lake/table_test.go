@@ -1,0 +1,420 @@
+package lake
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/iceberg"
+	columns "kestrelgrid.example/sluice/internal/format/table"
+)
+
+var schedules = flag.Int("schedules", 50, "how many schedules TestSchedules runs")
+
+// A store is files in memory, by their paths.
+type store struct {
+	mu    sync.Mutex
+	files map[string][]byte
+}
+
+// A memoryFolder is a job's way to a part of a store. Each request first calls step, which may hold it up or fail it.
+type memoryFolder struct {
+	*store
+	root string
+	step func() error
+}
+
+func (f memoryFolder) String() string { return f.root }
+
+func (f memoryFolder) do(request func() error) error {
+	if err := f.step(); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return request()
+}
+
+func (f memoryFolder) get(_ context.Context, name string) (content []byte, tag string, err error) {
+	err = f.do(func() error {
+		content = f.files[f.root+"/"+name]
+		return nil
+	})
+	return content, string(content), err
+}
+
+func (f memoryFolder) put(_ context.Context, name, tag string, content []byte) error {
+	return f.do(func() error {
+		if string(f.files[f.root+"/"+name]) != tag {
+			return errChanged
+		}
+		f.files[f.root+"/"+name] = content
+		return nil
+	})
+}
+
+func (f memoryFolder) create(context.Context, string, func(io.Writer) error) error {
+	return errors.ErrUnsupported
+}
+
+func (f memoryFolder) replace(context.Context, string, func(io.Writer) error) error {
+	return errors.ErrUnsupported
+}
+
+func (f memoryFolder) open(context.Context, string) (reader, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// adopt takes whatever has the file's name, as a hard link does.
+func (f memoryFolder) adopt(_ context.Context, name string, from folder, file columns.File) (bool, error) {
+	return true, f.do(func() error {
+		f.files[f.root+"/"+name] = f.files[from.String()+"/"+file.Name]
+		return nil
+	})
+}
+
+func (f memoryFolder) size(ctx context.Context, name string) (int64, error) {
+	content, _, err := f.get(ctx, name)
+	if err == nil && content == nil {
+		err = fs.ErrNotExist
+	}
+	return int64(len(content)), err
+}
+
+func (f memoryFolder) list(_ context.Context, dir string) (names []string, err error) {
+	err = f.do(func() error {
+		for name := range f.files {
+			if rest, ok := strings.CutPrefix(name, path.Join(f.root, dir)+"/"); ok {
+				names = append(names, strings.Split(rest, "/")[0])
+			}
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+func (f memoryFolder) remove(_ context.Context, name string) error {
+	return f.do(func() error {
+		delete(f.files, f.root+"/"+name)
+		return nil
+	})
+}
+
+// A world has some nights' exports and their table. An export has three files, each with the number of the refresh that wrote it.
+type world struct {
+	store
+	t *testing.T
+	// exports lists all that each night has been, and shown is the newest of those that the table has had.
+	exports map[string][][]int
+	shown   map[string]int
+	edit    func(*files.Manifest)
+}
+
+func newWorld(t *testing.T) *world {
+	return &world{store: store{files: map[string][]byte{}}, t: t, exports: map[string][][]int{}, shown: map[string]int{}, edit: func(*files.Manifest) {}}
+}
+
+// refresh writes the night's files from the given one on.
+func (w *world) refresh(date string, from int) {
+	number, content := len(w.exports[date]), make([]int, 3)
+	if number > 0 {
+		copy(content, w.exports[date][number-1])
+	}
+	m := files.Manifest{Layout: columns.Layout{Micros: true}}
+	m.Trailer.Samples, m.Trailer.Checksum = 3, uint64(number)
+	for i := range content {
+		if i >= from {
+			content[i] = number
+		}
+		name, text := fmt.Sprint("part-", i), []byte(strconv.Itoa(content[i]))
+		w.files["/"+date+"/"+name] = text
+		m.Files = append(m.Files, columns.File{Name: name, Rows: 1, Bytes: int64(len(text)), CRC32C: crc32.ChecksumIEEE(text)})
+	}
+	w.edit(&m)
+	w.files["/"+date+"/"+files.FolderManifest], _ = m.Text()
+	w.exports[date] = append(w.exports[date], content)
+}
+
+func (w *world) run(night Night, keep *time.Duration, step func() error) error {
+	t := &table{rows: sampleRows{}, catalog: newCatalog(memoryFolder{&w.store, "/table", step}, keep)}
+	night.Asked, night.Notify = cmp.Or(night.Asked, &files.Manifest{}), func(string) {}
+	return t.update(w.t.Context(), night, memoryFolder{&w.store, "/" + night.Date, step})
+}
+
+func (w *world) mustRun(date string, keep *time.Duration) {
+	w.t.Helper()
+	if err := w.run(Night{Date: date}, keep, func() error { return nil }); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// check reads every snapshot as a reader would, and returns the files that it has met.
+func (w *world) check() map[string]bool {
+	w.t.Helper()
+	met := map[string]bool{}
+	read := func(path string) []byte {
+		if met[path] = true; w.files[path] == nil {
+			w.t.Fatalf("%s is missing", path)
+		}
+		return w.files[path]
+	}
+	if w.files["/table/metadata/"+hintName] == nil {
+		return met
+	}
+	var m iceberg.Metadata
+	err := json.Unmarshal(read("/table/metadata/v"+string(read("/table/metadata/"+hintName))+".metadata.json"), &m)
+	current := map[string]int{}
+	for _, snapshot := range m.Snapshots {
+		list, listErr := iceberg.DecodeList(read(snapshot.ManifestList))
+		clear(current)
+		for _, listed := range list {
+			manifest, manifestErr := iceberg.DecodeManifest(read(listed.Path))
+			var content []int
+			for _, file := range manifest.Files {
+				number, _ := strconv.Atoi(string(read(file.Path)))
+				content = append(content, number)
+			}
+			date := originOf(path.Base(listed.Path)).date
+			current[date] = slices.IndexFunc(w.exports[date], func(export []int) bool { return slices.Equal(export, content) })
+			if err = errors.Join(err, manifestErr); current[date] < 0 {
+				w.t.Fatalf("%s has the files %v, which no export had", date, content)
+			}
+		}
+		err = errors.Join(err, listErr)
+	}
+	for date, was := range w.shown {
+		if now, ok := current[date]; !ok || now < was {
+			w.t.Fatalf("%s has gone back from export %d to %d (%t)", date, was, now, ok)
+		}
+	}
+	if w.shown = current; err != nil {
+		w.t.Fatal(err)
+	}
+	return met
+}
+
+func (w *world) garbage() (paths []string) {
+	needed := w.check()
+	for path := range w.files {
+		if strings.HasPrefix(path, "/table/") && !needed[path] && !versionName.MatchString(strings.TrimPrefix(path, "/table/metadata/")) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// A simulatedJob waits for its turn before each request.
+type simulatedJob struct {
+	turn, ended chan struct{}
+	err         error
+	date        string
+	least       int // the export that it must leave in the table, or a later one
+}
+
+var errKilled = errors.New("killed")
+
+// Jobs take steps in a random order, sleep for long and are killed, while the nights are refreshed under them.
+func TestSchedules(t *testing.T) {
+	dates := []string{"2027-01-02", "2027-01-03"}
+	for seed := range *schedules {
+		synctest.Test(t, func(t *testing.T) {
+			defer func() {
+				if t.Failed() {
+					t.Logf("seed %d", seed)
+				}
+			}()
+			w, random := newWorld(t), rand.New(rand.NewPCG(uint64(seed), 0))
+			keep := time.Duration(seed%3) * time.Minute
+			for _, date := range dates {
+				w.refresh(date, 0)
+			}
+			jobs := make([]*simulatedJob, 3)
+			kill := func(i int) {
+				if jobs[i] != nil {
+					close(jobs[i].turn)
+					<-jobs[i].ended
+					jobs[i] = nil
+				}
+			}
+			defer func() {
+				for i := range jobs {
+					kill(i)
+				}
+			}()
+			for range 40 {
+				i, date := random.IntN(len(jobs)), dates[random.IntN(len(dates))]
+				switch random.IntN(8) {
+				case 0:
+					kill(i)
+				case 1, 2:
+					w.refresh(date, random.IntN(3))
+					time.Sleep(30 * time.Second)
+				default:
+					if jobs[i] == nil {
+						jobs[i] = w.start(date, keep)
+					}
+					if w.advance(jobs[i], 1<<random.IntN(7)) {
+						jobs[i] = nil
+					}
+				}
+			}
+			for i := range jobs {
+				kill(i)
+			}
+			for _, date := range dates {
+				w.mustRun(date, &keep)
+				if w.check(); w.shown[date] != len(w.exports[date])-1 {
+					t.Fatalf("another run has left %s at export %d of %v", date, w.shown[date], w.exports[date])
+				}
+			}
+			for _, date := range dates {
+				w.refresh(date, 2)
+				w.mustRun(date, new(time.Duration))
+			}
+			if garbage := w.garbage(); garbage != nil {
+				t.Fatalf("%v are left", garbage)
+			}
+		})
+	}
+}
+
+func (w *world) start(date string, keep time.Duration) *simulatedJob {
+	job := &simulatedJob{turn: make(chan struct{}), ended: make(chan struct{}), date: date, least: len(w.exports[date]) - 1}
+	go func() {
+		defer close(job.ended)
+		job.err = w.run(Night{Date: date}, &keep, func() error {
+			if _, lives := <-job.turn; !lives {
+				return errKilled
+			}
+			return nil
+		})
+	}()
+	return job
+}
+
+// advance lets a job make some requests, and checks the table after each that may have changed it.
+func (w *world) advance(job *simulatedJob, requests int) (ended bool) {
+	for range requests {
+		before := maps.Clone(w.files)
+		select {
+		case job.turn <- struct{}{}:
+			if synctest.Wait(); !maps.EqualFunc(before, w.files, bytes.Equal) {
+				w.check()
+			}
+		case <-job.ended:
+			if shown, ok := w.shown[job.date]; job.err != nil || !ok || shown < job.least {
+				w.t.Fatalf("a job ends with %v, and %s at export %d (%t); want %d", job.err, job.date, shown, ok, job.least)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func TestASnapshotsAgeCountsFromTheCommitThatReplacedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const date = "2027-01-03"
+		w := newWorld(t)
+		dataFiles := func() (n int) {
+			for path := range w.check() {
+				n += strings.Count(path, "/data/")
+			}
+			if garbage := w.garbage(); garbage != nil {
+				t.Fatalf("%v are left", garbage)
+			}
+			return n
+		}
+		w.refresh(date, 0)
+		w.mustRun(date, new(2*DefaultKeep))
+		time.Sleep(10 * DefaultKeep)
+		w.refresh(date, 2)
+		// The first two files serve both snapshots. The table remembers how long to keep them.
+		for _, want := range []int{4, 4, 3} {
+			if w.mustRun(date, nil); dataFiles() != want {
+				t.Fatalf("the table has %d files, want %d", dataFiles(), want)
+			}
+			time.Sleep(DefaultKeep)
+		}
+	})
+}
+
+func TestATableKeepsItsNightFromADoubtfulExport(t *testing.T) {
+	const date = "2027-01-03"
+	for symptom, c := range map[string]struct {
+		edit         func(*files.Manifest)
+		canOverwrite bool
+	}{
+		"another cluster":      {func(m *files.Manifest) { m.Cluster = "new" }, true},
+		"or an override":       {func(m *files.Manifest) { m.Lineage = 1 }, true},
+		"is empty":             {func(m *files.Manifest) { m.Trailer.Samples = 0 }, true},
+		"has expired":          {func(m *files.Manifest) { m.WholeFrom = new(int64(5)) }, true},
+		"by another export":    {func(m *files.Manifest) { m.DateZone = "Europe/Oslo" }, true},
+		"same --label-columns": {func(m *files.Manifest) { m.LabelColumns = []string{"feeder"} }, false},
+		"without --table":      {func(m *files.Manifest) { m.Layout.Micros = false }, false},
+	} {
+		w, asked := newWorld(t), new(files.Manifest)
+		w.edit = func(m *files.Manifest) { m.WholeFrom = new(int64) }
+		w.refresh(date, 0)
+		w.mustRun(date, nil)
+		w.edit = c.edit
+		w.refresh(date, 0)
+		c.edit(asked)
+		for _, overwrite := range []bool{false, true} {
+			err := w.run(Night{Date: date, Asked: asked, Overwrite: overwrite}, nil, func() error { return nil })
+			w.check()
+			if passes := overwrite && c.canOverwrite; passes != (w.shown[date] == 1) || passes != (err == nil) ||
+				!passes && !strings.Contains(err.Error(), symptom) {
+				t.Errorf("%s, with overwrite %t: %v, and the table has export %d", symptom, overwrite, err, w.shown[date])
+			}
+		}
+	}
+}
+
+func TestOnlySluicesOwnTableIsWritten(t *testing.T) {
+	const date, first, second = "2027-01-03", "/table/metadata/v1.metadata.json", "/table/metadata/v2.metadata.json"
+	for symptom, spoil := range map[string]func(files map[string][]byte){
+		"has committed": func(files map[string][]byte) { files[second] = files[first] },
+		"was made at": func(files map[string][]byte) {
+			files[first] = bytes.ReplaceAll(files[first], []byte("/table"), []byte("/elsewhere"))
+		},
+		"lacks metadata/v1": func(files map[string][]byte) { delete(files, first) },
+		"another program": func(files map[string][]byte) {
+			delete(files, "/table/metadata/"+hintName)
+			files["/table/metadata/00001-a.metadata.json"] = files[first]
+		},
+		"no part of an Iceberg table": func(files map[string][]byte) {
+			maps.DeleteFunc(files, func(path string, _ []byte) bool { return strings.HasPrefix(path, "/table/") })
+			files["/table/notes.txt"] = []byte("mine")
+		},
+	} {
+		w := newWorld(t)
+		w.refresh(date, 0)
+		w.mustRun(date, nil)
+		w.refresh(date, 0)
+		spoil(w.files)
+		before := maps.Clone(w.files)
+		err := w.run(Night{Date: date, Overwrite: true}, nil, func() error { return nil })
+		if err == nil || !strings.Contains(err.Error(), symptom) || !maps.EqualFunc(before, w.files, bytes.Equal) {
+			t.Errorf("want %q and no change, got %v", symptom, err)
+		}
+	}
+}

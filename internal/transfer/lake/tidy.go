@@ -1,0 +1,76 @@
+package lake
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/format/iceberg"
+)
+
+// tidy removes the files that v does not need, and that no later version can: those of expired snapshots, and of
+// attempts that were overtaken. v need not be the newest. own, if set, is the caller's attempt.
+//
+// A night's data files go before the manifests and marks that lead here, so a tidy that is cut short is done again.
+func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
+	if t.tidied.Swap(v.number) == v.number && own == nil {
+		return nil
+	}
+	names, err := t.at.list(ctx, metadataDir)
+	if err != nil {
+		return err
+	}
+	needed, dates := v.needed(), make(map[string]bool)
+	if own != nil { // another job may have removed its mark, while it was still writing
+		dates[own.night.Date] = true
+	}
+	var garbage []string
+	for _, name := range names {
+		switch from, list, version := originOf(name), numberIn(listName, name), numberIn(versionName, name); {
+		case needed[name]:
+		case v.hasOvertaken(from):
+			garbage, dates[from.date] = append(garbage, name), true
+		case list > 0 && list <= v.number, version > 0 && version < v.Snapshots[0].Sequence:
+			garbage = append(garbage, name)
+		}
+	}
+	for date := range dates {
+		if err := t.tidyNight(ctx, v, date, needed); err != nil {
+			return err
+		}
+	}
+	return t.removeAll(ctx, metadataDir, garbage)
+}
+
+func (t *table) tidyNight(ctx context.Context, v *version, date string, needed map[string]bool) error {
+	listed := make(map[string]bool)
+	for name := range needed {
+		if originOf(name).date != date {
+			continue
+		}
+		manifest, err := readNeeded(ctx, t.at, name, iceberg.DecodeManifest)
+		if err != nil {
+			return err
+		}
+		for _, file := range manifest.Files {
+			listed[path.Base(file.Path)] = true
+		}
+	}
+	dir := dataDir + "/" + date
+	names, err := t.at.list(ctx, dir)
+	if err != nil {
+		return err
+	}
+	return t.removeAll(ctx, dir, slices.DeleteFunc(names, func(name string) bool { return listed[name] || !v.hasOvertaken(originOf(name)) }))
+}
+
+func (t *table) removeAll(ctx context.Context, dir string, names []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, name := range names {
+		group.Go(func() error { return t.at.remove(ctx, dir+"/"+name) })
+	}
+	return group.Wait()
+}
