@@ -80,7 +80,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	if err != nil {
 		return Trailer{}, err
 	}
-	if request.Cutoff, request.IsProvisional, err = c.conn.Cutoff(ctx, request); err != nil {
+	if request.Cutoff, request.Unchecked, err = c.conn.Cutoff(ctx, request); err != nil {
 		return Trailer{}, publicError(err)
 	}
 	c.conn.AnnounceCutoff(request)
@@ -97,8 +97,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		// A batch of this size is one run.
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
-			from := stream.Origin().WholeFrom
-			if err := cmp.Or(state.CheckWholeFrom(from), c.conn.CheckSkipped(ctx, request, from, state.Missing)); err != nil {
+			if err := state.CheckWholeFrom(stream.Origin().WholeFrom); err != nil {
 				return Trailer{}, publicError(err)
 			}
 			return newTrailer(state.Trailer(), stream.Origin().Warnings), nil

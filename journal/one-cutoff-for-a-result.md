@@ -19,3 +19,17 @@ Each shard has its own cutoff, and moves it at midnight, by its replicas' clocks
 Raw exports of all time still follow the cutoff, and start again if they have read a day that then expired. Their samples show that exactly, with nodes of any release. Remote read fails in that case.
 
 **Checked** on real processes, with 2 shards under 3 leaves and a mid, and 3,000 series of three days of minutes. The retention went from 4 days to 3 during an `--in-cluster` export of a query over 9 days. Its checksum was that of an export before the change. With storage nodes of the last release, it started again, and its manifest had the new cutoff.
+
+## Checking first
+
+A client used to check at the end of an export that no shard keeps what it had skipped, and again if a shard had been away when it asked for the cutoff. A shard that died just before could be neither believed nor named, so [a partial export failed](bugs/a-partial-export-fails-at-its-last-check.md). A pipe also had all its samples by then.
+
+| Option | |
+|---|---|
+| Each shard states its cutoff when its stream opens, or checks the request's against its own samples | The right end, and all probes could go with it. But a node of fd531f7c states a cutoff only by refusing, passes on no statement, and refuses a request with a new field. Beside such nodes, every listing or query that reaches expired time would fail, or the probes would stay as a second way. It waits until that release need not run beside this one. |
+| The root checks as each stream of an export opens | A thousand tasks would each check, and a root of fd531f7c would ignore the request. |
+| **The client checks before it reads from a cutoff, and leaves out the shards that miss the check** | Chosen. It asks only what fd531f7c answers. |
+
+An export with steps checks when it asks for its cutoff. One of raw samples checks whenever a shard's refusal makes it follow one. The provisional cutoff, its short wait and the last check are gone.
+
+The question now waits all of `shard_wait`, and the export does not wait for those shards again. It waits twice only if a dead shard comes before all those that name a cutoff. A shard that returns later stays missing, where it used to deliver.

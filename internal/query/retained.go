@@ -179,6 +179,7 @@ func (s *retainedRead) open() error {
 		return err
 	}
 	// A read that lies wholly before a given cutoff would ask no shard, and so not name those that the client's check lacked.
+	// Later clients than fd531f7c name them themselves.
 	if !kept.isGiven || s.req.AllowPartial && s.req.End < kept.cutoff {
 		selected := s.req
 		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones

@@ -12,4 +12,6 @@
 The first fix answered "unknown" if no shard had answered, and let each stream find the cutoff for itself. A tester then had the only shard with a cutoff away while another answered, and got the same wrong sum. That export also had no cutoff to keep to across midnight.
 Waiting the whole `--shard-wait` for the answer was considered, but the shard can as well come just after that.
 
-**Test.** `TestAGapHidesNoCutoff` and `TestAShardThatWasAwayWhenAskedStillHasItsCutoff` in `internal/dev/e2e/retention`.
+The last check has since gone: the cutoff is [checked first](../one-cutoff-for-a-result.md#checking-first).
+
+**Test.** `TestAGapHidesNoCutoff` and `TestAShardThatWasAwayWhenAskedIsMissing` in `internal/dev/e2e/retention`.

@@ -1,6 +1,6 @@
 # A partial export fails if a shard dies before its last check
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the fix for that check](a-shard-missed-the-last-check-of-a-partial-export.md) independently. That fix brought it.
 
@@ -8,7 +8,6 @@
 
 **Cause.** An export that skips expired time, or has steps and began while a shard was away, checks the cutoff at its end. Every shard that the trailer does not name must answer, and the trailer cannot name one that has delivered all its series.
 
-**Fix.** None was tried. Running the export again helps.
-An export to a pipe also fails if [a shard that was away turns out to have a cutoff](a-gap-hid-the-cutoff-from-a-partial-export.md). That refusal is right, since steps that it has already written may count expired samples.
+**Fix.** The last check is gone. The cutoff is [checked before anything is read from it](../one-cutoff-for-a-result.md#checking-first), and a shard that misses that check is missing from the export.
 
-**Test.** `TestAPartialExportOutlastsAShardThatDiesBeforeItsLastCheck` in `internal/dev/e2e/retention` is expected to fail.
+**Test.** `TestAPartialExportOutlastsAShardThatDiesBeforeItsLastCheck` in `internal/dev/e2e/retention`.

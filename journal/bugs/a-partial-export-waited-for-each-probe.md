@@ -11,4 +11,6 @@
 **Fix.** The client asks for a partial export's cutoff with a wait of 1 s, so that export of 12 s now takes about 6. A shorter wait alone would let a shard that comes back in time deliver unchecked, and lack what it keeps. So the client checks again at the end, without the shards that are missing from the whole result.
 On the root, a shard that fails to answer the check is a gap of the read, which does not wait for it again.
 
-**Test.** `TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes` in `internal/dev/e2e/retention`.
+The last check has since gone: the cutoff is [checked first](../one-cutoff-for-a-result.md#checking-first).
+
+**Test.** `TestAPartialExportWaitsForAShardOnce` in `internal/dev/e2e/retention`.

@@ -8,6 +8,6 @@
 
 **Cause.** The last check, that no shard keeps what was skipped, allowed gaps as the export did.
 
-**Fix.** Every shard that the trailer does not name must answer that check. So such an export [fails](a-partial-export-fails-at-its-last-check.md) if a shard dies between its last samples and the check, and has to be run again. A tester showed that this also holds without any retention, for an export with steps that began while a shard was away: the client cannot know that such a shard has no cutoff. The trailer cannot name the shard by then, since it has delivered all its series.
+**Fix.** At first, every shard that the trailer did not name had to answer that check. That [failed exports](a-partial-export-fails-at-its-last-check.md) whose shard died after its last samples. The check now [comes first](../one-cutoff-for-a-result.md#checking-first).
 
-**Test.** `TestAShardThatHasDeliveredMustAnswerTheLastCheck` in `internal/dev/e2e/retention`.
+**Test.** `TestAShardThatMissesTheCheckOfACutoffDeliversNothing` in `internal/dev/e2e/retention`.

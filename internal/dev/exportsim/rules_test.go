@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -212,6 +213,35 @@ func TestAJobFromTheBeginningFollowsTheRetentionCutoff(t *testing.T) {
 		if manifest := string(find(w.bucket.Objects(), "manifest.json").Content); !strings.Contains(manifest, fmt.Sprint(cutoff)) {
 			w.t.Errorf("the manifest is %s", manifest)
 		}
+	})
+}
+
+// One shard names a cutoff, and the others still list series from before it.
+func TestAJobFollowsNoCutoffThatWouldLoseSamples(t *testing.T) {
+	var refused atomic.Bool
+	options := small
+	options.OnFrame = func(context.Context, int) error {
+		if refused.Swap(true) {
+			return nil
+		}
+		return fault.Expired(apitest.Start + 5*60_000)
+	}
+	simulate(t, 1, options, func(w *world) {
+		if err := w.start(inCluster, 20, nil).wait(); err == nil || !strings.Contains(err.Error(), "others keep samples") {
+			w.t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAJobLeavesOutAShardWhoseCutoffIsUnchecked(t *testing.T) {
+	job := inCluster
+	job.Query.AllowPartial, job.Query.Unchecked = true, []int{7}
+	simulate(t, 1, small, func(w *world) {
+		got := w.start(job, 20, nil).mustSucceed().trailer
+		if len(got.Missing) != 1 || got.Missing[0].Shard != 7 || !got.Missing[0].After.IsZero() {
+			w.t.Fatalf("the trailer is %.300s", got.Line())
+		}
+		w.requireHolds(w.through(apitest.Start+20*60_000-1).Without(7, series.Cursor{}).Totals())
 	})
 }
 

@@ -122,6 +122,10 @@ type assignment struct {
 // prepare returns the function that makes the attempt.
 func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 	index := a.lane.index
+	for _, shard := range d.Query.Unchecked {
+		state := &d.ranges[index].State
+		_ = state.Add(stream.AppendGap(nil, shard, state.Position)) // a gap is never out of order
+	}
 	lane := d.ranges[index]
 	work := assignment{
 		attempt: a, route: d.router.To(a.worker.Name), query: d.Query, cutoff: d.cutoff, index: index, file: lane.Files,
@@ -138,7 +142,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 	}
 	// A gap can be announced ahead of its position. Its shard is not read again, so it now stops here instead.
 	for _, gap := range lane.State.Missing {
-		_ = work.task.State.Add(stream.AppendGap(nil, gap.Shard, lane.State.Position)) // a gap is never out of order
+		_ = work.task.State.Add(stream.AppendGap(nil, gap.Shard, lane.State.Position))
 	}
 	ctx, d.cancels[a] = context.WithCancel(ctx)
 	return func() { d.attempt(ctx, work) }
@@ -163,7 +167,7 @@ func (d *driver) attempt(ctx context.Context, work assignment) {
 		case !d.schedule.isRunning(work.attempt):
 			return nil
 		case err != nil:
-			return d.failed(work, err)
+			return d.failed(ctx, work, err)
 		}
 		return d.won(work, upload, outcome)
 	})
@@ -232,19 +236,27 @@ func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) er
 	return nil
 }
 
-func (d *driver) failed(work assignment, err error) error {
+func (d *driver) failed(ctx context.Context, work assignment, err error) error {
 	a := work.attempt
-	d.release(a)
+	defer d.release(a) // which ends ctx
 	if cutoff, ok := d.Client.FollowCutoff(d.Query, work.cutoff, err); ok {
-		d.cutoff = max(d.cutoff, cutoff)
 		d.schedule.excuse(a)
-		return nil
+		return d.follow(ctx, cutoff)
 	}
 	if fatal := d.schedule.failed(a, err, time.Now()); fatal != nil {
 		return fatal
 	}
 	d.notifyRetry(work, fmt.Sprintf("%s: %v", fault.From(err).Code, err))
 	return nil
+}
+
+// follow has later tasks begin at a cutoff. Its check holds up the driver, but the cutoff ends the running tasks as well.
+func (d *driver) follow(ctx context.Context, cutoff int64) (err error) {
+	if cutoff > d.cutoff {
+		d.cutoff = cutoff
+		d.Query.Unchecked, err = d.Client.CheckCutoff(ctx, d.Query, cutoff)
+	}
+	return err
 }
 
 func (d *driver) notifyRetry(work assignment, cause string) {

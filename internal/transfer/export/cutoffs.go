@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -15,12 +14,12 @@ var errCutoffWentBack = errors.New("samples that had expired when the export beg
 
 // pinCutoff has all lanes, and all later runs of the job, read from one retention cutoff.
 func (r *run) pinCutoff(ctx context.Context) error {
-	now, isProvisional, err := r.Client.Cutoff(ctx, r.query())
+	now, unchecked, err := r.Client.Cutoff(ctx, r.query())
 	if err != nil {
 		return err
 	}
 	first := r.checkpoint.Cutoff
-	if first != nil && now != nil && *now < *first && (*now > series.MinTime || !isProvisional) {
+	if first != nil && now != nil && *now < *first && (*now > series.MinTime || len(unchecked) == 0) {
 		return fmt.Errorf("%w; %w", errCutoffWentBack, errRejected)
 	}
 	looksIntoExpired := now != nil && *now > series.MinTime && r.Query.Agg == ""
@@ -30,21 +29,9 @@ func (r *run) pinCutoff(ctx context.Context) error {
 		return fmt.Errorf("%w; %w", result.ExpiredMidway(*now), errRejected)
 	}
 	r.checkpoint.Cutoff = cmp.Or(first, now)
-	r.Query.Cutoff, r.Query.IsProvisional = r.checkpoint.Cutoff, isProvisional
+	r.Query.Cutoff, r.Query.Unchecked = r.checkpoint.Cutoff, unchecked
 	r.Client.AnnounceCutoff(r.Query)
 	return nil
-}
-
-// checkSkipped fails if the export has followed one shard's cutoff, and so lacks samples that another still keeps.
-func (r *run) checkSkipped(ctx context.Context) error {
-	if r.checkpoint.WholeFrom == nil {
-		return nil
-	}
-	err := r.Client.CheckSkipped(ctx, r.query(), *r.checkpoint.WholeFrom, r.checkpoint.trailer().Missing)
-	if fault.Is(err, fault.BadRequest) {
-		return fmt.Errorf("%w; %w", err, errRejected)
-	}
-	return err
 }
 
 // orOvertaken rejects what a run has fetched, if err says that its cutoff can no longer be read from.

@@ -293,9 +293,6 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.review(); err != nil {
 		return err
 	}
-	if err := r.checkSkipped(ctx); err != nil {
-		return err
-	}
 	if after := r.noteLineage(ctx); r.IfChanged {
 		if err := r.reviewRefresh(after); err != nil {
 			return err

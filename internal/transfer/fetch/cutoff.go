@@ -1,57 +1,66 @@
 package fetch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/url"
-	"time"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
-	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// briefShardWait leaves the long wait for a shard to a partial export itself. If the shard does come, CheckSkipped asks it.
-const briefShardWait = time.Second
+// Each shard has its own retention cutoff, and a result is read from the latest. That is checked before the reading: no shard
+// may keep samples that the result would skip. A shard that misses the check is missing from a partial result, even if it comes back.
 
 // Cutoff returns the retention cutoff that all of query's steps are to be computed from. The times of points do not
 // show which samples lie behind them, so a query with steps keeps to one cutoff, where one of raw samples follows it.
-// It is nil for the latter. isProvisional is for Query's field of that name.
-func (c *Client) Cutoff(ctx context.Context, query Query) (cutoff *int64, isProvisional bool, err error) {
+// It is nil for the latter. unchecked is for Query's field of that name.
+func (c *Client) Cutoff(ctx context.Context, query Query) (cutoff *int64, unchecked []int, err error) {
 	if query.Step == 0 {
-		return nil, false, nil
+		return nil, query.Unchecked, nil
 	}
-	if query.AllowPartial && (query.ShardWait == nil || *query.ShardWait > briefShardWait) {
-		query.ShardWait = new(briefShardWait)
-	}
-	millis, err := c.askCutoff(ctx, query.ofAllShards().values(), nil)
-	if isProvisional = query.AllowPartial && fault.Is(err, fault.ShardUnavailable); isProvisional {
-		millis, err = c.askCutoff(ctx, query.values(), fault.From(err).Shards)
-	}
+	millis, unchecked, err := c.askCutoff(ctx, query, query.values())
 	switch {
 	case err != nil:
-		return nil, false, err
+		return nil, nil, err
 	case millis > query.Start && !query.canFollow(millis):
-		return nil, false, fault.Expired(millis)
+		return nil, nil, fault.Expired(millis)
 	}
-	return &millis, isProvisional, nil
+	return &millis, unchecked, nil
 }
 
-func (c *Client) askCutoff(ctx context.Context, values url.Values, skip []int) (int64, error) {
-	if len(skip) > 0 {
-		values.Set("skip_shards", list(skip))
-	}
-	var cutoff result.Cutoff
-	err := c.ask(ctx, 0, Form(result.CutoffPath, values), &cutoff)
-	return cutoff.Millis, err
+// CheckCutoff fails if some shard keeps samples that query would skip by following cutoff. It returns query's new Unchecked.
+func (c *Client) CheckCutoff(ctx context.Context, query Query, cutoff int64) (unchecked []int, err error) {
+	values := query.values()
+	values.Set("skipped_before", seconds(cutoff))
+	_, unchecked, err = c.askCutoff(ctx, query, values)
+	return unchecked, err
 }
 
-// ofAllShards returns q for a question that no shard may miss.
-func (q Query) ofAllShards() Query {
-	q.AllowPartial = false
-	return q
+// askCutoff asks as for a whole result, since only the failure names the shards that did not answer.
+func (c *Client) askCutoff(ctx context.Context, query Query, values url.Values) (millis int64, unchecked []int, _ error) {
+	values.Del("allow_partial")
+	for unchecked = query.Unchecked; ; {
+		if len(unchecked) > 0 {
+			values.Set("skip_shards", list(unchecked))
+		}
+		var cutoff result.Cutoff
+		err := c.ask(ctx, 0, Form(result.CutoffPath, values), &cutoff)
+		if !query.AllowPartial || !fault.Is(err, fault.ShardUnavailable) {
+			return cutoff.Millis, unchecked, err
+		}
+		more := union(unchecked, fault.From(err).Shards)
+		if len(more) == len(unchecked) {
+			return 0, nil, err
+		}
+		unchecked = more
+	}
+}
+
+func union(a, b []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time. It does so once, however many streams meet that cutoff.
@@ -68,45 +77,6 @@ func (c *Client) AnnounceCutoff(query Query) {
 		notice += ", with the rest of their step; the first whole step begins at " + result.FormatTime(start)
 	}
 	c.config.Notify(notice)
-}
-
-// CheckSkipped fails if query's result was read from a retention cutoff, and lacks earlier samples that one of its shards
-// keeps, or if a provisional cutoff was wrong. wholeFrom is its Origin's, and missing its trailer's.
-func (c *Client) CheckSkipped(ctx context.Context, query Query, wholeFrom int64, missing []result.MissingShard) error {
-	cutoff := wholeFrom - query.Step // the first step may lie that far after it
-	switch {
-	case query.Cutoff == nil && cutoff > query.Start:
-	case query.Cutoff != nil && query.IsProvisional: // or else Cutoff has asked all shards
-		cutoff, query.Cutoff = *query.Cutoff, nil // which would move the start past the time to be checked
-	default:
-		return nil
-	}
-	var named, absent []int
-	for _, gap := range missing {
-		named = append(named, gap.Shard)
-		if query.After.Covers(gap.After) && (len(gap.Through) == 0 || bytes.Equal(gap.Through, query.Through)) {
-			absent = append(absent, gap.Shard)
-		}
-	}
-	// A shard that the result does not name must answer. One that it has in part is asked too, in case it is back.
-	err := c.checkCutoff(ctx, query.ofAllShards(), cutoff, named)
-	if err == nil && len(absent) < len(named) {
-		err = c.checkCutoff(ctx, query, cutoff, absent)
-	}
-	return err
-}
-
-// checkCutoff fails if some shard's samples do not begin where a result that was read from cutoff has taken them to.
-func (c *Client) checkCutoff(ctx context.Context, query Query, cutoff int64, skip []int) error {
-	values := query.values()
-	if cutoff > series.MinTime {
-		values.Set("skipped_before", seconds(cutoff))
-	}
-	present, err := c.askCutoff(ctx, values, skip)
-	if err == nil && cutoff == series.MinTime && present > cutoff {
-		return result.ExpiredMidway(present)
-	}
-	return err
 }
 
 // OrOvertaken returns err, or a result.ErrExpiredMidway if it says that q's Cutoff can no longer be read from.

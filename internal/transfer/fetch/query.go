@@ -31,8 +31,8 @@ type Query struct {
 	Cluster string
 	// Cutoff, if set, is what Client.Cutoff has given. A Start that means "from the beginning" moves up to it.
 	Cutoff *int64
-	// IsProvisional says that some shard was away when Cutoff was found. If that delivers, CheckSkipped asks it.
-	IsProvisional bool
+	// Unchecked lists the shards that were away when the cutoff was checked. The result has a gap for each.
+	Unchecked []int
 	// zoneDigest keeps a stream without ZoneRules to those of the server on which it began.
 	zoneDigest string
 }

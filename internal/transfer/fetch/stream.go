@@ -86,7 +86,9 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 		switch {
 		case err == io.EOF: //nolint:errorlint // only advance's own io.EOF means whole
 			s.err = err
-		case errors.Is(err, errTurned), s.attempts.turnFromError(ctx, err, s.query.Cluster), s.followCutoff(err):
+		case errors.Is(err, errTurned), s.attempts.turnFromError(ctx, err, s.query.Cluster):
+		case s.followCutoff(err):
+			s.err = s.checkCutoff(ctx)
 		case accepted:
 			s.err = s.attempts.failed(ctx, brokenAnswerError{err})
 		default:
@@ -99,6 +101,13 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 func (s *Stream) followCutoff(err error) (ok bool) {
 	s.cutoff, ok = s.attempts.client.FollowCutoff(s.query, s.cutoff, err)
 	return ok
+}
+
+func (s *Stream) checkCutoff(ctx context.Context) (err error) {
+	rest := s.query
+	rest.Unchecked = union(rest.Unchecked, s.state.MissingShards())
+	s.query.Unchecked, err = s.attempts.client.CheckCutoff(ctx, rest, s.cutoff)
+	return err
 }
 
 func (s *Stream) start() int64 { return s.query.StartFrom(s.cutoff) }
@@ -171,6 +180,11 @@ func (s *Stream) reopen(ctx context.Context) (err error) {
 		// A gap can be announced ahead of its position. The shard now stops here instead.
 		if !s.query.After.Covers(gap.After) {
 			s.gaps = stream.AppendGap(s.gaps, gap.Shard, s.query.After)
+		}
+	}
+	for _, shard := range s.query.Unchecked {
+		if !slices.Contains(s.skipped, shard) {
+			s.skipped, s.gaps = append(s.skipped, shard), stream.AppendGap(s.gaps, shard, s.query.After)
 		}
 	}
 	rest := s.query

@@ -329,6 +329,10 @@ func TestOnlyAnExportFromTheBeginningFollowsTheCutoff(t *testing.T) {
 			Data: data,
 			Wrap: func(next http.Handler) http.Handler {
 				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == result.CutoffPath {
+						_, _ = io.WriteString(w, "{}")
+						return
+					}
 					starts = append(starts, r.FormValue("start"))
 					r.URL.RawQuery = r.PostForm.Encode() // since the body has now been read
 					next.ServeHTTP(w, r)

@@ -2,6 +2,7 @@ package retention_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,9 +29,12 @@ func TestABackupLacksNothingThatAShardStillKeeps(t *testing.T) {
 		return nil
 	})
 	backup := []string{"--match", "*", "--all-time", "--out", filepath.Join(t.TempDir(), "full.native")}
-	c.Sluice("export", backup...).Exited(1, "others keep samples", "nothing is published")
-	if out := c.Sluice("export", "--match", "*", "--all-time").Exited(1, "others keep samples"); strings.Contains(out.Stdout, "trailer") {
-		t.Error("the export to a pipe has a trailer")
+	c.Sluice("export", backup...).Exited(1, "others keep samples")
+	if left, err := os.ReadDir(filepath.Dir(backup[len(backup)-1])); err != nil || len(left) > 0 {
+		t.Errorf("the export has left %v, %v", left, err)
+	}
+	if out := c.Sluice("export", "--match", "*", "--all-time").Exited(1, "others keep samples"); strings.Contains(out.Stdout, "values") {
+		t.Error("the export to a pipe has samples")
 	}
 	c.Sluice("export", "--match", "recent", "--all-time").Succeeded()
 

@@ -204,8 +204,8 @@ func TestAQueryFromTheBeginningCanBeDivided(t *testing.T) {
 	}
 }
 
-// The proxy notes the requests that would wait long for a dead shard.
-func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
+// The proxy notes the requests that would wait for a dead shard which the question for the cutoff has waited for.
+func TestAPartialExportWaitsForAShardOnce(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
 	c.Save(daily(10, 10))
@@ -213,7 +213,7 @@ func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
 	c.Kill(secondShard[0])
 	c.Kill(secondShard[1])
 	var waits atomic.Int64
-	var isDue atomic.Bool
+	var isDue, wasAsked atomic.Bool
 	due := make(chan struct{})
 	target, err := url.Parse(c.URL)
 	must(t, err)
@@ -222,9 +222,12 @@ func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		form, _ := url.ParseQuery(string(body))
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		switch {
-		case strings.HasSuffix(r.URL.Path, "/cutoff") && form.Get("shard_wait") == "3.000" && form.Get("skip_shards") != "1":
+		if wasAsked.Load() && form.Has("shard_wait") && form.Get("skip_shards") != "1" {
 			waits.Add(1)
+		}
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/cutoff"):
+			wasAsked.Store(true)
 		case strings.HasSuffix(r.URL.Path, "/export") && isDue.CompareAndSwap(true, false):
 			due <- struct{}{}
 			<-due
@@ -233,6 +236,7 @@ func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
 	}))
 	t.Cleanup(proxy.Close)
 	export := func(more ...string) e2e.Outcome {
+		wasAsked.Store(false)
 		return e2e.Run(t, append([]string{
 			"export", "--server", proxy.URL, "--match", `{__name__=~"meter.+"}`, "--all-time", "--allow-partial", "--shard-wait", "3s",
 		}, more...)...)
@@ -250,6 +254,7 @@ func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
 		t.Errorf("a plain export is %s", plain)
 	}
 
+	without := export(steps...).Stdout
 	isDue.Store(true)
 	done := make(chan e2e.Outcome, 1)
 	go func() { done <- export(steps...) }()
@@ -259,7 +264,9 @@ func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
 	c.Start(secondShard[1])
 	c.AwaitReady()
 	close(due)
-	(<-done).Exited(1, "others keep samples")
+	if out := (<-done).Exited(3); out.Stdout != without {
+		t.Errorf("a shard that has come back with another cutoff gives %s, want %s", out.Stdout, without)
+	}
 }
 
 // saveMeters saves series of one name, with a 1 at each of the past midnights.

@@ -8,14 +8,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // upWithAHiddenDay starts two shards, of which the first is away. Each meter has a 1 on the hidden day, and on the 3 that are kept.
@@ -86,65 +83,81 @@ func exportAround(t *testing.T, c *e2e.Cluster, text string, meanwhile func(), a
 	return <-done
 }
 
-// As at midnight, the export meets only the first shard's cutoff. That shard comes back between the question for it and the export.
-func TestAShardThatWasAwayWhenAskedStillHasItsCutoff(t *testing.T) {
+// That shard may have any cutoff. It comes back between the question for that and the export.
+func TestAShardThatWasAwayWhenAskedIsMissing(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
 	c.Save(daily(10, 4))
 	retain(t, c, 1, 4)
 	retain(t, c, 0, 3)
-	for _, shards := range []string{"0", "0,1"} {
-		for _, name := range replicas {
-			c.Kill(name)
+	export := func(shard string) []string {
+		return []string{
+			"--match", `{__name__=~"meter.+"}`, "--lookback", "13h", "--step", "1d", "--start", seconds(daysAgo(3)),
+			"--end", seconds(daysAgo(0)), "--shard-wait", "1s", "--shards", shard,
 		}
-		file, oldest := filepath.Join(t.TempDir(), "out.ndjson"), daysAgo(3)
-		exportAround(t, c, "format=native", func() {
+	}
+	series := func(out e2e.Outcome) string { return strings.TrimSuffix(strings.TrimSpace(out.Stdout), out.LastLine()) }
+	for shards, want := range map[string]string{"0": "", "0,1": series(c.Sluice("export", export("1")...).Succeeded())} {
+		killShard(c, 0)
+		out := exportAround(t, c, "format=native", func() {
 			for _, name := range replicas {
 				c.Start(name)
 			}
 			c.AwaitReady()
-		}, "--match", `{__name__=~"meter.+"}`, "--lookback", "13h", "--step", "1d", "--start", seconds(oldest),
-			"--end", seconds(daysAgo(0)), "--shards", shards, "--out", file).Succeeded()
-		got, err := os.ReadFile(file)
-		if err != nil || !bytes.Contains(got, []byte(`"values":[1,1,1]`)) || bytes.Contains(got, []byte(`"values":[1,1,1,1]`)) {
-			t.Errorf("on shards %s, the first step has looked back into expired time: %s, %v", shards, got, err)
+		}, export(shards)...).Exited(3)
+		got := strings.Replace(series(out), `,"missing_shards":[{"shard":0,"after":null}]`, "", 1)
+		if got != want || !strings.Contains(out.LastLine(), `"missing_shards":[{"shard":0,"after":null}]`) {
+			t.Errorf("on shards %s, the export is %s, want %s", shards, out.Stdout, want)
 		}
 	}
 }
 
-func TestAShardThatHasDeliveredMustAnswerTheLastCheck(t *testing.T) {
+func killShard(c *e2e.Cluster, shard int) {
+	for _, replica := range "abc" {
+		c.Kill(fmt.Sprintf("storage-%d-%c", shard, replica))
+	}
+}
+
+// Shard 0 keeps days that shard 1 has let go, so it may deliver nothing from shard 1's cutoff on.
+func TestAShardThatMissesTheCheckOfACutoffDeliversNothing(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
 	c.Save(daily(10, 10))
 	retain(t, c, 1, 3)
-	exportAround(t, c, "skipped_before", func() {
-		for _, name := range replicas {
-			c.Kill(name)
-		}
-	}, "--match", `{__name__=~"meter.+"}`, "--all-time", "--shard-wait", "3s").Exited(1, "shard_unavailable")
+	export := []string{"--match", `{__name__=~"meter.+"}`, "--all-time", "--shard-wait", "1s"}
+	want := c.Sluice("export", append(export, "--shards", "1")...).Succeeded().LastLine()
+	want = strings.NewReplacer("complete", "partial", "[]", `[{"shard":0,"after":null}]`).Replace(want)
+	out := exportAround(t, c, "skipped_before", func() { killShard(c, 0) }, export...).Exited(3)
+	if out.LastLine() != want {
+		t.Errorf("the export ends with %s, want %s", out.LastLine(), want)
+	}
 }
 
-// There is no retention, but the client cannot know that of a shard that was away, so it checks at the end.
+// There is no retention, but the client cannot know that of a shard that was away.
 func TestAPartialExportOutlastsAShardThatDiesBeforeItsLastCheck(t *testing.T) {
 	t.Parallel()
-	const failed = "the partial export has failed for want of a shard"
-	knownbug.Expect(t, failed, func(t *testing.T) {
-		c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
-		c.Save(daily(10, 4))
-		kill := func(shard int) {
-			for _, replica := range "abc" {
-				c.Kill(fmt.Sprintf("storage-%d-%c", shard, replica))
-			}
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	c.Save(daily(10, 4))
+	killShard(c, 0)
+	target, err := url.Parse(c.URL)
+	must(t, err)
+	root := httputil.NewSingleHostReverseProxy(target)
+	root.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path != "/api/v1/export" {
+			return nil
 		}
-		kill(0)
-		const lastCheck = "shard_wait=10.000&skip_shards=0" // the first questions wait less
-		out := exportAround(t, c, lastCheck, func() { kill(1) }, "--match", `{__name__=~"meter.+"}`,
-			"--start", seconds(daysAgo(3)), "--end", "today", "--step", "1d", "--agg", "sum", "--shard-wait", "10s")
-		if out.Status == 1 && strings.Contains(out.Stderr, "shard_unavailable") {
-			t.Fatalf("%s: %s", failed, out.Stderr)
-		}
-		out.Exited(3)
-	})
+		whole, err := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(bytes.NewReader(whole))
+		killShard(c, 1)
+		return err
+	}
+	proxy := httptest.NewServer(root)
+	defer proxy.Close()
+	out := e2e.Run(t, "export", "--server", proxy.URL, "--allow-partial", "--match", `{__name__=~"meter.+"}`, "--shard-wait", "1s",
+		"--start", seconds(daysAgo(3)), "--end", "today", "--step", "1d", "--agg", "sum").Exited(3)
+	if !strings.Contains(out.Stdout, `"values":[1,1,1]`) || !strings.Contains(out.LastLine(), `[{"shard":0,"after":null}]`) {
+		t.Errorf("the export is %s", out.Stdout)
+	}
 }
 
 func TestAnExportFromTheBeginningNamesItsFirstWholeStep(t *testing.T) {
