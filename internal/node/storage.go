@@ -67,6 +67,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
+	cfg.Watch = r.Watch
 	server := storage.NewServer(cfg)
 	n.network.YieldTo(func() time.Time {
 		return slices.MaxFunc([]time.Time{r.LastWrite(), server.LastSmallScan()}, time.Time.Compare)

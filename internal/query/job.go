@@ -108,6 +108,9 @@ func (e *Engine) overhead(j job) int {
 	for _, s := range j.Selectors {
 		each += selectorBytes(s)
 	}
+	if j.Tally != nil {
+		each += len(j.Tally.After.Key) + len(j.Tally.Through)
+	}
 	once := runBytes
 	if j.Tier == 1 {
 		each, once = 2*each, once+unionBytes

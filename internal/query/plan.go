@@ -79,6 +79,9 @@ func (r *run) merge(req stream.Request) stream.Source {
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
+	if req.Tally != nil {
+		return r.openTally(req.Shards[0], req)
+	}
 	openQuorum := func(raw stream.Request) stream.Source { return r.openQuorum(req.Shards[0], raw) }
 	var source stream.Source
 	if req.Stage != nil {

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -87,7 +88,9 @@ func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 func (r *run) orderReplicas(route *hedge.Route) {
 	nodes, turn := slices.Clone(route.Nodes), route.Shard+int(r.req.Lineage[0]>>48)
 	first := route.Nodes
-	if r.req.readAhead > 0 {
+	if r.req.Tally != nil { // which the same two may remember
+		turn = route.Shard + int(max(r.req.Start, 0)/calendar.Day)
+	} else if r.req.readAhead > 0 {
 		turn = route.Shard + r.turn
 		isRemote := func(node *topology.Node) bool { return node.Host() != r.cfg.Self.Host() }
 		if local := slices.DeleteFunc(slices.Clone(nodes), isRemote); len(local) > 0 {

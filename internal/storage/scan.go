@@ -75,7 +75,7 @@ func (s *scan) Next() (stream.Record, error) {
 		}
 		s.source, s.written = source, source
 		s.noteOverride()
-		if cfg.Generator != nil {
+		if cfg.Generator != nil && s.req.Tally == nil {
 			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/memo"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -32,6 +33,8 @@ type Config struct {
 	Ledger  *flow.Ledger
 	// Scan reads the written series. It fails while the replica may not answer.
 	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
+	// Watch returns a function that reports whether the samples from start to end are sure to be as they were at this call.
+	Watch func(start, end int64) (isUnchanged func() bool)
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
 	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it, or 0.
@@ -46,6 +49,7 @@ type Config struct {
 type Server struct {
 	*feed.Server
 	cfg           Config
+	tallies       memo.Map[rememberedTally]
 	samples       atomic.Int64
 	lastSmallScan atomic.Int64 // in Unix nanoseconds
 }
@@ -84,6 +88,9 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger})
+	if req.Tally != nil {
+		return sc.pump.Run(req.Request, (&tallyScan{scan: sc}).open)
+	}
 	err = sc.pump.Run(req.Request, sc.open)
 	// A range of keys is a part of a larger job, and so is its survey. That must not yield to itself.
 	isPart := !req.After.IsZero() || len(req.Through) > 0 || req.Thin > 1

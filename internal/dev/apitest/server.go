@@ -185,6 +185,10 @@ func (s *Server) records(req stream.Request) iter.Seq[stream.Record] {
 		if !yield(stream.AppendProgress(nil, nil)) {
 			return
 		}
+		if req.Tally != nil {
+			yield(s.tally(req))
+			return
+		}
 		missing := map[int]bool{}
 		for first, record := range s.candidates(req) {
 			for shard, after := range s.options.Gaps {
@@ -242,4 +246,15 @@ func inRange(req stream.Request, s Series) chunk.Samples {
 	default:
 		return s.Between(req.Start, req.End)
 	}
+}
+
+// tally answers as if there were one shard.
+func (s *Server) tally(req stream.Request) stream.Record {
+	tally := stream.ShardTally{Unconfirmed: len(s.options.Gaps) > 0 || req.Shards != nil}
+	req.After, req.Through = req.Tally.After, req.Tally.Through
+	for _, piece := range s.candidates(req) {
+		record := piece()
+		tally.Add(record.Key(), record.Summary())
+	}
+	return stream.AppendTallied(nil, 0, tally)
 }

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 const manifestVersion = 1
@@ -58,6 +59,8 @@ type Manifest struct {
 	JobKeys KeyRange `json:"job_keys,omitzero"`
 	// Ranges divide a complete export, so that a refresh can tell which files are stale. fd531f7c wrote none.
 	Ranges []Range `json:"ranges,omitempty"`
+	// Input is what a complete export was made from, if that is known. It spares a check the result.
+	Input *result.Input `json:"input,omitempty"`
 }
 
 // A Range is the series of an export that follow the range before it.
@@ -67,6 +70,8 @@ type Range struct {
 	// Files is how many of a folder's files hold it, and nothing else.
 	Files   int            `json:"files,omitempty"`
 	Trailer result.Trailer `json:"trailer"` // with its NaNSum
+	// Tally is its share of the Input, in an export of raw samples that has one.
+	Tally stream.Tally `json:"tally,omitzero"`
 }
 
 // A KeyRange is the series after one key, up to and with another. An empty key is no bound.

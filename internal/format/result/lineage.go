@@ -23,6 +23,8 @@ type Lineage struct {
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
 	ShardBy   string `json:"shard_by,omitempty"`
 	Generated bool   `json:"generated,omitempty"`
+	// Generator is an Input's.
+	Generator string `json:"generator,omitempty"`
 }
 
 // A Log describes the committed part of a shard's log.

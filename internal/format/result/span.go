@@ -24,6 +24,8 @@ type Span struct {
 	lastTime  int64
 	oldest    int64
 	nanSum    uint64
+	written   stream.Tally
+	generated int64
 	missing   []MissingShard
 }
 
@@ -75,6 +77,11 @@ func (s *Span) Add(key series.Key, run chunk.Summary) error {
 		s.tally.Count = 0
 	}
 	s.tally.Add(key, run.Count, run.Sum)
+	if key.Generated() {
+		s.generated += int64(run.Count)
+	} else {
+		s.written.Add(key, run)
+	}
 	if run.NaNSum != 0 {
 		s.nanSum += run.NaNSum * (key.Hash() | 1)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A State is all that is known of a result up to some position, and so all that
@@ -19,6 +20,9 @@ type State struct {
 	Missing []MissingShard
 	// NaNSum covers the bits of NaNs, and so staleness markers, which the checksum takes all alike.
 	NaNSum uint64 `json:",omitempty"`
+	// Written tallies the samples that are not Generated. Both fall short if fd531f7c has had a hand in the State.
+	Written   stream.Tally `json:",omitzero"`
+	Generated int64        `json:",omitempty"`
 	// Oldest is the time of the earliest sample. It is nil if there is none, or if an earlier release made the State.
 	Oldest *int64 `json:",omitempty"`
 }
@@ -63,6 +67,7 @@ func (s *State) Append(span *Span) error {
 		return nil
 	}
 	s.NaNSum += span.nanSum
+	s.Written, s.Generated = s.Written.Plus(span.written), s.Generated+span.generated
 	if s.Oldest == nil || span.oldest < *s.Oldest {
 		s.Oldest = new(span.oldest)
 	}

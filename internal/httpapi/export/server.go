@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/memo"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
@@ -46,6 +47,7 @@ type server struct {
 	striped sync.Map
 	// histories limits the bytes that all stripes keep, to send them again.
 	histories *semaphore.Weighted
+	trailers  memo.Map[rememberedTrailer]
 }
 
 // Register adds /api/v1/export, and the paths below it, to mux.
@@ -64,6 +66,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", s.aboutExport(s.serveSurvey))
 		mux.HandleFunc(method+" /api/v1/export/trailer", s.aboutExport(s.serveTrailer))
+		mux.HandleFunc(method+" "+result.TallyPath, s.aboutExport(s.serveTally))
 		mux.HandleFunc(method+" "+result.CutoffPath, s.aboutExport(s.serveCutoff))
 		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}

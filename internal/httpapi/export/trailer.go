@@ -19,7 +19,7 @@ import (
 
 // serveTrailer answers with the trailer that an export would have now, and sends none of its samples.
 func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) (err error) {
-	last := series.After(req.Through, nil)
+	last, remembers := series.After(req.Through, nil), form.Get("remember") == "true"
 	if text := form.Get("through_time"); text != "" {
 		if last.Time, err = strconv.ParseInt(text, 10, 64); err != nil || last.IsZero() {
 			return fault.New(fault.BadRequest, "through_time is in Unix milliseconds, and needs through")
@@ -39,13 +39,19 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *para
 			source.Close()
 		}
 	}()
-	return AnswerJSON(w, r, func() (_ any, err error) {
+	compute := func() (_ result.Trailer, err error) {
 		if source, err = s.open(r.Context(), req, who); err != nil {
-			return nil, err
+			return result.Trailer{}, err
 		}
 		trailer, err := trailerThrough(r.Context(), source, last)
 		trailer.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
 		return trailer, err
+	}
+	return AnswerJSON(w, r, func() (any, error) {
+		if remembers {
+			return s.rememberingTrailer(r, form, tallyReads(req, plan), compute)
+		}
+		return compute()
 	})
 }
 

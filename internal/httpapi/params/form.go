@@ -197,3 +197,6 @@ func (f *Form) Time(name string, otherwise int64) (int64, error) {
 func badRequest(format string, args ...any) error {
 	return fault.New(fault.BadRequest, format, args...)
 }
+
+// Encode returns all parameters in one text, which is the same for equal forms.
+func (f *Form) Encode() string { return f.values.Encode() }

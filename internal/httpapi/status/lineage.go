@@ -23,6 +23,7 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
 	lineage.Now, lineage.ShardBy, lineage.Generated = now, t.ShardBy, t.Synthetic.Series > 0
+	lineage.Generator = t.Synthetic.Name()
 	return lineage
 }
 

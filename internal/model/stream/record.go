@@ -33,6 +33,8 @@ const (
 	// replica had applied by then, unless Request.KnownEdit stands for that. It has no position, and goes no
 	// further than the leaf.
 	Edit
+	// Tallied answers a request with a Tally. Its key stands for its shard, and is no series.
+	Tallied
 )
 
 // A Record is one element of a stream, in the form that it has on the wire, so
@@ -124,7 +126,7 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 	r := Record(records)
 	body := int(le.Uint16(r[atBodyLen:]))
 	size := r.keyEnd() + body
-	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Edit || kind == Gap && body != 4 {
+	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Tallied || kind == Gap && body != 4 {
 		return nil, nil, errMalformed
 	}
 	return r[:size], records[size:], nil

@@ -61,6 +61,10 @@ type Request struct {
 	// It is for a result that began before the cutoff moved.
 	Grace bool `cbor:"22,keyasint,omitzero"`
 
+	// Tally asks for one Tallied record for each shard, in place of the written series within these bounds.
+	// After is then a position among those records.
+	Tally *Bounds `cbor:"28,keyasint,omitzero"`
+
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
 	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
 	Groups []byte                `cbor:"11,keyasint,omitzero"`

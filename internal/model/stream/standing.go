@@ -17,7 +17,7 @@ type Standing struct {
 	Applied uint64
 }
 
-// NoEditKnown, as a Request's KnownEdit, has every replica send its Standing.
+// NoEditKnown as a Request's KnownEdit has every replica send its Standing.
 const NoEditKnown = ^uint64(0)
 
 // Token stands for s, but for Applied, in Request.KnownEdit. An older release takes it for the index of an edit.

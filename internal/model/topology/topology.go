@@ -65,6 +65,14 @@ type Synthetic struct {
 	Noise  bool   `json:"noise,omitempty"`
 }
 
+// Name tells the settings apart. It is empty if there are no generated series.
+func (s Synthetic) Name() string {
+	if s.Series == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%+v", s)
+}
+
 // A Topology names every node of a cluster. It does not change once it is built.
 type Topology struct {
 	// Cluster is a random id, which disks and handshakes carry too.

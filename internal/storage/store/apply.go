@@ -21,6 +21,7 @@ type machine struct {
 	newest   newestTimes
 	presence presence
 	recent   dayCounts // the samples since the last tick
+	changes  changes
 	// begun is the last entry of which a part may show. Any goroutine may read it.
 	begun atomic.Uint64
 }
@@ -130,6 +131,9 @@ func (s *Store) applyDecision(index uint64, cmd []byte) error {
 	next.Index = index
 	if err := next.decide(cmd, &left); err != nil {
 		return err
+	}
+	if left.tombstone != nil {
+		s.machine.changes.note(index, left.tombstone.times)
 	}
 	left.removes = next.Removed == index || left.dropped.Bitmap != nil
 	if left.dropped.Bitmap != nil {

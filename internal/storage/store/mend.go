@@ -83,6 +83,7 @@ func (m *mender) mend(number int64) (err error) {
 		return err
 	}
 	defer func() { m.store.jobs.unclaim(c, err == nil) }()
+	defer m.store.machine.changes.noteMend()
 	m.contents, m.removals, m.throttle = &c.contents, c.removals, m.store.newThrottle(repair)
 	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.Number == number }); i >= 0 {
 		err = m.mendTable(c.Tables[i])

@@ -244,6 +244,7 @@ func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) er
 func (w *writer) count(t int64, samples int) {
 	w.active.days.add(t, int64(samples))
 	w.store.machine.recent.add(t, int64(samples))
+	w.store.machine.changes.noteSample(w.index, t)
 	if w.replace {
 		w.active.overrides.add(w.index, t)
 	}

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -36,6 +37,7 @@ type checkpoint struct {
 	Lineage        int64          `json:"lineage_ms,omitempty"`
 	LineageUnknown bool           `json:"-"`
 	History        *files.History `json:"-"`
+	Input          *result.Input  `json:"-"`
 	Warnings       []string       `json:"warnings,omitempty"`
 	DateZone       string         `json:"-"`
 	Planned        time.Time      `json:"planned,omitzero"`
@@ -67,11 +69,18 @@ type laneState struct {
 // trailer includes the NaNSum.
 func (l laneState) trailer() result.Trailer {
 	if l.kept != nil {
-		return l.kept.trailer
+		return l.kept.Trailer
 	}
 	trailer := l.State.Trailer().Through(l.Through)
 	trailer.NaNSum = l.State.NaNSum
 	return trailer
+}
+
+func (l laneState) tally() stream.Tally {
+	if l.kept != nil {
+		return l.kept.Tally
+	}
+	return l.State.Written
 }
 
 func (l laneState) isDone() bool { return l.Done || l.kept != nil }
@@ -210,7 +219,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		Layout: c.Spec.Layout, BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
-		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff, Ranges: c.ranges(len(content)),
+		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff, Ranges: c.ranges(len(content)), Input: c.Input,
 	}
 }
 

@@ -21,17 +21,49 @@ var ErrExpired = errors.New("some of its time has expired in the cluster")
 
 // IsStale reports whether a new export of m's query would hold anything else. It reads none of the export's files.
 func IsStale(ctx context.Context, client *fetch.Client, m *files.Manifest) (bool, error) {
-	stale, err := staleRanges(ctx, client, m, queryOf(m.Query))
-	return slices.Contains(stale, true), err
+	c, err := beginComparison(ctx, client, m, queryOf(m.Query))
+	if err == nil {
+		err = c.findStale(ctx)
+	}
+	return slices.Contains(c.stale, true), err
 }
 
-// A comparison is what the cluster has said of an export.
+// A comparison asks the cluster about an export, in the cheapest way that settles it:
+//
+//  1. If the shards' tally of its input is the manifest's, it is fresh. They remember that for days that have not changed.
+//  2. Raw samples are their own input, so a range of them is stale if its tally differs.
+//  3. Otherwise a server computes each range's trailer, and remembers it for as long as the input stays.
 type comparison struct {
+	client   *fetch.Client
 	manifest *files.Manifest
-	// stale has one for each of rangesOf the manifest. It covers all that was saved before began, and before lineage was given.
-	stale   []bool
-	began   time.Time
+	query    fetch.Query
+	began    time.Time
+	tallied  result.TallyAnswer
+	// lineage is the cluster's before findStale, if the caller has asked for that.
 	lineage result.Lineage
+	// stale has one for each of rangesOf the manifest.
+	stale []bool
+}
+
+// beginComparison takes the first step. query is m's, as the caller would export it now.
+func beginComparison(ctx context.Context, client *fetch.Client, m *files.Manifest, query fetch.Query) (c comparison, err error) {
+	query.AllowPartial = false
+	c = comparison{client: client, manifest: m, query: query, began: time.Now().UTC()}
+	c.tallied, err = askTally(ctx, client, query, 0)
+	return c, orExpired(err)
+}
+
+// askTally fails for expired time only if an export would. One that skips such time, or looks back at it, has no tally.
+func askTally(ctx context.Context, client *fetch.Client, query fetch.Query, lane int) (result.TallyAnswer, error) {
+	answer, err := client.Tally(ctx, query, lane)
+	if isExpired(err) && (query.Start <= 0 || *fault.From(err).EarliestStart <= query.Start) {
+		return result.TallyAnswer{}, nil
+	}
+	return answer, err
+}
+
+func (c *comparison) isUntouched() bool {
+	return c.tallied.Is(c.manifest.Input) && c.query.ZoneRules == c.manifest.Query.ZoneRules
 }
 
 // rangesOf returns m's ranges, or one for all of it if it records none.
@@ -49,30 +81,43 @@ func bordersOf(ranges []files.Range) (borders []series.Key) {
 	return borders
 }
 
-// staleRanges compares the trailer of each of m's ranges with the one that query gives for it now.
-func staleRanges(ctx context.Context, client *fetch.Client, m *files.Manifest, query fetch.Query) (stale []bool, err error) {
-	query.AllowPartial = false
-	if query.Cutoff, _, err = client.Cutoff(ctx, query); err != nil {
-		return nil, orExpired(err)
+// findStale takes the other steps, if they are needed.
+func (c *comparison) findStale(ctx context.Context) (err error) {
+	ranges, query := rangesOf(c.manifest), c.query
+	if c.stale = make([]bool, len(ranges)); c.isUntouched() {
+		return nil
 	}
-	if now, was := query.Cutoff, m.Cutoff; query.Start > 0 && now != nil && *now > series.MinTime && (was == nil || *now > *was) {
-		return nil, ErrExpired // its first steps have looked back at that time
+	if query.Cutoff, _, err = c.client.Cutoff(ctx, query); err != nil {
+		return orExpired(err)
 	}
-	ranges := rangesOf(m)
-	stale, borders := make([]bool, len(ranges)), bordersOf(ranges)
+	if now, was := query.Cutoff, c.manifest.Cutoff; query.Start > 0 && now != nil && *now > series.MinTime && (was == nil || *now > *was) {
+		return ErrExpired // its first steps have looked back at that time
+	}
+	borders := bordersOf(ranges)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	for i, r := range ranges {
-		group.Go(func() error {
-			now, err := client.Trailer(ctx, keyRange(query, borders, i), series.Cursor{}, nil, i)
-			stale[i] = now.Totals != r.Trailer.Totals || len(m.Ranges) > 0 && now.NaNSum != r.Trailer.NaNSum
+		group.Go(func() (err error) {
+			c.stale[i], err = c.isStale(ctx, r, keyRange(query, borders, i), i)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, orExpired(err)
+	return orExpired(group.Wait())
+}
+
+func (c *comparison) isStale(ctx context.Context, r files.Range, query fetch.Query, lane int) (bool, error) {
+	was, now := c.manifest.Input, c.tallied.Input
+	if query.Step == 0 && was != nil && now != nil && was.Generator == now.Generator {
+		if len(c.stale) == 1 {
+			return true, nil
+		}
+		if answer, err := askTally(ctx, c.client, query, lane); err != nil || answer.Input != nil {
+			return err == nil && answer.Input.Tally != r.Tally, err
+		}
 	}
-	return stale, nil
+	query.Remember = now != nil
+	trailer, err := c.client.Trailer(ctx, query, series.Cursor{}, nil, lane)
+	return trailer.Totals != r.Trailer.Totals || len(c.manifest.Ranges) > 0 && trailer.NaNSum != r.Trailer.NaNSum, err
 }
 
 func orExpired(err error) error {

@@ -112,6 +112,7 @@ type run struct {
 	bucket      *bucketDestination // the destination, if it is one
 	earlier     earlier            // as the run found it
 	comparison  comparison
+	tallied     result.TallyAnswer // before the first sample was read
 	// stays is the earlier export, if the run has found that it is to stay as it is.
 	stays   *files.Manifest
 	workers []task.Worker
@@ -258,6 +259,9 @@ func (r *run) produce(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := r.tallyBefore(ctx); err != nil {
+		return err
+	}
 	if len(r.checkpoint.Lanes) == 0 {
 		if err = r.divide(ctx); err == nil {
 			err = r.destination.save(&r.checkpoint)
@@ -293,11 +297,11 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.review(); err != nil {
 		return err
 	}
-	if after := r.noteLineage(ctx); r.IfChanged {
-		if err := r.reviewRefresh(after); err != nil {
-			return err
-		}
+	lineage := r.noteLineage(ctx)
+	if err := r.reviewRefresh(lineage); err != nil {
+		return err
 	}
+	r.checkpoint.Input = r.input(ctx, lineage)
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
 	}

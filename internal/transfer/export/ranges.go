@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A cut is a place in a lane at which both a file and a series end. It sums up the lane so far.
@@ -13,12 +14,13 @@ type cut struct {
 	Through series.Key     `json:"through"`
 	Files   int            `json:"files"`
 	Trailer result.Trailer `json:"trailer"`
+	Tally   stream.Tally   `json:"tally"`
 }
 
 // noteCut records that the lane's last file, if it has a new one, ends with a whole series.
 func (l *laneState) noteCut() {
 	if n := len(l.Cuts); len(l.Stored.Parts) > 0 && (n == 0 || l.Cuts[n-1].Files < len(l.Stored.Parts)) {
-		l.Cuts = append(slices.Clip(l.Cuts), cut{l.State.Position.Clone().Key, len(l.Stored.Parts), l.trailer()})
+		l.Cuts = append(slices.Clip(l.Cuts), cut{l.State.Position.Clone().Key, len(l.Stored.Parts), l.trailer(), l.tally()})
 	}
 }
 
@@ -33,12 +35,16 @@ func (c *checkpoint) ranges(allFiles int) (ranges []files.Range) {
 			cuts = nil
 		}
 		var before cut
-		for _, next := range append(slices.Clip(cuts), cut{lane.Through, len(lane.parts()), lane.trailer()}) {
+		for _, next := range append(slices.Clip(cuts), cut{lane.Through, len(lane.parts()), lane.trailer(), lane.tally()}) {
 			stretch := result.Trailer{
 				Totals: next.Trailer.Since(before.Trailer.Totals), NaNSum: next.Trailer.NaNSum - before.Trailer.NaNSum,
 			}
 			if stretch.Samples > 0 {
-				ranges = append(ranges, files.Range{Files: next.Files - before.Files, Trailer: stretch})
+				r := files.Range{Files: next.Files - before.Files, Trailer: stretch}
+				if c.Input != nil && c.Spec.Query.Step == 0 {
+					r.Tally = next.Tally.Minus(before.Tally)
+				}
+				ranges = append(ranges, r)
 			}
 			if len(ranges) > 0 {
 				ranges[len(ranges)-1].Through = next.Through

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/ospath"
@@ -21,8 +20,8 @@ import (
 
 // A keptRange is one that a refresh takes over from the earlier export, with its files.
 type keptRange struct {
-	files   []table.File
-	trailer result.Trailer
+	files.Range
+	files []table.File
 }
 
 // partStem matches a file's name as far as its lane and its number in the export that first cut the ranges.
@@ -60,7 +59,7 @@ func (r *run) judge(ctx context.Context, was earlier) (stays *files.Manifest, er
 	if m == nil || !r.isSameExport(m) || m.Trailer.Partial() {
 		return nil, nil
 	}
-	switch err := r.compare(ctx, m); {
+	switch err := r.compare(ctx, was); {
 	case errors.Is(err, ErrExpired):
 		r.Notify(fmt.Sprintf("%s is left as it is, since %v", r.Out, ErrExpired))
 		return m, nil
@@ -88,16 +87,21 @@ func (r *run) isSameExport(m *files.Manifest) bool {
 	return was.String() == wanted.String() && m.Planned.Equal(r.Planned)
 }
 
-// compare sets r.comparison, unless that is of m already.
-func (r *run) compare(ctx context.Context, m *files.Manifest) (err error) {
-	if reflect.DeepEqual(r.comparison.manifest, m) {
+// compare sets r.comparison, unless that is of was already.
+func (r *run) compare(ctx context.Context, was earlier) (err error) {
+	if reflect.DeepEqual(r.comparison.manifest, was.manifest) {
 		return nil
 	}
-	c := comparison{manifest: m, began: time.Now().UTC()}
-	if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
+	c, err := beginComparison(ctx, r.Client, was.manifest, r.Query)
+	if err != nil {
 		return err
 	}
-	if c.stale, err = staleRanges(ctx, r.Client, m, r.Query); err == nil {
+	if !c.isUntouched() || !all(was.manifest.Files, was.has) { // so that a quiet night costs one request
+		if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
+			return err
+		}
+	}
+	if err = c.findStale(ctx); err == nil {
 		r.comparison = c
 	}
 	return err
@@ -149,7 +153,7 @@ func (r *run) lanesOf(m *files.Manifest) (lanes []laneState, stems []string) {
 		}
 		lane, held := newLaneState(keyRange(r.Query, borders, i)), rest[:was.Files]
 		if !r.comparison.stale[i] && all(held, r.earlier.has) {
-			lane.kept = &keptRange{held, was.Trailer}
+			lane.kept = &keptRange{was, held}
 		}
 		lanes, stems, rest = append(lanes, lane), append(stems, partStem.FindString(held[0].Name)), rest[was.Files:]
 	}
@@ -168,7 +172,7 @@ func (c *checkpoint) keptFiles() (kept []table.File) {
 // reviewRefresh keeps a whole export from being replaced, unasked, by a partial one or by one that a loss has changed.
 func (r *run) reviewRefresh(after result.Lineage) error {
 	m := r.earlier.manifest
-	if m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
+	if !r.IfChanged || m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
 		return nil
 	}
 	if now := r.checkpoint.trailer(); now.Partial() && !m.Trailer.Partial() && !r.Overwrite {

@@ -33,6 +33,8 @@ type Query struct {
 	Cutoff *int64
 	// Unchecked lists the shards that were away when the cutoff was checked. The result has a gap for each.
 	Unchecked []int
+	// Remember lets the server of a Trailer answer from memory, if the query's input has not changed.
+	Remember bool
 	// zoneDigest keeps a stream without ZoneRules to those of the server on which it began.
 	zoneDigest string
 }

@@ -23,6 +23,9 @@ func (c *Client) Trailer(ctx context.Context, query Query, last series.Cursor, s
 		if !last.IsZero() {
 			values.Set("through_time", strconv.FormatInt(last.Time, 10))
 		}
+		if query.Remember {
+			values.Set("remember", "true")
+		}
 		if len(skip) > 0 {
 			values.Set("skip_shards", list(skip))
 		}

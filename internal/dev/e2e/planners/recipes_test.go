@@ -37,10 +37,8 @@ func TestTheNightlyJobLeadsToKnownPeaksAndEnergies(t *testing.T) {
 	check(t, os.WriteFile(settings, []byte("SLUICE_SERVER="+c.URL), 0o600))
 	job := strings.SplitN(e2e.Snippets(t, "docs/nightly.md", "crontab")[1].Text, " ", 6)[5]
 	job = regexp.MustCompile(`(--min-\w+) \d+`).ReplaceAllString(job, "$1 6")
-	for day := 25; day <= 28; day++ {
-		run("/bin/sh", strings.NewReplacer("/etc/sluice-export.env", settings, "/usr/local/bin/sluice", e2e.Program(t),
-			"yesterday", fmt.Sprint("2025-10-", day)).Replace(job))
-	}
+	run("/bin/sh", strings.NewReplacer("/etc/sluice-export.env", settings, "/usr/local/bin/sluice", e2e.Program(t),
+		"yesterday --last 14", "2025-10-28 --last 4").Replace(job))
 	// The last night looks as if it were being published.
 	run(python, fmt.Sprintf(`from pyarrow import fs
 fs.S3FileSystem(endpoint_override=%q).delete_file("lake/power/2025-10-28/_manifest.json")`, store.URL))

@@ -1,0 +1,107 @@
+package export
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// tallyShardWait is short, since an export can do without a tally. Nodes of fd531f7c never give one.
+const tallyShardWait = time.Second
+
+// serveTally answers with what an export would be made from now.
+func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+	if err := form.RefuseUnread(); err != nil {
+		return err
+	}
+	reads := tallyReads(req, plan)
+	return AnswerJSON(w, r, func() (any, error) { return s.tally(r, reads) })
+}
+
+// tallyReads returns the requests for the tallies of all that req reads.
+func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
+	reads := []stream.Request{req}
+	if plan != nil {
+		reads = plan.Reads(req)
+	}
+	for i, read := range reads {
+		reads[i] = stream.Request{
+			Selectors: read.Selectors, Start: max(read.Start, series.MinTime), End: min(read.End, series.MaxTime),
+			Shards: read.Shards, ShardWait: min(read.ShardWait, tallyShardWait),
+			Tally: &stream.Bounds{After: read.After, Through: read.Through},
+		}
+	}
+	return reads
+}
+
+func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.TallyAnswer, _ error) {
+	input := result.Input{Generator: s.Topology.Synthetic.Name()}
+	for _, read := range reads {
+		all, err := s.tallyShards(r.Context(), read, query.Client{Address: r.RemoteAddr, Purpose: "tally"})
+		if all.Unconfirmed || fault.ReasonOf(err) == fault.TooNew || fault.Is(err, fault.ShardUnavailable) {
+			return result.TallyAnswer{}, nil
+		} else if err != nil {
+			return answer, err
+		}
+		input.Sum = series.Mix(input.Sum) // or a sample could move from one read to another; zero stays zero
+		input.Tally, answer.Edits = input.Plus(all.Tally), answer.Edits+all.Edit
+	}
+	answer.Input = &input
+	return answer, nil
+}
+
+func (s *server) tallyShards(ctx context.Context, read stream.Request, who query.Client) (all stream.ShardTally, _ error) {
+	source, err := s.open(ctx, read, who)
+	if err != nil {
+		return all, err
+	}
+	defer source.Close()
+	for record, err := range backend.Records(ctx, source) {
+		if err != nil {
+			return all, err
+		}
+		if record.Kind() == stream.Tallied {
+			shard := record.Tallied()
+			all = stream.ShardTally{Tally: all.Plus(shard.Tally), Edit: all.Edit + shard.Edit, Unconfirmed: all.Unconfirmed || shard.Unconfirmed}
+		}
+	}
+	return all, nil
+}
+
+// A rememberedTrailer is that of a request, for as long as its input stays the same.
+type rememberedTrailer struct {
+	input  result.Input
+	totals series.Totals
+	nanSum uint64
+}
+
+// rememberingTrailer returns what compute would, but for its warnings. It calls that only for an input that is new to it.
+func (s *server) rememberingTrailer(
+	r *http.Request, form *params.Form, reads []stream.Request, compute func() (result.Trailer, error),
+) (result.Trailer, error) {
+	before, err := s.tally(r, reads)
+	if err != nil || before.Input == nil { // compute has its own answer to the cause, such as expired time
+		return compute()
+	}
+	question := []byte(form.Encode())
+	if known, found := s.trailers.Get(question); found && before.Is(&known.input) {
+		return result.Trailer{Totals: known.totals, NaNSum: known.nanSum}, nil
+	}
+	trailer, err := compute()
+	if err != nil || trailer.Partial() {
+		return trailer, err
+	}
+	if after, err := s.tally(r, reads); err == nil && before.InputUntil(after) != nil {
+		s.trailers.Put(question, rememberedTrailer{*before.Input, trailer.Totals, trailer.NaNSum})
+	}
+	return trailer, nil
+}

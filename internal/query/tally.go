@@ -1,0 +1,48 @@
+package query
+
+import (
+	"io"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A shardTally yields the tally of two of a shard's replicas. Each saved write is on one of them, so if they
+// agree, both have it. If they differ, only reading the samples tells which are saved, and that is left to the client.
+type shardTally struct {
+	*quorum // nil if the request's cursor lies past the shard
+	isSent  bool
+}
+
+func (r *run) openTally(shard int, req stream.Request) stream.Source {
+	if req.After.Covers(stream.TalliedAt(shard)) {
+		return &shardTally{isSent: true}
+	}
+	return &shardTally{quorum: r.openQuorum(shard, req)}
+}
+
+// Next implements stream.Source.
+func (t *shardTally) Next() (stream.Record, error) {
+	if t.isSent {
+		return nil, io.EOF
+	}
+	a, b, err := t.heads()
+	if err != nil {
+		return nil, err
+	}
+	if a == nil || b == nil || a.Kind() != stream.Tallied || b.Kind() != stream.Tallied {
+		return nil, fault.New(fault.Internal, "a replica of shard %d has sent no tally", t.shard)
+	}
+	t.isSent = true
+	return stream.AppendTallied(nil, t.shard, stream.ShardTally{
+		Tally: a.Tallied().Tally, Unconfirmed: a.Tallied() != b.Tallied(),
+		Edit: max(t.standing(t.data).Edit, t.standing(t.second()).Edit),
+	}), nil
+}
+
+// Close implements stream.Source.
+func (t *shardTally) Close() {
+	if t.quorum != nil {
+		t.quorum.Close()
+	}
+}

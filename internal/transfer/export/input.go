@@ -1,0 +1,53 @@
+package export
+
+import (
+	"context"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// Raw samples are their own input, so their tally is summed up on their way to the files, and costs next to nothing.
+// A result with steps does not show its input. There the shards tally it before and after the export, which costs
+// a scan, and so is done only for a job with IfChanged.
+
+// tallyBefore comes before the run reads or compares any sample.
+func (r *run) tallyBefore(ctx context.Context) (err error) {
+	switch {
+	case !r.IfChanged || r.Query.Step == 0:
+	case r.comparison.manifest != nil:
+		r.tallied = r.comparison.tallied
+	default:
+		r.tallied, err = askTally(ctx, r.Client, r.query(), 0)
+	}
+	return err
+}
+
+// input returns what the finished run was made from, or nil if that is unknown. The export is whole without it.
+func (r *run) input(ctx context.Context, lineage result.Lineage) *result.Input {
+	c := &r.checkpoint
+	switch {
+	case c.trailer().Partial():
+		return nil
+	case r.Query.Step == 0:
+		return c.rawInput(r.earlier, lineage)
+	case r.tallied.Input == nil || c.unchecked:
+		return nil
+	}
+	after, _ := askTally(ctx, r.Client, r.query(), 0)
+	return r.tallied.InputUntil(after)
+}
+
+func (c *checkpoint) rawInput(was earlier, lineage result.Lineage) *result.Input {
+	if lineage.Now == 0 || lineage.Generated && lineage.Generator == "" {
+		return nil
+	}
+	input := &result.Input{Generator: lineage.Generator}
+	for _, lane := range c.Lanes {
+		isTallied := lane.State.Written.Samples+lane.State.Generated == lane.State.Tally.Totals().Samples
+		if !isTallied || lane.kept != nil && was.manifest.Input == nil {
+			return nil
+		}
+		input.Tally = input.Plus(lane.tally())
+	}
+	return input
+}
