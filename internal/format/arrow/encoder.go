@@ -7,6 +7,7 @@ package arrow
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -23,6 +24,9 @@ import (
 const (
 	// BlockSamples is the number of samples that makes a good block.
 	BlockSamples = 128 << 10
+
+	// ContentType is that of a stream over HTTP.
+	ContentType = "application/vnd.apache.arrow.stream"
 
 	// Magic starts every stream.
 	Magic       = "\xff\xff\xff\xff"
@@ -64,11 +68,21 @@ func Footer(columns table.Columns, trailer []byte) []byte {
 	return append(NewEncoder(columns).appendBatch(nil, metadata), endOfStream...)
 }
 
+// Broken returns what ends a stream that has failed: the start of a message, on which readers fail too,
+// and then the cause, on a line of its own.
+func Broken(cause []byte) []byte {
+	const alignment = 8
+	promised := (len(cause)/alignment + 2) * alignment
+	return append(append(binary.LittleEndian.AppendUint32([]byte(Magic), uint32(promised)), '\n'), cause...)
+}
+
 // An Encoder makes blocks of one record batch and its dictionaries.
 type Encoder struct {
 	schema      *arrow.Schema
 	headerBytes int
 	columns     table.Columns
+	// A block ends with either.
+	maxRows, maxKeyBytes int
 
 	runs    table.Runs
 	samples chunk.Samples
@@ -82,7 +96,31 @@ func NewEncoder(columns table.Columns) *Encoder {
 	return &Encoder{
 		schema: newSchema(columns), headerBytes: len(Header(columns)),
 		columns: columns, texts: make([]textColumn, 1+len(columns)),
+		maxRows: BlockSamples, maxKeyBytes: table.MaxKeyBytes,
 	}
+}
+
+// keyBytesPerRow is what a limited block's keys may take for each row that it may have.
+const keyBytesPerRow = 2
+
+// Limit makes a new Encoder end its blocks so that it never holds more than EncoderBytes.
+func (e *Encoder) Limit(rows int) { e.maxRows, e.maxKeyBytes = rows, keyBytesPerRow*rows }
+
+// EncoderBytes bounds the memory of an Encoder with that Limit, and of the block that it flushes.
+func EncoderBytes(columns table.Columns, rows int) int {
+	const (
+		// A row has a time, a value, an id and an index of its labels, both in the Encoder and in the block.
+		indexBytes = 4
+		rowBytes   = 3*8 + indexBytes
+		// A key lies in the Encoder, and as JSON with every byte escaped in a map, a dictionary and the block.
+		// Its label columns lie in those three too.
+		keyCopies   = 1 + 3*6 + 3
+		columnBytes = 2 << 10
+	)
+	// A block overshoots by a piece, and whatever grows by steps may have a third to spare.
+	samples := 2 * (rows + chunk.MaxSamples) * (rowBytes + (indexBytes+1)*len(columns))
+	keys := keyCopies * (keyBytesPerRow*rows + series.MaxLabelBytes)
+	return (samples+keys)*4/3 + columnBytes*len(columns.Names())
 }
 
 // Add appends samples of a series to the block.
@@ -93,7 +131,12 @@ func (e *Encoder) Add(key series.Key, s chunk.Samples) {
 }
 
 // Full reports whether the block must be flushed before more is added.
-func (e *Encoder) Full() bool { return e.runs.Full(BlockSamples) }
+func (e *Encoder) Full() bool {
+	return e.runs.Rows() >= e.maxRows || e.runs.KeyBytes() >= e.maxKeyBytes
+}
+
+// IsEmpty reports whether nothing was added since the last Flush.
+func (e *Encoder) IsEmpty() bool { return e.runs.Rows() == 0 }
 
 // Flush appends the block to dst, and begins the next.
 func (e *Encoder) Flush(dst []byte) []byte {

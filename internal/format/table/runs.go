@@ -48,6 +48,9 @@ func (r *Runs) Len() int { return len(r.runs) }
 // Rows returns the number of rows.
 func (r *Runs) Rows() int { return r.rows }
 
+// KeyBytes returns the size of all series' keys.
+func (r *Runs) KeyBytes() int { return len(r.keys) }
+
 // Full reports whether a block that should hold at most maxRows must end.
 func (r *Runs) Full(maxRows int) bool { return r.rows >= maxRows || len(r.keys) >= MaxKeyBytes }
 

@@ -119,8 +119,14 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		if e.version == 1 {
 			who.Overhead += version1Bytes
 		}
+	case "arrow":
+		stream, bytes, err := e.newArrowExport(form)
+		if err != nil {
+			return nil, err
+		}
+		e.format, send, who.Overhead = format, stream.send, who.Overhead+bytes
 	default:
-		return nil, fault.New(fault.BadRequest, "format is %.64q, and not ndjson or native; sluice export writes the others", format)
+		return nil, fault.New(fault.BadRequest, "format is %.64q, and not ndjson, arrow or native; sluice export writes the others", format)
 	}
 	who.Purpose = "export " + e.format
 	if e.req, e.plan, err = form.ExportPlan(e.Topology); err != nil {
@@ -191,12 +197,16 @@ func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state
 // ending returns the result's last line, given what ended its frames, and the failure if there is one.
 func (e *export) ending(err error) ([]byte, error) {
 	if backend.IsWhole(err) {
-		trailer := e.state.Trailer()
-		trailer.Warnings = e.warnings()
-		return trailer.Line(), nil
+		return e.trailer().Line(), nil
 	}
 	err = e.explain(err)
 	return result.ErrorLine(err), err
+}
+
+func (e *export) trailer() result.Trailer {
+	trailer := e.state.Trailer()
+	trailer.Warnings = e.warnings()
+	return trailer
 }
 
 // warnings returns those that are known so far.

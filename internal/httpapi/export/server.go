@@ -90,7 +90,7 @@ func (s *server) aboutExport(
 		if err != nil {
 			return err
 		}
-		form.Allow("format", native.VersionParameter, "continues") // the rest of an export's
+		form.Allow("format", "label_columns", native.VersionParameter, "continues") // the rest of an export's
 		return serve(w, r, form, req, plan)
 	})
 }
