@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -175,4 +176,25 @@ func (c *Cluster) RequireEveryPairHolds(start int64, want Samples) {
 			c.Resume(name)
 		}
 	}
+}
+
+// Interleaved returns the nth of some sets of samples that interleave in every series. Recorded disks hold them, so
+// they must not change. Series "long" has so many days of 2026, and "epoch" as many samples on both sides of 1970.
+// "dense" has one a second, for so many seconds before and after a midnight.
+func Interleaved(n, days, before, after int64) Samples {
+	const day, newYear = 24 * 60 * 60 * 1000, 1767225600000
+	samples := Samples{}
+	add := func(name string, t int64) {
+		samples[Point{name, t + n}] = math.Round(230+20*math.Sin(float64(t/1000+n))) / 10
+	}
+	for i := range days {
+		add("long", newYear+i*day)
+		add("epoch", (i-days/2)*day/10)
+		add(fmt.Sprint("meter", i), newYear+i*1000)
+	}
+	for i := -before; i < after; i++ {
+		add("dense", newYear+day+i*1000)
+	}
+	add(fmt.Sprint("only", n), newYear)
+	return samples
 }

@@ -7,8 +7,6 @@ package releases_test
 import (
 	"bytes"
 	"flag"
-	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -103,24 +101,7 @@ const (
 	allTime       = -400 * day
 )
 
-// batch returns the nth of some sets of samples that interleave in every series.
-// They span days, fill several chunks, and lie on both sides of 1970.
-func batch(n int64) e2e.Samples {
-	samples := e2e.Samples{}
-	add := func(name string, t int64) {
-		samples[e2e.Point{Name: name, Time: t + n}] = math.Round(230+20*math.Sin(float64(t/1000+n))) / 10
-	}
-	for i := range int64(12) {
-		add("long", newYear+i*day)
-		add("epoch", (i-6)*day/10)
-		add(fmt.Sprint("meter", i), newYear+i*1000)
-	}
-	for i := range int64(400) {
-		add("dense", newYear+day-200_000+i*1000)
-	}
-	add(fmt.Sprint("only", n), newYear)
-	return samples
-}
+func batch(n int64) e2e.Samples { return e2e.Interleaved(n, 12, 200, 200) }
 
 func upSmall(t *testing.T, shards string, more ...string) *e2e.Cluster {
 	return e2e.Up(t, append([]string{"--shards", shards, "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB"}, more...)...)

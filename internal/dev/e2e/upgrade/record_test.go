@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -45,24 +44,8 @@ var (
 	corrected = e2e.Point{Name: "corrected", Time: newYear}
 )
 
-// batch returns the nth of some sets of samples that interleave in every series. One series is too
-// long for one entry of an index, one has several pieces a day, and one lies on both sides of 1970.
-func batch(n int64) e2e.Samples {
-	samples := e2e.Samples{}
-	add := func(name string, t int64) {
-		samples[e2e.Point{Name: name, Time: t + n}] = math.Round(230+20*math.Sin(float64(t/1000+n))) / 10
-	}
-	for i := range int64(40) {
-		add("long", newYear+i*day)
-		add("epoch", (i-20)*day/10)
-		add(fmt.Sprint("meter", i), newYear+i*1000)
-	}
-	for i := range int64(900) {
-		add("dense", newYear+day-400_000+i*1000)
-	}
-	add(fmt.Sprint("only", n), newYear)
-	return samples
-}
+// batch has a series that is too long for one entry of an index, and one with several pieces a day.
+func batch(n int64) e2e.Samples { return e2e.Interleaved(n, 40, 400, 500) }
 
 func batches(count int64) e2e.Samples {
 	all := e2e.Samples{}
