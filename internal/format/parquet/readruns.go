@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -44,6 +45,7 @@ func readCellRuns(src io.ReaderAt, column *format.ColumnMetaData, optional bool,
 		switch {
 		case err != nil:
 		case header.Type == format.DictionaryPage:
+			c.cells = make([][]byte, 0, min(max(int(header.DictionaryPageHeader.V.NumValues), 0), len(page)))
 			err = c.readDictionary(page, column.Type)
 		default:
 			err = c.readIndices(page, optional, int(header.DataPageHeader.V.NumValues))
@@ -110,6 +112,7 @@ func (c *cellRuns) readIndices(page []byte, optional bool, rows int) (err error)
 	if err != nil {
 		return err
 	}
+	c.runs = slices.Grow(c.runs, len(indices)+len(present))
 	for _, run := range present {
 		if run.value == 0 {
 			c.runs.add(nullCell, run.rows)
@@ -130,6 +133,7 @@ func (c *cellRuns) readIndices(page []byte, optional bool, rows int) (err error)
 
 // parseRunLengths undoes runLengths.append.
 func parseRunLengths(src []byte, width int) (runs runLengths, err error) {
+	runs = make(runLengths, 0, len(src)/4)
 	for len(src) > 0 {
 		head, n := binary.Uvarint(src)
 		if bitPacked := head&1 == 1; n <= 0 || bitPacked || head == 0 || head > math.MaxUint32 || width > 32 {

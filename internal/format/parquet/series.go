@@ -91,6 +91,9 @@ func (s Stretch) Series(file io.ReaderAt, labelColumns int) (series Series, err 
 				return nil, fmt.Errorf("column %q: %w", column.PathInSchema, err)
 			}
 		}
+		if series == nil { // row groups are much alike
+			series = make(Series, 0, len(s.groups)*len(columns[0].runs)*9/8)
+		}
 		series = series.add(columns)
 	}
 	return series, nil
@@ -184,7 +187,7 @@ func (e *SeriesEncoder) Encode(series Series) []byte {
 	if len(series) == 0 {
 		return nil
 	}
-	labels, ids := e.labels.scratch[:0], e.ids.scratch[:0]
+	labels, ids := slices.Grow(e.labels.scratch[:0], len(series)*(4+len(series.Last()))*9/8), e.ids.scratch[:0]
 	for _, row := range series {
 		labels, ids = append(le.AppendUint32(labels, uint32(len(row[0]))), row[0]...), append(ids, row[1]...)
 		for i := range e.promoted {
@@ -197,6 +200,10 @@ func (e *SeriesEncoder) Encode(series Series) []byte {
 	for i := range e.promoted {
 		e.promoted[i].end()
 	}
-	block, group := flushColumns(nil, e.columns, len(series))
+	size := 0
+	for _, c := range e.columns {
+		size += c.size() + metadataBytes
+	}
+	block, group := flushColumns(make([]byte, 0, size), e.columns, len(series))
 	return appendFooter(block, &group)
 }

@@ -117,7 +117,7 @@ type seriesWriter struct {
 }
 
 func (w *seriesWriter) run(ctx context.Context) error {
-	w.encoders = make(chan *parquet.SeriesEncoder, min(runtime.GOMAXPROCS(0), 8))
+	w.encoders = make(chan *parquet.SeriesEncoder, min(runtime.GOMAXPROCS(0), requestsAtOnce/2))
 	for range cap(w.encoders) {
 		w.encoders <- parquet.NewSeriesEncoder(w.from.LabelColumns)
 	}
