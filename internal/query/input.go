@@ -63,7 +63,7 @@ func (r *run) openInput(req stream.Request, route hedge.Route, role role, patien
 	}
 	in.hedge = hedge.New(hedge.Config{
 		Route: route, Health: r.health, Patience: patience,
-		Barred:   in.servesPeer,
+		Barred:   func(node *topology.Node) bool { return in.servesPeer(node) || r.shuns(node) },
 		Answered: func(node *topology.Node) bool { return in.pings[node.Name] != nil && in.pings[node.Name]() },
 	}, time.Now())
 	_ = in.follow() // if it fails, the first read tries again

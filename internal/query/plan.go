@@ -36,6 +36,8 @@ type run struct {
 	// crowdedOut is the refusal that its tables get while another query has the turn.
 	crowdedOut *fault.Error
 	hasTurn    bool
+	// shunned has the time until which each replica that seems stale gets no stream.
+	shunned map[string]time.Time
 	// waitedForThirds is how long third replicas have held up its quorums.
 	waitedForThirds time.Duration
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -43,21 +42,20 @@ const (
 //
 // What only one of the two has, such as volts, must also pass the shard's third replica.
 //
-// Inputs may change node at any time, so each step checks that the two records come from different nodes.
+// Inputs may change node at any time, so each step checks that the two records come from different nodes, which pass the pairing.
 //
 // A replica that has missed a deletion or a replacement would bring the old samples back into the union. So
 // each stream opens with the last edit that its replica has applied. One of the first two has every edit
 // that was saved before the query began, and from then on only a replica that has come as far is believed.
 // The two may differ by later edits, and then each value was the saved one during the query. A dispute makes sure of that.
 type quorum struct {
-	run    *run
-	shard  int
-	route  hedge.Route
-	req    stream.Request
-	cursor series.Cursor
-	// expected is the standing that req names. doubted is a replica whose last stream seemed to be from a replaced process.
-	expected *stream.Standing
-	doubted  *topology.Node
+	run      *run
+	shard    int
+	route    hedge.Route
+	req      stream.Request
+	cursor   series.Cursor
+	expected *stream.Standing // that req names
+	pairing  pairing
 
 	data, witness *input
 	fetch         *input // if set, it stands in for the witness to the end of one series
@@ -204,13 +202,8 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 		}
 		switch {
 		case !q.data.node.Is(second.node):
-			replaced := cmp.Or(q.replaced(q.data, second), q.replaced(second, q.data))
-			if replaced == nil && q.haveEdits(second) {
-				q.doubted = nil
-				return a, b, nil
-			}
-			if err := q.doubt(replaced); err != nil {
-				return nil, nil, err
+			if isPair, err := q.pair(second); isPair || err != nil {
+				return a, b, err
 			}
 			q.openInputs()
 		case !q.data.node.Is(q.data.hedge.Primary()): // it has moved, so nothing keeps the witness off its old node
@@ -238,29 +231,6 @@ func (q *quorum) haveEdits(second *input) bool {
 }
 
 func (q *quorum) standing(in *input) *stream.Standing { return cmp.Or(in.standing, q.expected) }
-
-// replaced returns the node of an input whose process the other's replica knows a successor of, or nil.
-// This server then still has the old address, and the two may both lack writes that the successor has helped to save.
-func (q *quorum) replaced(in, other *input) *topology.Node {
-	if in.standing == other.standing || !q.standing(in).IsReplaced(in.node.Replica, *q.standing(other)) {
-		return nil
-	}
-	return in.node
-}
-
-// doubt leaves out a replica that seems replaced twice in a row. Once may be a restart since its stream opened.
-func (q *quorum) doubt(node *topology.Node) error {
-	again := node != nil && node.Is(q.doubted)
-	if q.doubted = node; !again {
-		return nil
-	}
-	q.route.Nodes = slices.DeleteFunc(slices.Clone(q.route.Nodes), node.Is)
-	if len(q.route.Nodes) < 2 {
-		return fault.New(fault.ShardUnavailable, "%s has the addresses of two replaced processes of shard %d; restart it",
-			q.run.cfg.Self.Name, q.shard)
-	}
-	return nil
-}
 
 func (q *quorum) lookups() [3]*lookup {
 	return [...]*lookup{&q.third.lookup, &q.recheck.lookups[0], &q.recheck.lookups[1]}

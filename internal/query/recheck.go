@@ -7,7 +7,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A recheck asks a quorum's two replicas again about a sample that only one has, when the third cannot decide.
@@ -35,14 +34,14 @@ func (q *quorum) findLasting(key series.Key, doubts []doubt, decoder *chunk.Deco
 	if q.isLabels() && q.run.req.topology.Synthetic.Series > 0 { // the label may be that of a generated series
 		return doubt{}, false
 	}
-	nodes := [...]*topology.Node{q.data.node, q.second().node}
-	for lacker := range nodes {
+	members := [...]member{q.member(q.data), q.member(q.second())}
+	for lacker := range members {
 		own := slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool { return d.lacker != lacker })
 		if len(own) == 0 || time.Now().Before(q.recheck.restUntil) {
 			continue
 		}
 		l, began := &q.recheck.lookups[lacker], time.Now()
-		lasting, isKnown := q.lookInTurn(l, nodes[lacker], nodes[1-lacker], key, own, decoder)
+		lasting, isKnown := q.lookInTurn(l, members[lacker], members[1-lacker], key, own, decoder)
 		if !isKnown {
 			l.close()
 			q.recheck.restUntil = restAfter(time.Since(began))
@@ -54,26 +53,26 @@ func (q *quorum) findLasting(key series.Key, doubts []doubt, decoder *chunk.Deco
 }
 
 // lookInTurn returns those of the doubts that outlast maxLooks.
-func (q *quorum) lookInTurn(l *lookup, lacker, holder *topology.Node,
+func (q *quorum) lookInTurn(l *lookup, lacker, holder member,
 	key series.Key, doubts []doubt, decoder *chunk.Decoder,
 ) (_ []doubt, isKnown bool) {
 	// The last look has seen all that the holder's stream had read ahead by then. So beside writes, most series need no new one.
-	if l.isOn(lacker) {
+	if l.isOn(lacker.node) {
 		if lacked, answered := l.lacks(key, doubts, decoder, maxThirdWait); answered {
 			doubts = lacked
 		}
 	}
 	var applied uint64
 	for looks, catchUps := 0, 0; looks < maxLooks && len(doubts) > 0; {
-		node := [...]*topology.Node{lacker, holder}[looks%2]
+		next := [...]member{lacker, holder}[looks%2]
 		req := q.req
 		req.KnownEdit = stream.NoEditKnown
-		l.open(q, req, node, 0)
+		l.open(q, req, next.node, 0)
 		lacked, answered := l.lacks(key, doubts, decoder, maxThirdWait)
-		if !answered || l.in.standing == nil {
+		if !answered || l.in.standing == nil || l.in.standing.History != next.History {
 			return nil, false
 		}
-		if node.Is(lacker) {
+		if looks%2 == 0 {
 			doubts = lacked
 		} else {
 			doubts = slices.DeleteFunc(doubts, func(d doubt) bool { return slices.Contains(lacked, d) })

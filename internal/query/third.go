@@ -92,13 +92,14 @@ func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder,
 		lone, answered = t.lacks(key, doubts, decoder, patience)
 		q.countWait(began)
 	}
-	if answered && (len(lone) == 0 || q.areCurrent(lone)) {
+	mayVote := answered && q.mayVote()
+	if mayVote && (len(lone) == 0 || q.areCurrent(lone)) {
 		if t.waited, t.restUntil = 0, (time.Time{}); len(lone) > 0 {
 			t.catchUps = 0
 		}
 		return lone, false, true
 	}
-	if answered && q.awaitCatchUp(patience-time.Since(began)) {
+	if (mayVote || answered && isNeeded) && q.awaitCatchUp(patience-time.Since(began)) {
 		q.req.KnownEdit = stream.NoEditKnown
 		q.openInputs()
 		return nil, true, true
@@ -122,7 +123,7 @@ func (q *quorum) turnToThird(isNeeded bool) bool {
 	case isNeeded:
 		q.third.open(q, req, node, q.run.req.ShardWait)
 	case q.third.isOn(node):
-	case q.run.watch.isAway(node):
+	case slices.ContainsFunc(q.run.health.SilentNodes(time.Now()), node.Is):
 		return false
 	default:
 		q.third.open(q, req, node, 0)
@@ -140,15 +141,18 @@ func (q *quorum) applied() []uint64 {
 	return []uint64{a.Applied, b.Applied, c.Applied}
 }
 
-// mayVote reports whether the third's index counts. A replaced process is no replica any more.
+// mayVote reports whether the third could be paired with each of the two.
 func (q *quorum) mayVote() bool {
-	return q.replaced(q.third.in, q.data) == nil && q.replaced(q.third.in, q.second()) == nil
+	return !slices.ContainsFunc([]*input{q.data, q.second()}, func(in *input) bool {
+		stale, _ := q.findStale(q.member(in), q.member(q.third.in))
+		return stale != nil
+	})
 }
 
 // areCurrent reports whether the replicas that lack these samples had every saved write when their streams opened.
 func (q *quorum) areCurrent(lone []doubt) bool {
 	t, applied := &q.third, q.applied()
-	if applied == nil || !q.mayVote() {
+	if applied == nil {
 		return false
 	}
 	if t.saved == 0 {
@@ -157,14 +161,14 @@ func (q *quorum) areCurrent(lone []doubt) bool {
 	return applied[2] >= t.saved && !slices.ContainsFunc(lone, func(d doubt) bool { return applied[d.lacker] < t.saved })
 }
 
-// awaitCatchUp gives the replicas a moment, and reports whether to ask them again.
+// awaitCatchUp gives the replicas a moment, also to hear of a new voter, and reports whether to ask them again.
 func (q *quorum) awaitCatchUp(patience time.Duration) bool {
 	t, applied := &q.third, q.applied()
 	pause := catchUpPause << t.catchUps
 	switch {
 	case applied == nil && q.req.KnownEdit == q.expected.Token():
 		return true
-	case applied != nil && !q.mayVote() || t.catchUps == maxCatchUps || pause > patience:
+	case t.catchUps == maxCatchUps || pause > patience:
 		return false
 	}
 	t.catchUps++

@@ -1,16 +1,14 @@
 package query
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// watchPeriod is how often a silent node is pinged, and so how soon after its return it is asked as a third replica.
+// watchPeriod is how often a silent node is pinged.
 const watchPeriod = time.Second
 
 // A watch keeps silent nodes suspect until they answer, so that no later query has to find them again.
@@ -21,7 +19,6 @@ type watch struct {
 
 	mu      sync.Mutex
 	pings   map[string]func() bool // replaced by review, and never changed
-	heard   map[string]bool        // those that answered the ping before
 	timer   *time.Timer            // nil while there are no suspects
 	stopped bool
 }
@@ -41,30 +38,20 @@ func (w *watch) stop() {
 	w.stopped = true
 }
 
-// isAway reports whether a node is silent, and has answered neither of its last two pings.
-func (w *watch) isAway(node *topology.Node) bool {
-	w.mu.Lock()
-	heard, answered := w.heard[node.Name], w.pings[node.Name]
-	w.mu.Unlock()
-	return !heard && (answered == nil || !answered()) && slices.ContainsFunc(w.health.SilentNodes(time.Now()), node.Is)
-}
-
 // review holds no lock while it blames a node, since that may call start.
 func (w *watch) review() {
 	now, before := time.Now(), w.pings
-	pings, heard := make(map[string]func() bool), make(map[string]bool)
+	pings := make(map[string]func() bool)
 	for _, node := range w.health.SilentNodes(now) {
 		if answered := before[node.Name]; answered != nil && !answered() {
 			w.health.Silent(now, node)
-		} else {
-			heard[node.Name] = answered != nil
 		}
 		pings[node.Name] = w.network.Ping(node)
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.pings, w.heard = pings, heard
+	w.pings = pings
 	if w.stopped || len(w.health.Suspects(now)) == 0 {
 		w.timer = nil
 	} else {

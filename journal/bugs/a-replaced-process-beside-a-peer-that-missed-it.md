@@ -1,6 +1,6 @@
 # A replaced process is believed beside a peer that has missed its successor
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed for shards at version 5.
 
 **Found by** the model that fixed [the usual case](a-replaced-process-answered-reads.md), by reasoning. The tree's simulation shows it.
 
@@ -8,8 +8,7 @@
 
 **Cause.** Nothing that the server reads has heard of the successor.
 
-**Fix.** None exists without clocks, or without refusing every read from a replica that is cut off. To that server it looks exactly like a state in which reads are promised: C is fenced, B has died, and C is back.
-A server could remember the latest start that any replica has told it of. That would help only once it has read B, and after a cluster went back to old disks it would refuse sound replicas until it restarted.
-The manual's procedure avoids it twice over: it powers the old machine off, and gives every node the new address first.
+**Fix.** A successor greets its peers before it recovers, and each stream names the incarnation that its replica has last met at each peer's address. So any peer [disowns the old process](../pairing-replicas.md), and not only one that has seen the successor recover.
+A server could also have remembered the latest start that any replica has told it of. That would help only once it has read B, and after a cluster went back to old disks it would refuse sound replicas until it restarted.
 
-**Test.** `TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor` in `internal/dev/treesim`, expected to fail.
+**Test.** `TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor` in `internal/dev/treesim`, with a mutant.

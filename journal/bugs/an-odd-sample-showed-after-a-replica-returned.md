@@ -8,7 +8,6 @@
 
 **Cause.** A leaf did not ask a third replica that it avoided as silent. That mark outlasts the silence on purpose, since a node behind a slow link answers as soon as nobody reads from it.
 
-**Fix.** Such a node is still no first choice, but is asked as the third once it has answered a ping. Silent nodes are pinged every second, and no longer every ten, so a sample can show for about a second after the return.
-Asking a silent third regardless would have cost every query a wait for as long as a machine is lost.
+**Fix.** At first such a node was asked as the third once it had answered a ping, so a sample could still show for a second. That rule is gone: a leaf whose two replicas [differ for good](../asking-the-third-replica.md#without-a-third-replica) asks the third whatever it thinks of it.
 
-**Test.** `TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns` in `internal/dev/treesim`, with a mutant.
+**Test.** `TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns` in `internal/dev/treesim`.

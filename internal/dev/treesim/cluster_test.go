@@ -67,11 +67,12 @@ type cluster struct {
 
 // A process is one life of a node.
 type process struct {
-	node    *topology.Node
-	ledger  *flow.Ledger
-	network *transport.Network
-	engine  *query.Engine
-	storage *storage.Server
+	node        *topology.Node
+	incarnation uint64
+	ledger      *flow.Ledger
+	network     *transport.Network
+	engine      *query.Engine
+	storage     *storage.Server
 }
 
 func (p *process) streams() int {
@@ -136,7 +137,7 @@ func (c *cluster) start(name string) {
 	if *replay != 0 {
 		log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	}
-	p := &process{node: node, ledger: flow.NewLedger(capacity)}
+	p := &process{node: node, incarnation: uint64(len(c.processes) + 1), ledger: flow.NewLedger(capacity)}
 	holder := topology.Hold(c.topology)
 	p.network = transport.NewNetwork(transport.Config{
 		Topology: holder, Self: node, Ledger: p.ledger, Log: log,
@@ -160,6 +161,10 @@ func (c *cluster) start(name string) {
 				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica], Applied: edit + 1}
 				if c.data.applied != nil {
 					standing.Applied = c.data.applied(node.Replica)
+				}
+				if c.data.knows != nil {
+					c.addMembership(node.Shard, &standing)
+					c.data.knows(node.Replica, &standing)
 				}
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
@@ -189,6 +194,21 @@ func (c *cluster) start(name string) {
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)
+}
+
+// addMembership names a shard's voters. The first replica that is down is none.
+func (c *cluster) addMembership(shard int, s *stream.Standing) {
+	s.Shard, s.History = shard, uint64(100+shard)
+	isPair := false
+	for seat, node := range c.topology.Replicas(shard) {
+		if p := c.process(node.Name); p != nil {
+			s.Incarnations[seat] = p.incarnation
+		} else if !isPair {
+			isPair = true
+			continue
+		}
+		s.Voters[seat] = node.ID()
+	}
 }
 
 // A damagedScan names its edit, and then fails.

@@ -20,6 +20,7 @@ const (
 	stuck   = "query/hedge/stuck.go"
 	choose  = "query/hedge/choose.go"
 	opinion = "query/opinion.go"
+	pairing = "query/pairing.go"
 	third   = "query/third.go"
 	lookup  = "query/lookup.go"
 )
@@ -51,8 +52,26 @@ var mutations = map[string]mutation{
 		here, "TestTheDataMovesOntoTheWitness", "want"},
 	"a replica that has missed an edit is believed": {"query/quorum.go",
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestAReplicaThatHasMissedAnEditIsNotBelieved", "wrong answer"},
-	"a replaced process is believed": {"query/quorum.go", "if replaced == nil && q.haveEdits", "if q.haveEdits",
+	"a replaced process is believed": {pairing, "if other.IsReplaced(", "if false && other.IsReplaced(",
 		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
+	"a replica of another history is believed": {pairing, "m.History != other.History", "false",
+		here, "TestAStaleReplicaIsNotBelieved", "wrong answer"},
+	"a replica that was voted out is believed": {pairing, "case seat < 0:", `case seat < 0: return ""; case false:`,
+		here, "TestAStaleReplicaIsNotBelieved", "wrong answer"},
+	"an earlier incarnation is believed": {pairing, "case m.Incarnations[seat] != 0 &&", "case false &&",
+		here, "TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor", "wrong answer"},
+	"a learner is believed": {pairing, " || !slices.Contains(m.Voters[:], m.node.ID())", "",
+		here, "TestAStaleReplicaIsNotBelieved", "wrong answer"},
+	"replicas of another shard are believed": {pairing, "m.Shard != q.shard ||", "",
+		here, "TestNodesThatHoldAnotherShardAreNotBelieved", "wrong answer"},
+	"only a read's first streams are paired": {pairing, "if streams == p.passed {", "if p.passed[0] != 0 {",
+		here, "TestAStaleReplicaTakesOverNoStream", "wrong answer"},
+	"a stale third decides": {third, "answered && q.mayVote()", "answered",
+		here, "TestAStaleThirdDecidesNothing", "wrong answer"},
+	"one rejection shuns a replica": {pairing, "p.rejections == 1 {", "p.rejections == -1 { p.rejections++ } else if p.rejections == 1 { p.rejections++ }; if false {",
+		here, "TestAVoterThatHasReturnedTakesOverWithoutAWait", "quorum"},
+	"a stale replica is asked by every query": {pairing, "q.run.health.Failed(time.Now(), p.stale, p.reason)", "",
+		here, "TestAStaleReplicaIsNotBelieved", "again and again"},
 	"the third replica is not asked": {third, "q.isLabels() || !key.Generated()", "q.isLabels()",
 		here, "TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported", "want"},
 	"what the third replica has is left out": {lookup, "return found\n", "return found && false\n", here, "TestSchedules", "wrong answer"},
@@ -62,7 +81,7 @@ var mutations = map[string]mutation{
 		here, "TestAReplicaThatLagsFailsNoRead", "no third replica"},
 	"a third that is needed is not waited for": {third, "patience = q.run.req.ShardWait + maxThirdWait", "",
 		here, "TestAReadThatNeedsTheThirdReplicaWaitsForIt", "no third replica"},
-	"each difference takes a new look": {"query/recheck.go", "if l.isOn(lacker) {", "if false {",
+	"each difference takes a new look": {"query/recheck.go", "if l.isOn(lacker.node) {", "if false {",
 		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},
 	"a third replica that is behind decides": {third, "applied[2] >= t.saved &&", "",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
@@ -71,11 +90,9 @@ var mutations = map[string]mutation{
 	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
 		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},
 	"the third's stream is closed whatever opening it costs": {lookup, "idlePerOpening = 4", "idlePerOpening = 0",
-		here, "TestScatteredOddSamplesAreLeftOutOverALongLink", "want"},
+		here, "TestScatteredOddSamplesAreLeftOutOverALongLink", "the listing took"},
 	"short waits for a third have no limit": {"query/refill.go", "if in.isOverdue() { //", "if false { //",
 		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},
-	"a third that has come back is not asked": {"query/watch.go", "!heard && (answered == nil || !answered()) &&", "(!heard || true || answered()) &&",
-		here, "TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns", "want"},
 	"an override is named from its own time on": {"storage/scan.go", "last > max(0, s.req.Start)", "last > max(0, s.req.Start-1)",
 		here, "TestAnOverrideIsNamedOnlyByQueriesThatReadItsPast", "from its time on"},
 	"the end of a stream has no notes": {"link/transport/outbound.go", "if err == nil {\n\t\tout.sendNotes()", "if false {\n\t\tout.sendNotes()",

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // The leaf still has the address of a process that was replaced. The successor has saved what only one peer has.
@@ -36,20 +35,4 @@ func TestAReplacedProcessIsNotBelieved(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Only the successor and the third replica, which are both out of reach, know of the change and have the last writes.
-func TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor(t *testing.T) {
-	const believed = "the replaced process is believed"
-	knownbug.Expect(t, believed, func(t *testing.T) {
-		s := plain(20, 1, 1)
-		s.data.replicas[0] = [3][]stored{s.data.saved[:10], s.data.saved[:10], s.data.saved}
-		s.data.joined = [3][3]uint64{{1, 1, 1}, {1, 1, 1}, {2, 1, 1}}
-		scenario(t, "one query", s, func(t *testing.T, c *cluster) {
-			c.kill(c.topology.Replicas(0)[2].Name)
-			if got, err := c.read(t.Context(), everything(), nil); err == nil && got.check(c.data.expect(everything()), true) != nil {
-				t.Fatal(believed)
-			}
-		})
-	})
 }

@@ -70,6 +70,9 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	if seed%2 == 0 {
 		s.data.overridden = map[int]int64{overridden: series.MaxTime}
 	}
+	if seed%3 > 0 {
+		s.data.knows = allAlike
+	}
 	c := startCluster(t, s)
 	harsh := r.IntN(3) == 0
 	if harsh {

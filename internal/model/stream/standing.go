@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"encoding/binary"
+
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -11,16 +13,29 @@ type Standing struct {
 	// Edit is the index of the last one that it has applied.
 	Edit uint64
 	// Joined holds the term in which each of its shard's replicas last recovered, as far as it knows.
-	// An older release leaves it zero.
+	// It counts only while some replica names no Voters.
 	Joined [topology.Replicas]uint64
-	// Applied is the index of the last entry that the stream is sure to show. An older release leaves it zero.
+	// Applied is the index of the last entry that the stream is sure to show.
 	Applied uint64
+
+	// The fields below are zero while the shard's replicas are at version 4. The sender is the node at the end of the link.
+
+	// Shard is the one that the replica holds, and History the id of that shard's history, which has no order.
+	Shard   int
+	History uint64
+	// Voters has the topology.Node.ID of the voter in each seat, by the replica's own log, or 0 for a seat that is out.
+	Voters [topology.Replicas]uint64
+	// Incarnations has the replica's own in its seat. For a peer it has the one that last answered at that peer's address, or 0.
+	Incarnations [topology.Replicas]uint64
 }
 
 // NoEditKnown as a Request's KnownEdit has every replica send its Standing.
 const NoEditKnown = ^uint64(0)
 
-// Token stands for s, but for Applied, in Request.KnownEdit. An older release takes it for the index of an edit.
+// HasVoters reports whether the replica is at version 5.
+func (s Standing) HasVoters() bool { return s.Voters != [topology.Replicas]uint64{} }
+
+// Token stands for s, but for Applied, in Request.KnownEdit. Replicas that know the same have the same.
 func (s Standing) Token() uint64 {
 	token := s.Edit
 	for _, term := range s.Joined {
@@ -28,7 +43,20 @@ func (s Standing) Token() uint64 {
 			token = series.Mix(series.Mix(token) + term)
 		}
 	}
+	if s.HasVoters() {
+		for _, field := range s.membership() {
+			token = series.Mix(series.Mix(token) + field)
+		}
+	}
 	return token
+}
+
+// membership returns the fields of version 5, in their order in a record.
+func (s Standing) membership() (fields [2 + 2*topology.Replicas]uint64) {
+	fields[0], fields[1] = uint64(s.Shard), s.History
+	copy(fields[2:], s.Voters[:])
+	copy(fields[2+topology.Replicas:], s.Incarnations[:])
+	return fields
 }
 
 // IsReplaced reports whether the process that stands so is that of a replica which a peer has seen start since.
@@ -36,25 +64,27 @@ func (s Standing) IsReplaced(replica int, peer Standing) bool {
 	return 0 < s.Joined[replica] && s.Joined[replica] < peer.Joined[replica]
 }
 
-// AppendStanding appends an Edit record to dst.
+// AppendStanding appends an Edit record to dst. A reader of fd531f7c ignores what follows Applied.
 func AppendStanding(dst []byte, s Standing) Record {
-	var body []byte
-	for _, term := range s.Joined {
-		body = le.AppendUint64(body, term)
+	body, _ := binary.Append(nil, le, s.Joined) // integers always encode
+	if body = le.AppendUint64(body, s.Applied); s.HasVoters() {
+		body, _ = binary.Append(body, le, s.membership())
 	}
-	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: s.Edit}, le.AppendUint64(body, s.Applied))
+	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: s.Edit}, body)
 }
 
 // Standing returns what an Edit record says.
 func (r Record) Standing() *Standing {
-	s := &Standing{Edit: r.EditIndex()}
-	if body := r[r.keyEnd():]; len(body) >= 8*len(s.Joined) {
-		for i := range s.Joined {
-			s.Joined[i] = le.Uint64(body[8*i:])
+	body := r[r.keyEnd():]
+	next := func() (field uint64) {
+		if len(body) >= 8 {
+			field, body = le.Uint64(body), body[8:]
 		}
-		if rest := body[8*len(s.Joined):]; len(rest) >= 8 {
-			s.Applied = le.Uint64(rest)
-		}
+		return field
 	}
-	return s
+	seats := func() [topology.Replicas]uint64 { return [...]uint64{next(), next(), next()} }
+	return &Standing{
+		Edit: r.EditIndex(), Joined: seats(), Applied: next(),
+		Shard: int(next()), History: next(), Voters: seats(), Incarnations: seats(),
+	}
 }
