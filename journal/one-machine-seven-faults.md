@@ -44,5 +44,5 @@ The load varied too much to say what each gains here; their tests show that.
 | All three | 118 to 153 | 15 | 1 | 5.6 s |
 
 **What is left.** A link that was slow stays so for some seconds after it is mended: `ss` showed Linux's BBR still pacing connections between the followers at the old rate, once all nodes were ready.
-If the leader's link gets slow just then, that follower finds both peers equally slow, and deposes nobody. In the trial of 5.6 s, the leader had named that follower as slow 2 s before the fault, so we thought that this was the cause. [It is a fence](bugs/a-mended-link-stays-slow-for-seconds.md).
+If the leader's link gets slow just then, that follower finds both peers equally slow, and deposes nobody. In the trial of 5.6 s, the leader had named that follower as slow 2 s before the fault, so we thought that this was the cause. [It is nearly always a fence](bugs/a-mended-link-stays-slow-for-seconds.md).
 A busy host adds to any wait by design, since syncs of 100 ms make followers more patient.

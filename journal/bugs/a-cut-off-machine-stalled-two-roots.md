@@ -12,6 +12,6 @@
 The worst write took 1.02 s. The simulation has no shortage of processors, which one of the two roots had.
 
 We then ran real processes in six network namespaces of one 32-core host (load 30 to 79): 12 shards, 6 leaves, 2 mids and 5 roots, each root with three senders of 2,000 samples and an export in a loop.
-Each machine in turn lost all TCP for 13 s, twice, with 2 to 4 leaders on it. Of about 19,000 writes through the other machines, none failed, and the worst took 0.79 s. The fleet had 800 shards, which we did not try again.
+Each machine in turn lost all TCP for 13 s, twice, with 2 to 4 leaders on it. Of 19,816 writes through the other machines, none failed, and the worst took 0.79 s. The fleet had 800 shards, which we did not try again.
 
 **Test.** None, since no case fails.
