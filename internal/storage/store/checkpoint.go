@@ -291,7 +291,12 @@ func (s *Store) replaceCheckpoint(
 	if !c.State.Withdrawals.IsZero() || c.State.Losses.Count > 0 {
 		c.Version = 4
 	}
-	if err := s.writeManifest(&manifest{s.id, c}); err != nil {
+	write := func() error { return s.writeManifest(&manifest{s.id, c}) }
+	err := write()
+	if errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure) {
+		err = s.reserve.lend(write)
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.publish(func(v *view) { v.checkpoint, v.frozen = newCheckpoint(c), slices.Clone(v.frozen[len(sealed):]) })
@@ -304,7 +309,7 @@ func (s *Store) replaceCheckpoint(
 			s.discard(f.disk.Path)
 		}
 	}
-	s.keepReserve(&c)
+	s.reserve.keep(&c)
 	return old, nil
 }
 

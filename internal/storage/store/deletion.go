@@ -103,11 +103,7 @@ func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
 	for _, other := range waiting {
 		listed += entryBytes + len(other.Command)
 	}
-	usage, err := s.fs.GetDiskUsage(s.dir)
-	room := usage.AvailBytes
-	if reserve, err := s.fs.Stat(s.path(reserveName)); err == nil {
-		room += uint64(reserve.Size())
-	}
+	room, err := s.reserve.manifestRoom()
 	// A quarter is left for the files' entries, and for deletions of all series.
 	return err != nil || listed <= fewBytes || uint64(copies*listed) <= room/4*3
 }

@@ -20,11 +20,6 @@ const (
 	lockName      = "LOCK"
 	tableSuffix   = ".table"
 	segmentSuffix = ".samples"
-
-	// The reserve is given up when the disk is too full for a new manifest,
-	// so that deletions and retention can still free space.
-	reserveName  = "RESERVE"
-	reserveBytes = 128 << 10
 )
 
 // An Identity says whose disk a store is.
@@ -102,29 +97,7 @@ func (f folder) writeManifest(m *manifest) error {
 	if err != nil {
 		return err
 	}
-	err = disk.Replace(f.fs, f.dir, manifestName, data)
-	if errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure) && f.fs.Remove(f.path(reserveName)) == nil {
-		err = disk.Replace(f.fs, f.dir, manifestName, data)
-	}
-	return err
-}
-
-// keepReserve sets space aside if it can: enough for a manifest of twice the size. An empty store has nothing to free.
-func (f folder) keepReserve(c *contents) {
-	if len(c.Tables)+len(c.Segments) == 0 {
-		return
-	}
-	size := int64(reserveBytes)
-	if info, err := f.fs.Stat(f.path(manifestName)); err == nil {
-		size *= 1 + 2*info.Size()/reserveBytes
-	}
-	if info, err := f.fs.Stat(f.path(reserveName)); err == nil && info.Size() == size {
-		return
-	}
-	if file, err := f.fs.Create(f.path(reserveName), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(make([]byte, size)) // a part of it is better than none
-		_ = errors.Join(file.Sync(), file.Close(), disk.SyncDir(f.fs, f.dir))
-	}
+	return disk.Replace(f.fs, f.dir, manifestName, data)
 }
 
 // discard removes a file that no manifest names. If that fails, the next Open tries again.

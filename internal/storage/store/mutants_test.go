@@ -66,7 +66,11 @@ func TestMendingCatchesMutants(t *testing.T) {
 		"purges always go first": {"TestEditsThatOutrunTheirPurgesStarveNoOtherJob", "scheduler.go",
 			"append(slices.Delete(q.turns, i, i+1), next)", "q.turns[i-i:]"},
 		"a refilled store holds nothing back": {"TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce", "store.go",
-			"s.keepReserve(&c.contents)", ""},
+			"s.reserve.keep(&c.contents)", ""},
+		"a seal takes the reserve": {"TestTheReserveIsLentOnlyToTheManifest", "reserve.go",
+			"outputFS{r.fs, &r.lending}", "r.fs"},
+		"a reserve that is lent does not count": {"TestTheReserveIsLentOnlyToTheManifest", "reserve.go",
+			"	r.lending.RLock()\n	defer r.lending.RUnlock()\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

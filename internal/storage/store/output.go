@@ -25,7 +25,7 @@ func (s *Store) stopped() error {
 // create starts a new file.
 func (s *Store) create(suffix string, bufferBytes int) (number int64, out *tree.Output, err error) {
 	number = s.lastFile.Add(1)
-	out, err = tree.Create(s.fs, s.filePath(number, suffix), bufferBytes)
+	out, err = tree.Create(s.reserve.outputs(), s.filePath(number, suffix), bufferBytes)
 	return number, out, err
 }
 
@@ -42,7 +42,7 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 			if err != nil {
 				return err
 			}
-			w = table.NewWriter(out, s.fs, s.filePath(f.Number, ""), s.hasher, s.budget.job())
+			w = table.NewWriter(out, s.reserve.outputs(), s.filePath(f.Number, ""), s.hasher, s.budget.job())
 			if c := s.view.Load().colocation; c.name != "" && s.usesVersion3() {
 				w.AddExcerpt(c.name, c.filter.Matches)
 			}

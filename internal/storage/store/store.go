@@ -78,6 +78,7 @@ type Store struct {
 	budget   budget
 	hasher   series.Hasher
 	dirLock  io.Closer
+	reserve  reserve
 	lastFile atomic.Int64 // the last number given to a file
 
 	life   context.Context // ends with ErrClosed
@@ -109,6 +110,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 		hasher:   series.NewHasher(id.Cluster),
 		applying: disk.NewGate(), scrubbing: disk.NewGate(), committing: disk.NewGate(),
 	}
+	s.reserve.folder = s.folder
 	_, formatted, err := s.list()
 	if err != nil {
 		return nil, err
@@ -137,7 +139,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}
-	s.keepReserve(&c.contents) // a copy comes without it
+	s.reserve.keep(&c.contents) // a copy comes without it
 	s.jobs.init(s)
 	s.jobs.update(func() {
 		if len(c.Segments) > 0 {
