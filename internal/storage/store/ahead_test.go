@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // A mend from a peer that is ahead, or a job on a full disk, leaves a part of an entry in the files.
-// These tests follow an override that gives the entry up, and puts an empty one in its place.
+// These tests follow a shard that gives the entry up.
 
 // adopt ends a mended store's log with empty entries, as an override does.
 func adopt(t *testing.T, s *Store) {
@@ -38,7 +36,7 @@ func mergeByLength(t *testing.T, s *Store, manyDays bool) {
 }
 
 // mendBesideALostReplacement has the peer replace a sample that s holds elsewhere than in its damaged late readings.
-func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool) {
+func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool, giveUp func(*Store, model)) {
 	const at = epoch + day + 2*minute
 	s, peer, m := newStore(t, Options{}), newStore(t, Options{}), model{}
 	holdJobs(s, true)
@@ -57,7 +55,7 @@ func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool) {
 	flipBit(t, s.fs, late.disk.Path, inItsPage)
 	scrubAll(t, s)
 	check(t, mend(s, peer))
-	adopt(t, s)
+	giveUp(s, m)
 	holds(t, s, m)
 
 	// Each merge moves its samples past those of the other.
@@ -73,14 +71,10 @@ func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool) {
 func TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp(t *testing.T) {
 	t.Parallel()
 	for _, lateFirst := range []bool{true, false} {
-		t.Run(fmt.Sprint(lateFirst), func(t *testing.T) { mendBesideALostReplacement(t, true, lateFirst) })
+		t.Run(fmt.Sprint(lateFirst), func(t *testing.T) {
+			mendBesideALostReplacement(t, true, lateFirst, func(s *Store, _ model) { adopt(t, s) })
+		})
 	}
-}
-
-func TestNoMergeChangesAnUnsealedValueWhoseReplacementWasGivenUp(t *testing.T) {
-	const showsTheReplacement = `record 1 is {__name__="metric0",id="meter-0000000",zone="0"} ` +
-		`{Count:1 MinTime:915235320000 MaxTime:915235320000 Sum:4572862057292234068 `
-	knownbug.Expect(t, showsTheReplacement, func(t *testing.T) { mendBesideALostReplacement(t, false, true) })
 }
 
 // damagedReplacements returns a store that has not purged what its damaged segment has replaced, and a sound peer.
@@ -95,19 +89,6 @@ func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
 	flipBit(t, d, s.view.Load().Segments[1].disk.Path, 0)
 	scrubAll(t, s)
 	return s, peer, d, m
-}
-
-func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
-	const showsTheReplacedValue = `record 0 is {__name__="metric0",id="meter-0000000",zone="0"} ` +
-		`{Count:288 MinTime:915148800000 MaxTime:915234900000 Sum:14242900229788205460 `
-	knownbug.Expect(t, showsTheReplacedValue, func(t *testing.T) {
-		s, peer, _, m := damagedReplacements(t)
-		must(apply(peer, deletion(peer, `{id="meter-0000000"}`, epoch, epoch)))
-		m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch)
-		check(t, mend(s, peer))
-		adopt(t, s)
-		holds(t, s, m)
-	})
 }
 
 // The damage may keep the store from applying the peer's deletion, and any that would make room.

@@ -137,7 +137,7 @@ func (s *Store) applyDecision(index uint64, cmd []byte) error {
 	}
 	left.removes = next.Removed == index || left.dropped.Bitmap != nil
 	if left.dropped.Bitmap != nil {
-		s.cache.drop(next.Generation, left.dropped)
+		s.cache.drop(s.view.Load().generationAt(&next), left.dropped)
 	}
 	s.machine.state = next
 	if left.removes {

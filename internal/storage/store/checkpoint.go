@@ -30,7 +30,10 @@ type contents struct {
 	// Spent are the tombstones that hide nothing any more, and that a peer may have missed.
 	Spent []*tombstone `json:",omitzero"`
 	// Mended is the last entry whose effects a mend may have brought into the files.
-	Mended uint64 `json:",omitzero"`
+	Mended           uint64             `json:",omitzero"`
+	ProvisionalMends []*provisionalMend `json:",omitempty"`
+	// KeyLosses counts the tables that have given up keys.
+	KeyLosses uint64 `json:",omitzero"`
 }
 
 // A record is what the manifest says of any file.
@@ -79,6 +82,8 @@ type segmentFile struct {
 	// Since is the durable index at which it joined the store. No later entry went into it, and the store
 	// keeps the tombstone or the override of each later edit in its times until Deleted or Replaced passes that.
 	Since uint64 `json:",omitzero"`
+	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
+	Provisional uint64 `json:",omitzero"`
 	overrides
 	Half half `json:",omitzero"`
 }
@@ -281,6 +286,7 @@ func (s *Store) replaceCheckpoint(
 	c := old.contents
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
+	c.settleMends()
 	s.retireTombstones(&c)
 	if err := c.compileTombstones(s.budget); err != nil {
 		return nil, err

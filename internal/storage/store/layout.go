@@ -35,13 +35,20 @@ type conditions struct {
 	mayDivide bool
 }
 
-// A group is the segments that are merged with one another.
+// A group is the segments that are merged with one another. Those of provisional mends are left out.
 type group struct {
 	place
 	segments []*segmentFile // those that no job has, the smallest first
 	byAge    []*segmentFile // all, the oldest first
 	// below counts the samples in the shorter periods within this one.
 	below int64
+}
+
+func (g *group) add(f *segmentFile) {
+	g.byAge = append(g.byAge, f)
+	if f.available() {
+		g.segments = append(g.segments, f)
+	}
 }
 
 type place struct {
@@ -71,9 +78,8 @@ func newLayout(c *contents, now conditions) *layout {
 		if groups[at] == nil {
 			groups[at] = &group{place: at}
 		}
-		groups[at].byAge = append(groups[at].byAge, f)
-		if f.available() {
-			groups[at].segments = append(groups[at].segments, f)
+		if f.Provisional <= c.State.Index {
+			groups[at].add(f)
 		}
 		l.total += f.Size
 		if at.level == 0 {
@@ -207,6 +213,7 @@ func (l *layout) purges(yield func(job) bool) {
 			overriding = overriding[1:]
 		}
 		_, beingSplit := l.frontJob(f) // which purges it too
+		beingSplit = beingSplit && f.Provisional <= l.State.Index
 		switch {
 		case !f.available() || f.Times.End < l.removals.purged || beingSplit:
 		case f.affected || f.Times.Start < l.removals.purged:

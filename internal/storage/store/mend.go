@@ -15,6 +15,9 @@ type MendOptions struct {
 	PageBytes int
 	// AcceptLoss gives up the samples that are lost everywhere.
 	AcceptLoss bool
+	// GiveUpKeys also gives up the series whose keys are. Writes that were prepared until then are Stale, since a
+	// series that returns gets a new number. So both other replicas must copy this store afterwards.
+	GiveUpKeys bool
 	// HasLost reports whether any store of the shard may ever have done so. The default is that none has.
 	HasLost func() bool
 }
@@ -27,7 +30,10 @@ func (s *Store) Mended() uint64 { return s.view.Load().Mended }
 // A file that cannot be mended stays as it is, and holds up no other. The error is ErrOutOfStep if
 // the peers have dropped series that a table has lost: then only a copy of a whole store helps.
 func (s *Store) Mend(ctx context.Context, opts MendOptions) (err error) {
-	m := &mender{store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes, acceptLoss: opts.AcceptLoss, hasLost: opts.HasLost}
+	m := &mender{
+		store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes,
+		acceptLoss: opts.AcceptLoss, giveUpKeys: opts.GiveUpKeys, hasLost: opts.HasLost,
+	}
 	failed := make(map[int64]bool)
 	for {
 		f, found := s.view.Load().nextToMend(failed)
@@ -65,6 +71,7 @@ type mender struct {
 	peers      []Peer
 	pageBytes  int
 	acceptLoss bool
+	giveUpKeys bool
 	hasLost    func() bool
 
 	contents *contents

@@ -180,14 +180,15 @@ func (m *segmentMend) try(a *attempt) error {
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, m.replaced(), f.Since, f.Overrides
+			out.Provisional = f.Provisional
 		}
 		for _, linked := range rest {
 			linked.follow(f)
 		}
-		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
 		if !exact {
-			c.Mended = max(c.Mended, m.reach)
+			c.noteMendAhead(f, outputs, m.reach)
 		}
+		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
 	})
 }
 

@@ -18,7 +18,44 @@ var errIncomplete = errors.New("the peers hold other data than the file has lost
 // A peer of the same generation has the same series. Any other has some too many or too few. Then the
 // table's own tree of IDs tells which belong to it, and its count whether those are all.
 func (m *mender) mendTable(f *tableFile) error {
-	return m.ifRoom(f.handle, f.Size, func() error { return m.fillTable(f) })
+	return m.ifRoom(f.handle, f.Size, func() error {
+		err := m.fillTable(f)
+		if loss, lacking := errors.AsType[*LossError](err); lacking && m.giveUpKeys && loss.isFinal() {
+			return m.salvageTable(f)
+		}
+		return err
+	})
+}
+
+// salvageTable rewrites f with the keys that can be had. The samples of the others can no longer be
+// found, and go when their segments are next rewritten.
+func (m *mender) salvageTable(f *tableFile) error {
+	s := m.store
+	if err := s.enter(m.ctx); err != nil {
+		return err
+	}
+	defer s.applying.Unlock()
+	// A peer that is behind has some of the keys.
+	want := Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Generation: m.contents.State.Generation}
+	rows := func(add func(table.Row) error) error {
+		keep := func(row table.Row) error {
+			if m.contents.Dropped.has(row.Number) {
+				return nil
+			}
+			return cmp.Or(add(row), m.stopped())
+		}
+		return f.open().Salvage(keep, func(gap table.Gap) error {
+			err := m.fillRows(f, gap, want, keep)
+			if loss, lacking := errors.AsType[*LossError](err); lacking && loss.isFinal() {
+				s.opts.Log.Warn("series are given up for good", "error", err)
+				return nil
+			}
+			return err
+		})
+	}
+	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.KeyLosses++ })
+	s.cache.drop(s.view.Load().generation(), f.numbers().all())
+	return err
 }
 
 func (m *mender) fillTable(f *tableFile) error {
@@ -55,7 +92,7 @@ func (m *mender) rewriteTable(f *tableFile, want Want) error {
 			return errIncomplete
 		}
 		return err
-	})
+	}, nil)
 }
 
 // fillRows visits the series of a gap. What no peer supplies may still be in the table's own postings.

@@ -56,7 +56,8 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
-			out.Since = c.State.Index // and not durable: an edit during the merge may have missed all inputs
+			out.Since = c.State.Index               // and not durable: an edit during the merge may have missed all inputs
+			out.Provisional = inputs[0].Provisional // only a purge takes one that still is
 		}
 		for _, f := range rest {
 			f.follow(inputs[0])
@@ -97,11 +98,12 @@ func (s *Store) mergeTables(c *contents, inputs []*tableFile, kind jobKind) erro
 			}
 			return add(row)
 		})
-	})
+	}, nil)
 }
 
 // replaceTables puts rows in the place of some neighbours. The rows must leave out what c has dropped.
-func (s *Store) replaceTables(c *contents, inputs []*tableFile, t *throttle, rows rowSource) error {
+// also, if set, is a further change in the same commit.
+func (s *Store) replaceTables(c *contents, inputs []*tableFile, t *throttle, rows rowSource, also func(*contents)) error {
 	outputs, err := s.writeTable(t.pace(rows))
 	if err != nil {
 		return err
@@ -109,5 +111,8 @@ func (s *Store) replaceTables(c *contents, inputs []*tableFile, t *throttle, row
 	gone, numbers := c.Dropped, inputs[0].numbers().hull(inputs[len(inputs)-1].numbers())
 	return s.commit(filesOf(outputs), nil, func(c *contents) {
 		c.Tables, c.Dropped = replaceFiles(c.Tables, inputs, outputs), c.Dropped.without(gone, numbers)
+		if also != nil {
+			also(c)
+		}
 	})
 }

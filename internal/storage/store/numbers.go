@@ -53,7 +53,7 @@ func (s *Store) findNumbers(v *view, ids []series.ID, numbers []uint64) error {
 			numbers[i] = 0
 		}
 	}
-	s.cache.put(v.state.Generation, ids, numbers, missed, s.budget.cache())
+	s.cache.put(v.generation(), ids, numbers, missed, s.budget.cache())
 	return nil
 }
 

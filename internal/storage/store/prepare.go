@@ -59,7 +59,7 @@ func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, 
 	if replace {
 		kind = command.Replace
 	}
-	cmd, err = p.encode(kind, v.state.Generation, items)
+	cmd, err = p.encode(kind, v.generation(), items)
 	return cmd, nil, err
 }
 

@@ -55,11 +55,17 @@ func (r *reserve) sizeOf(name string) int64 {
 	return 0
 }
 
+// fill takes as much as there is, a block at a time, since a write that does not fit may take nothing.
 func (r *reserve) fill() {
-	if file, err := r.fs.Create(r.path(reserveName), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(make([]byte, r.wanted())) // a part of it is better than none
-		_ = errors.Join(file.Sync(), file.Close(), disk.SyncDir(r.fs, r.dir))
+	const blockBytes = 4 << 10
+	file, err := r.fs.Create(r.path(reserveName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
 	}
+	for left := r.wanted(); left > 0 && err == nil; left -= blockBytes {
+		_, err = file.Write(make([]byte, blockBytes))
+	}
+	_ = errors.Join(file.Sync(), file.Close(), disk.SyncDir(r.fs, r.dir))
 }
 
 // manifestRoom returns the space that a new manifest could use.

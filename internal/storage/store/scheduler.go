@@ -27,6 +27,7 @@ type scheduler struct {
 	jobs      int
 	finished  int // jobs so far, any of which may have made room
 	rewriting bool
+	draining  int             // the claims that wait for all jobs to end
 	turns     []queue         // the one that has waited longest comes first
 	failed    map[string]bool // the jobs that wait for the next tick
 
@@ -86,7 +87,7 @@ func (q *scheduler) startSeal(v *view) {
 }
 
 func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
-	for q.jobs < maxJobs {
+	for q.jobs < maxJobs && q.draining == 0 {
 		now := conditions{
 			removals: v.removals(!q.fullSince.IsZero()), colocation: v.colocation, room: room,
 			scattered: q.calendar.scattered, mayDivide: version3,
@@ -231,13 +232,8 @@ type claim struct {
 //
 // It includes the segments that the file overrides. A mend leaves out the samples that those
 // have too, and a job would take just these out of them.
-func (q *scheduler) claim(ctx context.Context, number int64) (c *claim, _ error) {
-	err := q.await(ctx, func() (bool, error) {
-		v, err := q.store.acquire()
-		if err != nil {
-			return false, err
-		}
-		var handles []*handle
+func (q *scheduler) claim(ctx context.Context, number int64) (*claim, error) {
+	return q.claimFiles(ctx, func(v *view) (handles []*handle) {
 		for f := range v.files {
 			if f.Number == number {
 				handles = append(handles, f.handle)
@@ -248,6 +244,30 @@ func (q *scheduler) claim(ctx context.Context, number int64) (c *claim, _ error)
 				handles = append(handles, older.handle)
 			}
 		}
+		return handles
+	})
+}
+
+// claimAll waits until no job or mend runs, and keeps them from all files.
+func (q *scheduler) claimAll(ctx context.Context) (*claim, error) {
+	q.update(func() { q.draining++ })
+	defer q.update(func() { q.draining-- })
+	return q.claimFiles(ctx, func(v *view) []*handle {
+		handles := []*handle{new(handle)} // so that a store without files has a claim too
+		for f := range v.files {
+			handles = append(handles, f.handle)
+		}
+		return handles
+	})
+}
+
+func (q *scheduler) claimFiles(ctx context.Context, pick func(*view) []*handle) (c *claim, _ error) {
+	err := q.await(ctx, func() (bool, error) {
+		v, err := q.store.acquire()
+		if err != nil {
+			return false, err
+		}
+		handles := pick(v)
 		if len(handles) == 0 || slices.ContainsFunc(handles, func(h *handle) bool { return h.busy }) {
 			v.release()
 			return len(handles) == 0, nil

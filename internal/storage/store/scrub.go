@@ -156,9 +156,12 @@ func (s *Store) notice(err error) error {
 }
 
 func (s *Store) reportDamage(h *handle, err error) {
-	if h.damaged.Swap(true) {
-		return
+	if !h.damaged.Swap(true) {
+		s.announceDamage(err)
 	}
+}
+
+func (s *Store) announceDamage(err error) {
 	s.opts.Log.Error("a file of the store is damaged", "error", err)
 	if s.opts.OnDamage != nil {
 		s.opts.OnDamage(err)

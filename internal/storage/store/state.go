@@ -104,6 +104,12 @@ var (
 
 func (r numberRange) has(number uint64) bool { return r.first <= number && number <= r.last }
 
+func (r numberRange) all() numberSet {
+	set := roaring64.New()
+	set.AddRange(r.first, r.last+1)
+	return numberSet{set}
+}
+
 func (r numberRange) overlaps(other numberRange) bool {
 	return r.first <= other.last && other.first <= r.last
 }

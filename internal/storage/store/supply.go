@@ -299,10 +299,15 @@ func (e *LossError) Error() string {
 }
 
 // Is makes e an ErrLostEverywhere, unless some peer was away or behind, and so may yet supply the samples.
-// Lost keys are none, since no mend can give them up.
+// Lost keys are none, since only MendOptions.GiveUpKeys gives them up.
 func (e *LossError) Is(target error) bool {
 	mayHave := func(answer error) bool { return !errors.Is(answer, ErrCorrupt) }
 	return target == ErrLostEverywhere && e.Times != nil && !slices.ContainsFunc(e.Answers, mayHave)
+}
+
+// isFinal reports whether every peer has answered, so that asking again would not help while none goes on.
+func (e *LossError) isFinal() bool {
+	return !slices.ContainsFunc(e.Answers, func(err error) bool { return !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrOutOfStep) })
 }
 
 // OutOfStep reports whether some peer has refused only because of its place in the log.

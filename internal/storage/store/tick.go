@@ -58,7 +58,8 @@ func (s *Store) tick() {
 	unsealed := !m.changed.IsZero()
 	holdsEndedDays := m.days.total > 0 && now.hasEnded(m.extent().times.End) ||
 		slices.ContainsFunc(m.days.above(busyShare), now.hasEnded)
-	due := now.isIdle() || holdsEndedDays || m.overrides.Overrides > 0 || time.Since(m.changed) >= maxMemtableAge
+	settlesMend := len(v.ProvisionalMends) > 0 && s.Applied() >= v.Mended
+	due := now.isIdle() || holdsEndedDays || settlesMend || m.overrides.Overrides > 0 || time.Since(m.changed) >= maxMemtableAge
 	if unsealed && due && v.maySealMore() {
 		s.freeze(frozen{})
 		unsealed = false

@@ -100,7 +100,7 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	if err := w.commands.Reset(cmd); err != nil {
 		return Result{}, err
 	}
-	w.result.Stale = w.commands.Generation != state.Generation
+	w.result.Stale = w.commands.Generation != w.view.generation()
 	if !w.result.Stale {
 		if err := w.numberKeys(); err != nil {
 			return Result{}, err
@@ -142,7 +142,7 @@ func (w *writer) numberKeys() error {
 			added = append(added, i)
 		}
 	}
-	s.cache.put(s.machine.state.Generation, w.ids, numbers, added, s.budget.cache())
+	s.cache.put(w.view.generation(), w.ids, numbers, added, s.budget.cache())
 	w.commands.Numbers = numbers
 	return nil
 }
