@@ -49,7 +49,11 @@ func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (Result, er
 
 // ApplyWithout is Apply for a store that may have given up the samples which a write conflicts with.
 // It leaves out those that are known to have been refused.
-func (s *Store) ApplyWithout(ctx context.Context, index uint64, cmd []byte, refused *Refused) (result Result, err error) {
+func (s *Store) ApplyWithout(ctx context.Context, index uint64, cmd []byte, refused *Refused) (Result, error) {
+	return s.applyEntry(ctx, index, cmd, refused, nil)
+}
+
+func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, refused *Refused, dropped *incomparable) (result Result, err error) {
 	if err := s.awaitTombstoneRoom(ctx, cmd); err != nil {
 		return Result{}, fmt.Errorf("entry %d: %w", index, err)
 	}
@@ -68,7 +72,7 @@ func (s *Store) ApplyWithout(ctx context.Context, index uint64, cmd []byte, refu
 		if !refused.meetsEntry(index) {
 			refused = nil
 		}
-		result, err = s.applySamples(ctx, index, cmd, refused)
+		result, err = s.applySamples(ctx, index, cmd, refused, dropped)
 		result.Unsure = kind == command.Write && (index <= s.Mended() || refused != nil)
 	default:
 		err = s.applyDecision(index, cmd)
@@ -107,7 +111,7 @@ func (s *Store) touch() {
 	}
 }
 
-func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refused *Refused) (Result, error) {
+func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refused *Refused, dropped *incomparable) (Result, error) {
 	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
 		return Result{}, err
 	}
@@ -116,7 +120,7 @@ func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refu
 		return Result{}, err
 	}
 	defer w.close()
-	w.leftOut = refused
+	w.leftOut, w.dropped = refused, dropped
 	result, err := w.apply(index, cmd)
 	if err == nil {
 		s.advance(index)

@@ -32,8 +32,8 @@ type contents struct {
 	// Mended is the last entry whose effects a mend may have brought into the files.
 	Mended           uint64             `json:",omitzero"`
 	ProvisionalMends []*provisionalMend `json:",omitempty"`
-	// KeyLosses counts the tables that have given up keys.
-	KeyLosses uint64 `json:",omitzero"`
+	// Breaks counts the times that the store has given up keys, or the writes that were left in its log.
+	Breaks uint64 `json:",omitzero"`
 }
 
 // A record is what the manifest says of any file.

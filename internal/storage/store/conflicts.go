@@ -48,12 +48,14 @@ func (w *writer) resolve() error {
 	w.prefetched = 0
 	for rest := w.lookups; len(rest) > 0; {
 		number := rest[0].number
-		n := sort.Search(len(rest), func(i int) bool { return rest[i].number > number })
+		n := sort.Search(len(rest), func(i int) bool {
+			return rest[i].number > number || w.dropped != nil && rest[i].time > rest[0].time
+		})
 		// Only this goroutine changes the memtable, so the answer still holds afterwards.
 		w.active.mu.Unlock()
 		err := w.compare(len(w.lookups)-len(rest), n)
 		w.active.mu.Lock()
-		if err != nil {
+		if err := w.dropIncomparable(rest[:n], err); err != nil {
 			return err
 		}
 		for free := w.free; free.Len() > 0; {
@@ -144,7 +146,7 @@ func (w *writer) readSaved(lookups []lookup) (saved chunk.Samples, through int64
 	span := piece.Range{Start: start, End: through}
 	inFiles := w.saved.series.key != nil && w.sealedMayHold(lookups[0].number, span)
 	saved, err = w.saved.samplesAlone(start, through, inFiles)
-	if err == nil && inFiles && saved.Len() == 0 {
+	if err == nil && inFiles && saved.Len() == 0 && w.dropped == nil {
 		err = w.listIfWorthwhile(span)
 	}
 	if saved.Len() == chunk.MaxSamples {
@@ -160,7 +162,7 @@ const prefetchPages = 256
 // prefetchIfCold asks the disk for the pages of the lookups from an index on, once a read of this command has
 // waited for it. Then it turns back to the series of that lookup, in span.
 func (w *writer) prefetchIfCold(from int, span piece.Range) error {
-	if from < w.prefetched {
+	if from < w.prefetched || w.dropped != nil {
 		return nil
 	}
 	w.cold = w.cold || w.saved.cold()
@@ -259,7 +261,7 @@ func (w *writer) segmentsNear(span piece.Range) []*segmentFile {
 // a scan of the segment's index, so it waits until the lookups that it would have spared have cost as much.
 func (w *writer) coverIfWorthwhile(number uint64, span piece.Range) error {
 	m := &w.store.machine
-	if !w.uncovered.Overlaps(span) || !m.newest.before(number, span.Start) {
+	if w.dropped != nil || !w.uncovered.Overlaps(span) || !m.newest.before(number, span.Start) {
 		return nil
 	}
 	for _, f := range w.segmentsNear(span) {

@@ -55,7 +55,7 @@ func (in *inspection) isAffected(f *segmentFile) (bool, error) {
 	}
 	// The search goes by the table. A series that has been dropped since a deletion may have left that already.
 	for t := range reader.tombstones.all {
-		if t.Generation < in.contents.State.Generation || in.contents.KeyLosses > 0 {
+		if t.Generation < in.contents.State.Generation || in.contents.Breaks > 0 {
 			return in.holdsUnknownSeries(f)
 		}
 	}

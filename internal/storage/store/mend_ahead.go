@@ -42,11 +42,12 @@ func (c *contents) settleMends() {
 	c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until > c.State.Index })
 }
 
-// UndoMendsAhead is for a store that will never get the entries after Applied. It removes what mends have
+// UndoMendsAhead is for a store that will never get the entries after last, which it need not have applied yet.
+// It removes what mends have
 // brought from peers that were further, and puts back the damaged segments, of which nothing can be read any more.
-// A mend then salvages those. Afterwards Mended is no later than Applied.
-func (s *Store) UndoMendsAhead(ctx context.Context) error {
-	if s.Applied() >= s.Mended() {
+// A mend then salvages those. Afterwards Mended is no later than last.
+func (s *Store) UndoMendsAhead(ctx context.Context, last uint64) error {
+	if s.Mended() <= last {
 		return nil
 	}
 	all, err := s.jobs.claimAll(ctx)
@@ -54,20 +55,19 @@ func (s *Store) UndoMendsAhead(ctx context.Context) error {
 		return err
 	}
 	defer s.jobs.unclaim(all, true)
-	applied := s.Applied()
 	var restored []*segmentFile
 	for _, p := range all.ProvisionalMends {
-		if f := p.Damaged; p.Until > applied && f.Provisional <= applied {
+		if f := p.Damaged; p.Until > last && f.Provisional <= last {
 			// It comes last in the order of the segments, so only a peer with all entries so far may supply it.
-			f.record, f.Since = record{Number: s.lastFile.Add(1), Suspect: true}, applied
+			f.record, f.Since = record{Number: s.lastFile.Add(1), Suspect: true}, s.Applied()
 			f.Deleted, f.Replaced = all.State.Index, all.State.Index
 			restored = append(restored, &f)
 		}
 	}
 	err = s.commit(filesOf(restored), nil, func(c *contents) {
-		c.Mended = min(c.Mended, applied)
-		c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until <= applied })
-		c.Segments = where(c.Segments, func(f *segmentFile) bool { return f.Provisional <= applied })
+		c.Mended = min(c.Mended, last)
+		c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until <= last })
+		c.Segments = where(c.Segments, func(f *segmentFile) bool { return f.Provisional <= last })
 		for _, f := range restored {
 			c.doubtOverridden(f)
 			f.damaged.Store(true) // before a job can take it

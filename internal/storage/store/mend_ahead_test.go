@@ -15,7 +15,7 @@ import (
 // goOnAlone does what the seed of a shard does, whose log ends where the store is.
 func goOnAlone(t *testing.T, s *Store, peers ...Peer) {
 	t.Helper()
-	check(t, s.UndoMendsAhead(t.Context()))
+	check(t, s.UndoMendsAhead(t.Context(), s.Applied()))
 	check(t, s.Mend(t.Context(), MendOptions{Peers: peers, PageBytes: 1 << 20, AcceptLoss: true, GiveUpKeys: true}))
 	if flush(t, s); s.Stats().DamagedFiles > 0 || s.Mended() > s.Applied() {
 		t.Fatalf("%d files are damaged, and the store shows entry %d at %d", s.Stats().DamagedFiles, s.Mended(), s.Applied())

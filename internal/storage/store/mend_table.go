@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -20,7 +21,7 @@ var errIncomplete = errors.New("the peers hold other data than the file has lost
 func (m *mender) mendTable(f *tableFile) error {
 	return m.ifRoom(f.handle, f.Size, func() error {
 		err := m.fillTable(f)
-		if loss, lacking := errors.AsType[*LossError](err); lacking && m.giveUpKeys && loss.isFinal() {
+		if m.giveUpKeys && isFinalLoss(err) {
 			return m.salvageTable(f)
 		}
 		return err
@@ -35,32 +36,53 @@ func (m *mender) salvageTable(f *tableFile) error {
 		return err
 	}
 	defer s.applying.Unlock()
-	// A peer that is behind has some of the keys.
-	want := Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Generation: m.contents.State.Generation}
 	rows := func(add func(table.Row) error) error {
+		var last series.Key
 		keep := func(row table.Row) error {
-			if m.contents.Dropped.has(row.Number) {
+			if last = append(last[:0], row.Key...); m.contents.Dropped.has(row.Number) {
 				return nil
 			}
 			return cmp.Or(add(row), m.stopped())
 		}
-		return f.open().Salvage(keep, func(gap table.Gap) error {
-			err := m.fillRows(f, gap, want, keep)
-			if loss, lacking := errors.AsType[*LossError](err); lacking && loss.isFinal() {
-				s.opts.Log.Warn("series are given up for good", "error", err)
-				return nil
-			}
-			return err
-		})
+		return f.open().Salvage(keep, func(gap table.Gap) error { return m.salvageRows(f, gap, &last, keep) })
 	}
-	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.KeyLosses++ })
+	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.Breaks++ })
 	s.cache.drop(s.view.Load().generation(), f.numbers().all())
 	return err
 }
 
-func (m *mender) fillTable(f *tableFile) error {
+// salvageRows visits the series of a gap that can be had. last is the key that has been visited last.
+func (m *mender) salvageRows(f *tableFile, gap table.Gap, last *series.Key, visit func(table.Row) error) error {
+	want := m.wantOf(f)
+	err := m.fillRows(f, gap, want, visit)
+	if !isFinalLoss(err) {
+		return err
+	}
+	m.store.opts.Log.Warn("series are given up for good, unless a replica that is behind has them", "error", err)
+	want.Durable, want.Through = 0, gap.Before
+	for range m.peers {
+		m.peers, want.After = rotate(m.peers), series.After(bytes.Clone(*last), nil)
+		if err := m.fetchRows(f, want, visit); err != nil && !isFinalLoss(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// isFinalLoss reports whether every peer has said that it lacks something.
+func isFinalLoss(err error) bool {
+	loss, lacking := errors.AsType[*LossError](err)
+	mayHave := func(answer error) bool { return !errors.Is(answer, ErrCorrupt) && !errors.Is(answer, ErrOutOfStep) }
+	return lacking && !slices.ContainsFunc(loss.Answers, mayHave)
+}
+
+func (m *mender) wantOf(f *tableFile) Want {
 	state := &m.contents.State
-	want := Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Durable: state.Index, Generation: state.Generation}
+	return Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Durable: state.Index, Generation: state.Generation}
+}
+
+func (m *mender) fillTable(f *tableFile) error {
+	want := m.wantOf(f)
 	err := m.rewriteTable(f, want)
 	loss, lacking := errors.AsType[*LossError](err)
 	if !lacking || !loss.OutOfStep() {

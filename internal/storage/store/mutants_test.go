@@ -64,7 +64,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 		"a purge keeps what a lost page may have replaced": {"TestModelOfALoss", "mend_overridden.go",
 			"err != nil || s.Count > 0", "err == nil && s.Count > 0"},
 		"an undone mend keeps its segment": {"TestNoMergeChangesAnUnsealedValueWhoseReplacementWasGivenUp", "mend_ahead.go",
-			"return f.Provisional <= applied", "return true"},
+			"return f.Provisional <= last", "return true"},
 		"an undone mend forgets its replacements": {"TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp", "mend_ahead.go",
 			"kept.overrides = damaged.overrides", ""},
 		"a purge makes a mend final": {"TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp", "mend_ahead.go",
@@ -74,7 +74,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 		"a purged segment is not provisional": {"TestAnUndoneMendTakesNoOtherSegmentWithIt", "merge.go",
 			"out.Provisional = inputs[0].Provisional", ""},
 		"writes outlast a loss of keys": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "view.go",
-			" + c.KeyLosses<<32", ""},
+			" + c.Breaks<<32", ""},
 		"lost keys stay in the cache": {"TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas", "mend_table.go",
 			"f.numbers().all()", "numberSet{}"},
 		"purges always go first": {"TestEditsThatOutrunTheirPurgesStarveNoOtherJob", "scheduler.go",
@@ -82,9 +82,9 @@ func TestMendingCatchesMutants(t *testing.T) {
 		"a refilled store holds nothing back": {"TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce", "store.go",
 			"s.reserve.keep(&c.contents)", ""},
 		"a seal takes the reserve": {"TestTheReserveIsLentOnlyToTheManifest", "reserve.go",
-			"outputFS{r.fs, &r.lending}", "r.fs"},
+			"outputFS{r.fs, r}", "r.fs"},
 		"a reserve that is lent does not count": {"TestTheReserveIsLentOnlyToTheManifest", "reserve.go",
-			"	r.lending.RLock()\n	defer r.lending.RUnlock()\n", ""},
+			"	defer r.hold(shared)()\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
-	"sync"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -19,13 +21,22 @@ const (
 // So they write through the reserve's outputs, which wait.
 type reserve struct {
 	folder
-	lending sync.RWMutex
+	// lending is a lock for readers and writers that may be held across I/O, as a disk.Gate may.
+	lending *semaphore.Weighted
+}
+
+const shared, exclusive = 1, math.MaxInt32
+
+func newReserve(f folder) reserve { return reserve{f, semaphore.NewWeighted(exclusive)} }
+
+func (r *reserve) hold(weight int64) (release func()) {
+	_ = r.lending.Acquire(context.Background(), weight) // only a context could fail it
+	return func() { r.lending.Release(weight) }
 }
 
 // lend runs write with the reserve's space, and then takes back what is left of that.
 func (r *reserve) lend(write func() error) error {
-	r.lending.Lock()
-	defer r.lending.Unlock()
+	defer r.hold(exclusive)()
 	_ = r.fs.Remove(r.path(reserveName)) // without one, the write fails again
 	defer r.fill()
 	return write()
@@ -36,8 +47,7 @@ func (r *reserve) keep(c *contents) {
 	if len(c.Tables)+len(c.Segments) == 0 || r.held() == r.wanted() {
 		return
 	}
-	r.lending.Lock()
-	defer r.lending.Unlock()
+	defer r.hold(exclusive)()
 	r.fill()
 }
 
@@ -70,18 +80,17 @@ func (r *reserve) fill() {
 
 // manifestRoom returns the space that a new manifest could use.
 func (r *reserve) manifestRoom() (uint64, error) {
-	r.lending.RLock()
-	defer r.lending.RUnlock()
+	defer r.hold(shared)()
 	usage, err := r.fs.GetDiskUsage(r.dir)
 	return usage.AvailBytes + uint64(r.held()), err
 }
 
 // outputs returns the file system for new tables and segments.
-func (r *reserve) outputs() vfs.FS { return outputFS{r.fs, &r.lending} }
+func (r *reserve) outputs() vfs.FS { return outputFS{r.fs, r} }
 
 type outputFS struct {
 	vfs.FS
-	lending *sync.RWMutex
+	reserve *reserve
 }
 
 func (fs outputFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -89,16 +98,15 @@ func (fs outputFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	return outputFile{file, fs.lending}, nil
+	return outputFile{file, fs.reserve}, nil
 }
 
 type outputFile struct {
 	vfs.File
-	lending *sync.RWMutex
+	reserve *reserve
 }
 
 func (f outputFile) Write(data []byte) (int, error) {
-	f.lending.RLock()
-	defer f.lending.RUnlock()
+	defer f.reserve.hold(shared)()
 	return f.File.Write(data)
 }

@@ -110,7 +110,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 		hasher:   series.NewHasher(id.Cluster),
 		applying: disk.NewGate(), scrubbing: disk.NewGate(), committing: disk.NewGate(),
 	}
-	s.reserve.folder = s.folder
+	s.reserve = newReserve(s.folder)
 	_, formatted, err := s.list()
 	if err != nil {
 		return nil, err

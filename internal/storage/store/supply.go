@@ -305,11 +305,6 @@ func (e *LossError) Is(target error) bool {
 	return target == ErrLostEverywhere && e.Times != nil && !slices.ContainsFunc(e.Answers, mayHave)
 }
 
-// isFinal reports whether every peer has answered, so that asking again would not help while none goes on.
-func (e *LossError) isFinal() bool {
-	return !slices.ContainsFunc(e.Answers, func(err error) bool { return !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrOutOfStep) })
-}
-
 // OutOfStep reports whether some peer has refused only because of its place in the log.
 func (e *LossError) OutOfStep() bool {
 	return slices.ContainsFunc(e.Answers, func(err error) bool { return errors.Is(err, ErrOutOfStep) })

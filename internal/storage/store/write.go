@@ -39,6 +39,8 @@ type writer struct {
 	// samples counts those of the items so far, and leftOut, if set, has some of the command's.
 	samples uint32
 	leftOut *Refused
+	// dropped is set for ApplyComparable, which reads nothing but what each sample needs.
+	dropped *incomparable
 
 	// sealed bounds the times of all segments, and uncovered those that machine.newest leaves out.
 	sealed, uncovered piece.Range

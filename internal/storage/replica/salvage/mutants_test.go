@@ -1,0 +1,43 @@
+package salvage
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
+
+// TestSalvageCatchesMutants shows that each rule is needed.
+//
+//	go test ./internal/storage/replica/salvage -run Mutants -v -mutants
+func TestSalvageCatchesMutants(t *testing.T) {
+	// Each is a test, a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"samples go before the log is applied": {"TestASalvageSavesNoValueThatWasRefused", "salvage.go",
+			"store.MendOptions{})", "store.MendOptions{AcceptLoss: true})"},
+		"a series is dropped from a write as a whole": {"TestASalvageSavesNoValueThatWasRefused", "../../store/conflicts.go",
+			" || w.dropped != nil && rest[i].time > rest[0].time", ""},
+		"no peer is asked first": {"TestASalvageLosesNothingThatAPeerCanSupply", "salvage.go",
+			"DamagedFiles == s.unmendable", "DamagedFiles >= 0"},
+		"a peer that is away lacks everything": {"TestASalvageDropsNothingWhileAPeerIsAway", "peer.go",
+			"p.away = &awayError{err}", ""},
+		"an old peer lacks everything": {"TestASalvageTakesWhatAnOldPeerHasOfALostSegment", "peer.go",
+			"!p.hadLosses", "false"},
+		"a mend from ahead stays": {"TestASalvageShowsNoEntryBeyondItsLog", "salvage.go",
+			"UndoMendsAhead(ctx, s.last)", "UndoMendsAhead(ctx, s.Through)"},
+		"a peer that is ahead supplies": {"TestASalvageShowsNoEntryBeyondItsLog", "peer.go",
+			"page.Reach > p.last", "false"},
+		"writes go on after a lost entry": {"TestASalvagePutsNoSampleInAnotherSeriesAfterALostEntry", "salvage.go",
+			"return s.Store.GiveUpPreparedWrites(ctx)", "return nil"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[1], m[2:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go")[0])
+		})
+	}
+}

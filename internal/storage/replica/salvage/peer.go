@@ -1,0 +1,64 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// An attempt is what the peers of one mend share.
+type attempt struct {
+	// last is the seed's last entry before the loss.
+	last uint64
+	// hadLosses says that the shard has given up samples before, which an old store may still hold.
+	hadLosses bool
+	// away is the failure of a call that has not shown what a peer holds.
+	away *awayError
+}
+
+type awayError struct{ error }
+
+// A frozenPeer is a store that will never catch up. So what it is too far behind to supply, it lacks.
+type frozenPeer struct {
+	store.Peer
+	*attempt
+}
+
+// lackingError is the answer of such a one. It may still have an exact copy.
+type lackingError struct{}
+
+func (lackingError) Error() string { return "a peer's store is empty or old" }
+
+func (lackingError) Is(target error) bool {
+	return target == store.ErrOutOfStep || target == store.ErrCorrupt
+}
+
+// Supply implements store.Peer.
+func (p frozenPeer) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	page, err := p.ask(ctx, w, bytes)
+	if w.SkipLost && errors.Is(err, store.ErrOutOfStep) && !p.hadLosses {
+		w.Durable, w.AnyEdit = 0, false // at the same edit, it has no sample that is wrong
+		page, err = p.ask(ctx, w, bytes)
+	}
+	switch {
+	case !errors.Is(err, store.ErrOutOfStep):
+		return page, err
+	case w.SkipLost:
+		return store.Page{}, nil
+	default:
+		return store.Page{}, lackingError{}
+	}
+}
+
+func (p frozenPeer) ask(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	page, err := p.Peer.Supply(ctx, w, bytes)
+	isChecked := w.Durable == 0 && w.AnyEdit // against the file's own sums
+	switch {
+	case err == nil && !isChecked && page.Reach > p.last: // it shows entries that are given up
+		return store.Page{}, store.ErrOutOfStep
+	case err != nil && !errors.Is(err, store.ErrOutOfStep) && !errors.Is(err, store.ErrCorrupt):
+		p.away = &awayError{err}
+	}
+	return page, err
+}

@@ -1,0 +1,35 @@
+# One replica salvages, after it has applied its log
+
+## The problem
+
+When no replica could read some samples, [each store dropped them by itself](giving-up-damaged-samples.md), at whatever place in the log it was. But the log holds writes, and not their outcomes. A store that had dropped a sample, and then applied a write of another value for its time, saved a value that its client had been told was refused.
+
+The first fix logged every conflict before it was reported, and had such a store look ahead for that entry. It cost each conflict a second round, and left three cases open: a refusal by an earlier release, a refusal that the next leader had forgotten, and a plain repeat that only one replica applied after the loss.
+
+## The rule
+
+No write is applied to a store that has dropped samples, except those that were sent afterwards. One replica, the seed, does this, and the others copy its store:
+
+1. It [undoes mends from beyond its log](provisional-mends.md), and mends what its peers can supply. They no longer move, so a peer that is behind lacks what it cannot supply. One that is away fails the attempt.
+2. It applies the rest of its log, without each sample that it cannot compare for damage.
+3. It makes that durable, with the entry that records the loss.
+4. It drops what nobody can read, and all that this may have replaced.
+
+A crash before the end of step 3 finds the damage still in place, so the same samples cannot be compared again. A later crash replays nothing.
+
+## What is dropped in step 2
+
+| Option | Outcome |
+|---|---|
+| All samples that a write has for a series whose comparison failed | Wrong. Of two values for a free time, the first goes with its damaged neighbour, and the second, which came alone and was refused, is saved. A mutant shows it. |
+| **Each time by itself, reading only what that time needs** | Chosen. Whether a sample is dropped then depends on its series and time alone. Only an entry that has met damage is applied this way. |
+
+The price: a confirmed sample that lies between lost ones, and that the seed had not applied or sealed, is lost with them. In the log it looks just like a refused one.
+
+## When that is not enough
+
+Lost keys stop both applying and sealing. So may thousands of deletions that wait for a damaged segment, and so does an entry that the log has lost. The seed then gives up the writes that are left in its log, durably, and only then drops the damage. Deletions still apply. A replacement among those writes is lost like any other, so its old value stays.
+
+## Evidence
+
+`internal/storage/replica/salvage` has a test for each rule, and a mutant of each. Its random test has racing writes and edits, three stores at different places in the log with random damage, and power cuts at random syncs. In 6,000 runs the seed showed no value that a sound store does not.
