@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -328,6 +329,26 @@ func (w *world) advance(job *simulatedJob, requests int) (ended bool) {
 		}
 	}
 	return false
+}
+
+func TestALateTidyLeavesTheNextAttemptsFiles(t *testing.T) {
+	const date = "2027-01-03"
+	for steps, ended := 0, false; !ended; steps++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.refresh(date, 0)
+			first := w.start(date, 0)
+			for len(w.shown) == 0 {
+				w.advance(first, 1)
+			}
+			w.advance(first, 3) // it now knows that it has committed
+			w.refresh(date, 0)
+			second := w.start(date, 0)
+			ended = w.advance(second, steps)
+			w.advance(first, math.MaxInt)
+			w.advance(second, math.MaxInt)
+		})
+	}
 }
 
 func TestASnapshotsAgeCountsFromTheCommitThatReplacedIt(t *testing.T) {
