@@ -45,17 +45,27 @@ type reader interface {
 	io.Closer
 }
 
-// copyFile gives to a new file with the content of an export's.
-func copyFile(ctx context.Context, to folder, name string, from folder, file columns.File) error {
-	if done, err := to.adopt(ctx, name, from, file); done || err != nil {
+// streamsAtOnce bounds the copies that pass through this process. Each holds some parts of an upload.
+const streamsAtOnce = 4
+
+// A copier copies an export's files to another folder, side by side.
+type copier struct {
+	from, to folder
+	streams  chan struct{}
+}
+
+func (c copier) copy(ctx context.Context, file columns.File, name string) error {
+	if done, err := c.to.adopt(ctx, name, c.from, file); done || err != nil {
 		return err
 	}
-	source, err := from.open(ctx, file.Name)
+	c.streams <- struct{}{}
+	defer func() { <-c.streams }()
+	source, err := c.from.open(ctx, file.Name)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return to.create(ctx, name, func(w io.Writer) error {
+	return c.to.create(ctx, name, func(w io.Writer) error {
 		sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 		buffer := make([]byte, min(s3.PartBytes, file.Bytes))
 		for at := int64(0); at < file.Bytes; at += int64(len(buffer)) {
@@ -68,7 +78,7 @@ func copyFile(ctx context.Context, to folder, name string, from folder, file col
 			}
 		}
 		if sum.Sum32() != file.CRC32C {
-			return fmt.Errorf("%v/%s has changed since it was written", from, file.Name)
+			return fmt.Errorf("%v/%s has changed since it was written", c.from, file.Name)
 		}
 		return nil
 	})

@@ -61,6 +61,7 @@ func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, er
 		}
 	}
 	var data []iceberg.DataFile
+	copier := copier{a.source.folder, a.at, make(chan struct{}, streamsAtOnce)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce / 2)
 	for i, file := range withRows(a.source.Files) {
@@ -68,7 +69,7 @@ func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, er
 		if !isHeld {
 			name := a.dataName(i)
 			copied = iceberg.DataFile{Path: a.base.path(name), Rows: file.Rows, Bytes: file.Bytes}
-			group.Go(func() error { return copyFile(ctx, a.at, name, a.source.folder, file) })
+			group.Go(func() error { return copier.copy(ctx, file, name) })
 		}
 		data = append(data, copied)
 	}

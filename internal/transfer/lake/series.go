@@ -22,7 +22,8 @@ const (
 	// sourceKey names, in that file's footer, the export's digest, a space, and its job.
 	sourceKey = "sluice.series_of"
 	// requestsAtOnce hides a store's latency. Each holds some MiB.
-	requestsAtOnce = 32
+	requestsAtOnce = 64
+	maxEncoders    = 16
 )
 
 // A seriesFolder lists the series of one export.
@@ -117,13 +118,13 @@ type seriesWriter struct {
 }
 
 func (w *seriesWriter) run(ctx context.Context) error {
-	w.encoders = make(chan *parquet.SeriesEncoder, min(runtime.GOMAXPROCS(0), requestsAtOnce/2))
+	w.encoders = make(chan *parquet.SeriesEncoder, min(runtime.GOMAXPROCS(0), maxEncoders))
 	for range cap(w.encoders) {
 		w.encoders <- parquet.NewSeriesEncoder(w.from.LabelColumns)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	// Footers are read ahead, but only so far: one with many row groups is large.
-	footers := make(chan chan []parquet.Stretch, requestsAtOnce/2)
+	footers := make(chan chan []parquet.Stretch, requestsAtOnce/4)
 	group.Go(func() error {
 		defer close(footers)
 		for _, file := range w.from.Files {
