@@ -252,6 +252,10 @@ func (f *finder) addFolder(folder Input) error {
 	for _, entry := range entries {
 		has[entry.Name()] = true
 	}
+	if derived := derivedIn(folder.at, has); derived != "" {
+		f.passOver(folder, "it is "+derived)
+		return nil
+	}
 	// An export that has lost its manifest must fail as one, and not go in as a table.
 	first := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return isPart(e.Name()) && !e.IsDir() })
 	isExport := has[FolderManifest]

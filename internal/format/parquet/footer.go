@@ -45,10 +45,10 @@ func ReadFooter(r io.ReaderAt, size int64) (_ *Footer, err error) {
 	return f, thrift.Unmarshal(new(thrift.CompactProtocol), tail[len(tail)-length:len(tail)-ending], &f.metadata)
 }
 
-// Lookup returns what the file's writer has stored under key, if anything.
-func (f *Footer) Lookup(key string) string {
+// SeriesOf returns the source of a series file, and "" for any other.
+func (f *Footer) SeriesOf() string {
 	for _, pair := range f.metadata.KeyValueMetadata {
-		if pair.Key == key {
+		if pair.Key == sourceKey {
 			return pair.Value
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// The places of columns in an export's schema. The label columns follow.
 	labelsColumn, idColumn = 0, 4
 
+	sourceKey = "sluice.series_of"
+
 	// stretchBytes of labels make a row group of a series file.
 	stretchBytes = 1 << 20
 	// Columns that are at most nearBytes apart are read together, up to readBytes.
@@ -152,9 +154,9 @@ func newSeriesSchema(labelColumns table.Columns) []format.SchemaElement {
 	return withRoot("series", append([]format.SchemaElement{all[idColumn], all[labelsColumn]}, all[idColumn+1:]...))
 }
 
-// NewSeriesWriter returns a Writer for the blocks of SeriesEncoders. Its footer will have value under key.
-func NewSeriesWriter(out io.Writer, labelColumns table.Columns, key, value string) *Writer {
-	return newWriter(out, newSeriesSchema(labelColumns), format.KeyValue{Key: key, Value: value})
+// NewSeriesWriter returns a Writer for the blocks of SeriesEncoders. source says what the file is made from.
+func NewSeriesWriter(out io.Writer, labelColumns table.Columns, source string) *Writer {
+	return newWriter(out, newSeriesSchema(labelColumns), format.KeyValue{Key: sourceKey, Value: source})
 }
 
 // A SeriesEncoder makes the blocks of a series file, on one goroutine.

@@ -31,7 +31,7 @@ func (j Job) checkDerived() error {
 	case !d.isWanted():
 		return nil
 	case j.Format != "parquet":
-		return errors.New("--table and --series-out go with parquet")
+		return errors.New("--table and --series-out go with a folder of parquet, which --out must name")
 	case j.Query.After.AfterTime() != nil:
 		return errors.New("--table and --series-out take whole series, and so no --after-time")
 	case d.Table == "":
@@ -77,6 +77,13 @@ func (j Job) withDerived(ctx context.Context, export func() error) error {
 		Out: j.Out, Date: d.Date, Table: d.Table, SeriesOut: d.SeriesOut,
 		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
 		Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify,
+	}
+	for _, path := range []string{d.Table, d.SeriesOut} {
+		if target, err := ospath.Target(path); path != "" && !s3.IsURL(path) && err == nil {
+			if err := checkNotNested(target); err != nil {
+				return err
+			}
+		}
 	}
 	if err := d.Lake.Check(ctx, night); err != nil {
 		return err

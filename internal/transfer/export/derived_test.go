@@ -95,3 +95,16 @@ func TestObstaclesToAListAreFoundBeforeTheWork(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyingALakePassesOverWhatIsDerived(t *testing.T) {
+	data, dir := apitest.Generate(3, 10), t.TempDir()
+	job, _ := withSeries(t, data)
+	job.Out, job.Layout.Micros = filepath.Join(dir, "night"), true
+	for series, samples := range map[string]string{"list": "", "series-table": filepath.Join(dir, "table")} {
+		job.Derived.Date, job.Derived.SeriesOut, job.Derived.Table = "2027-01-03", filepath.Join(dir, series), samples
+		requireRun(t, job, data)
+		if read, err := verify(t, dir); err != nil || read.Totals != data.Totals() {
+			t.Errorf("the lake gives %+v, %v", read, err)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/gofrs/flock"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
@@ -26,6 +27,9 @@ type diskFolder string
 
 func openDiskFolder(path string) (folder, error) {
 	path, err := ospath.Abs(path)
+	if info, unknown := os.Stat(path); unknown == nil && !info.IsDir() {
+		return nil, fault.New(fault.BadRequest, "%s is a file, and not a folder", path)
+	}
 	return diskFolder(path), err
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+
+	"kestrelgrid.example/sluice/internal/format/files"
 )
 
 // A table's files are named so that one version of its metadata tells which of them can never be used again:
@@ -19,7 +21,7 @@ import (
 // An ID is random, so no name is used twice.
 const (
 	metadataDir, dataDir = "metadata", "data"
-	hintName             = "version-hint.text"
+	hintName             = files.VersionHint
 )
 
 var (

@@ -13,20 +13,18 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/ordered"
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 )
 
 const (
-	// seriesName is the one file of a seriesFolder, which can therefore be replaced in one step.
-	seriesName = "series" + parquet.Extension
-	// sourceKey names, in that file's footer, the export's digest, a space, and its job.
-	sourceKey = "sluice.series_of"
 	// requestsAtOnce hides a store's latency. Each holds some MiB.
 	requestsAtOnce = 64
 	maxEncoders    = 16
 )
 
-// A seriesFolder lists the series of one export.
+// A seriesFolder lists the series of one export. It has one file, which can be replaced in one step.
+// Its footer has the export's digest, a space, and its job.
 type seriesFolder struct{ folder }
 
 func (f seriesFolder) check(ctx context.Context, night Night) error {
@@ -35,28 +33,28 @@ func (f seriesFolder) check(ctx context.Context, night Night) error {
 		err = nil
 	}
 	if err == nil && job == "" {
-		err = checkOnly(ctx, f, "a list of series", seriesName)
+		err = checkOnly(ctx, f, "a list of series", files.SeriesList)
 	}
 	return errors.Join(err, night.checkSameJob(f, job))
 }
 
 // source returns what the folder's file was made from, if there is one.
 func (f seriesFolder) source(ctx context.Context) (digest, job string, _ error) {
-	size, err := f.size(ctx, seriesName)
+	size, err := f.size(ctx, files.SeriesList)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", "", nil
 	} else if err != nil {
 		return "", "", err
 	}
-	footer, err := readFooter(ctx, f, seriesName, size)
+	footer, err := readFooter(ctx, f, files.SeriesList, size)
 	if fault.Is(err, fault.Unavailable) {
 		return "", "", err
 	}
 	if err == nil {
-		digest, job, _ = strings.Cut(footer.Lookup(sourceKey), " ")
+		digest, job, _ = strings.Cut(footer.SeriesOf(), " ")
 	}
 	if job == "" {
-		return "", "", fault.New(fault.BadRequest, "%v/%s is damaged, or not Sluice's; choose another path, or add --overwrite", f, seriesName)
+		return "", "", fault.New(fault.BadRequest, "%v/%s is damaged, or not Sluice's; choose another path, or add --overwrite", f, files.SeriesList)
 	}
 	return digest, job, nil
 }
@@ -75,7 +73,7 @@ func (f seriesFolder) update(ctx context.Context, night Night, from folder) erro
 			return failure
 		}
 		has, tried = "", s.digest
-		failure = f.replace(ctx, seriesName, func(w io.Writer) error {
+		failure = f.replace(ctx, files.SeriesList, func(w io.Writer) error {
 			_, err := writeSeries(ctx, w, s)
 			return err
 		})
@@ -97,7 +95,7 @@ func readFooter(ctx context.Context, at folder, name string, size int64) (*parqu
 
 // writeSeries writes a Parquet file with a row for each series of an export, in its order.
 func writeSeries(ctx context.Context, out io.Writer, from source) (*parquet.Writer, error) {
-	w := &seriesWriter{from: from, file: parquet.NewSeriesWriter(out, from.LabelColumns, sourceKey, from.digest+" "+describeJob(from.Manifest))}
+	w := &seriesWriter{from: from, file: parquet.NewSeriesWriter(out, from.LabelColumns, from.digest+" "+describeJob(from.Manifest))}
 	if err := w.run(ctx); err != nil {
 		return nil, err
 	}
