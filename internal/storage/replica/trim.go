@@ -13,6 +13,10 @@ import (
 // eraseEvery is how often, at most, the log begins a new file so that deleted samples can leave the disk.
 const eraseEvery = 10 * time.Second
 
+// goneAfter is how long a peer that needs a refill may be silent, before the log is no longer kept for it.
+// It may have completed a copy just before, and so its machine gets the time to boot.
+const goneAfter = 10 * time.Minute
+
 // A trimmer keeps the log short. It belongs to the loop.
 type trimmer struct {
 	loop    *loop
@@ -40,6 +44,7 @@ type trimmer struct {
 func (t *trimmer) trim() bool {
 	source := t.store.Load()
 	base, durable := t.node.Base(), source.Durable()
+	defer func() { t.log.IndexKept(t.node.Base()) }()
 	t.eraseDeleted()
 	if t.entries.damaged <= base {
 		t.entries.damaged = 0
@@ -67,8 +72,9 @@ func (t *trimmer) trim() bool {
 	limit := min(unneeded, t.lender.Pinned(t.loop.now))
 	held := limit
 	for _, peer := range raft.Peers(t.self) {
-		status, _ := t.node.Peer(peer)
-		held = min(held, status.Commit.Index)
+		if status, _ := t.node.Peer(peer); !t.isPastHelp(peer) {
+			held = min(held, status.Commit.Index)
+		}
 	}
 	through := t.log.Boundary(held)
 	if t.keepsTooMuch(t.log.FreedBy(unneeded) - t.log.FreedBy(held) + t.lender.ReplacedBytes()) {
@@ -89,6 +95,13 @@ func (t *trimmer) trim() bool {
 	}
 	t.node.Trim(through)
 	return t.node.Base() > base
+}
+
+// isPastHelp reports whether a peer is gone, and the log no longer has the entries after its last.
+func (t *trimmer) isPastHelp(peer int) bool {
+	status, _ := t.node.Peer(peer)
+	heard := t.room.contacts[peer].heard
+	return !heard.IsZero() && t.loop.now.Sub(heard) > goneAfter && status.Last.Index < t.node.Base()
 }
 
 // outgrowsRoom reports whether so many bytes, which could be freed, are more than the room that is left for writes.

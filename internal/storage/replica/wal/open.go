@@ -120,7 +120,7 @@ func (l *Log) scanAll(log *raft.Log) error {
 			return disk.ReadError(segmentPath(l.opts, at.Segment), err)
 		}
 		l.segments = append(l.segments, s)
-		joined, err := l.scan(s, int64(at.Offset), log)
+		joined, err := l.scan(s, l.skipIndexed(s, int64(at.Offset), log), log)
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 			return false, nil
 		}
 		log.Add(h.Entry)
-		l.places = append(l.places[:h.Index-base-1], s.place())
+		l.put(h.Entry, h.previous, s.place())
 		s.end += size
 	}
 }
@@ -196,7 +196,7 @@ func (l *Log) rewriteUncommitted(commit uint64) error {
 	return disk.WriteError(tail.file.SyncData())
 }
 
-// removeStrays deletes the segments that were trimmed, or that lie beyond damage.
+// removeStrays deletes the segments that were trimmed, or that lie beyond damage, and the indexes that are not in use.
 func (l *Log) removeStrays() error {
 	names, err := l.opts.FS.List(l.opts.Dir)
 	if err != nil {
@@ -204,8 +204,8 @@ func (l *Log) removeStrays() error {
 	}
 	for _, name := range names {
 		path := l.opts.FS.PathJoin(l.opts.Dir, name)
-		used := slices.ContainsFunc(l.segments, func(s *segment) bool { return s.path == path })
-		if used || !strings.HasSuffix(name, ".log") {
+		used := slices.ContainsFunc(l.segments, func(s *segment) bool { return s.path == path || s.isIndexed && s.indexPath() == path })
+		if used || !strings.HasSuffix(name, segmentSuffix) && !strings.HasSuffix(name, indexSuffix) {
 			continue
 		}
 		if err := l.opts.FS.Remove(path); err != nil {

@@ -42,7 +42,7 @@ func (l *Log) copyAside() error {
 	}
 	for _, name := range names {
 		path := fs.PathJoin(l.opts.Dir, name)
-		if err == nil && (name == stateName || strings.HasSuffix(name, ".log") && path >= segmentPath(l.opts, first)) {
+		if err == nil && (name == stateName || strings.HasSuffix(name, segmentSuffix) && path >= segmentPath(l.opts, first)) {
 			err = copyReadable(fs, path, fs.PathJoin(dir, name))
 		}
 	}

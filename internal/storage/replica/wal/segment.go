@@ -11,6 +11,8 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
+const segmentSuffix = ".log"
+
 // A segment is one file of records.
 type segment struct {
 	number uint32
@@ -18,6 +20,11 @@ type segment struct {
 	file   vfs.File
 	// The records end at end, the file at size, and the space allocated for it at allocated.
 	end, size, allocated int64
+
+	// These are for its index. landmarks are the offsets of the records that begin a term, or are no commands.
+	landmarks []uint32
+	lastTerm  uint64
+	isIndexed bool
 }
 
 func (s *segment) place() place { return place{s.number, uint32(s.end)} }
@@ -107,7 +114,7 @@ func (l *Log) Roll() error {
 }
 
 func segmentPath(opts Options, number uint32) string {
-	return opts.FS.PathJoin(opts.Dir, fmt.Sprintf("%08d.log", number))
+	return opts.FS.PathJoin(opts.Dir, fmt.Sprintf("%08d%s", number, segmentSuffix))
 }
 
 func createSegment(opts Options, number uint32) (*segment, error) {
@@ -131,6 +138,9 @@ func (l *Log) dropTrimmed() error {
 	for l.segments[0].number < l.state.Start.Segment {
 		s := l.segments[0]
 		l.segments = l.segments[1:]
+		if s.isIndexed {
+			_ = l.opts.FS.Remove(s.indexPath()) // or else the next Open does
+		}
 		if err := errors.Join(s.file.Close(), l.opts.FS.Remove(s.path)); err != nil {
 			return err
 		}

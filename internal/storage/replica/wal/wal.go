@@ -123,10 +123,9 @@ func (l *Log) append(entries []raft.Entry, previous uint64) error {
 	}
 	tail := l.tail()
 	records := make([]byte, 0, size)
-	first := l.state.Raft.Base.Index + 1
 	for _, e := range entries {
 		at := place{tail.number, uint32(tail.end) + uint32(len(records))}
-		l.places = append(l.places[:e.Index-first], at)
+		l.put(e, previous, at)
 		records = appendRecord(records, e, previous, at)
 		previous = e.Term
 	}

@@ -123,8 +123,10 @@ func TestACrashKeepsEverySavedUpdateAndInventsNothing(t *testing.T) {
 				var update raft.Update
 				before = m
 				update, m = m.next(random)
+				update.Stored.Position = update.Commit
 				l.Reserve(1)
 				must(t, l.Save(update))
+				l.IndexKept(0)
 				if got := readAll(t, l, 1<<random.IntN(16)); !equal(got, m.entries) {
 					t.Fatalf("seed %d: read %d entries, which are not the %d saved", seed, len(got), len(m.entries))
 				}
