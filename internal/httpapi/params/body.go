@@ -45,7 +45,7 @@ func parseBody(header http.Header, body []byte) (url.Values, error) {
 	if len(body) == 0 {
 		return url.Values{}, nil
 	}
-	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+	if encoding := header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
 		return nil, fmt.Errorf("the body has the Content-Encoding %.64q; send it uncompressed", encoding)
 	}
 	switch mediaType, attributes, _ := mime.ParseMediaType(header.Get("Content-Type")); mediaType {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -81,7 +82,7 @@ type compressed struct {
 // begin reads enough of a body to know what it will need, which is at most limit
 // bytes when decompressed.
 func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
-	if encoding := reader.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
+	if encoding := reader.request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
 		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported",
 			encoding)
 	}

@@ -3,6 +3,7 @@ package prom
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -34,7 +35,12 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Writer) error {
-	if err := params.OfURL(reader.request).RefuseMisplaced(); err != nil {
+	form := params.OfURL(reader.request)
+	client := readClient{address: reader.request.RemoteAddr, isPrometheus: isPrometheus(reader.request.UserAgent())}
+	for _, list := range form.All(externalLabelsParameter) {
+		client.externalLabels = append(client.externalLabels, strings.Split(list, ",")...)
+	}
+	if err := form.RefuseMisplaced(); err != nil {
 		return err
 	}
 	// The reader sets the pace from here on, so the memory is not of the short-lived class.
@@ -52,7 +58,7 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 		if err := response.beginQuery(i); err != nil {
 			return err
 		}
-		if err := s.answer(reader.request.Context(), reader.request.RemoteAddr, q, response, out); err != nil {
+		if err := s.answer(reader.request.Context(), client, q, response, out); err != nil {
 			return err
 		}
 		if err := response.endQuery(); err != nil {
@@ -91,19 +97,22 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 
 // answer adds one query's series to the response.
 func (s *server) answer(
-	ctx context.Context, address string, q readproto.Query, response *response, out *respond.Writer,
+	ctx context.Context, client readClient, q readproto.Query, response *response, out *respond.Writer,
 ) error {
 	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
 	if req.Start > req.End {
 		return nil
 	}
 	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
-	who := query.Client{Address: address, Purpose: "remote read", Overhead: jobBytes}
+	who := query.Client{Address: client.address, Purpose: "remote read", Overhead: jobBytes + sortedWithoutBytes}
 	result, err := s.open.Retained(ctx, s.topology, req, who)
 	if err != nil {
 		return err
 	}
 	defer result.Close()
 	defer out.Interrupt(result.Context())()
+	if names := client.mayRemove(q.Selector); names != nil {
+		result = &sortedWithout{Source: result, names: names}
+	}
 	return transcode(ctx, result, response, s.ledger)
 }

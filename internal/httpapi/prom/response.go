@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/klauspost/compress/s2"
@@ -49,8 +48,7 @@ func newResponse(form readproto.ResponseType, userAgent string, out io.Writer, l
 	if form == readproto.Samples {
 		limit = min(maxSamplesResponseBytes, ledger.Limit(flow.Pinned)/4)
 	}
-	splits := !strings.HasPrefix(userAgent, "Prometheus/")
-	return &response{form: form, out: out, limit: int(limit), splits: splits, memory: ledger.Empty(flow.Pinned)}
+	return &response{form: form, out: out, limit: int(limit), splits: !isPrometheus(userAgent), memory: ledger.Empty(flow.Pinned)}
 }
 
 func (r *response) release() { r.memory.Release() }
