@@ -93,17 +93,19 @@ func (p *Plan) NoteSparse(interval time.Duration) {
 	p.sparse = max(p.sparse, interval)
 }
 
-// ExportWarnings returns, for a result that has ended, why it may not be what its user meant. It accepts nil.
-func (p *Plan) ExportWarnings() (warnings []string) {
-	if p == nil {
-		return nil
-	}
+// SparseInterval returns the longest interval of the series that have missed steps for want of look-back, or 0.
+func (p *Plan) SparseInterval() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sparse > 0 {
-		warnings = append(warnings, fmt.Sprintf("matching series are left out at some or all steps: their samples "+
-			"lie %v or more apart, and a step looks back only %v; set --lookback (lookback_delta) to their interval",
-			model.Duration(p.sparse), model.Duration(milliseconds(p.lookback))))
+	return p.sparse
+}
+
+// ExportWarnings returns, for a result that has ended, why it may not be what its user meant. It accepts nil.
+func (p *Plan) ExportWarnings() []string {
+	if p == nil || p.SparseInterval() == 0 {
+		return nil
 	}
-	return warnings
+	return []string{fmt.Sprintf("matching series are left out at some or all steps: their samples "+
+		"lie %v or more apart, and a step looks back only %v; set --lookback (lookback_delta) to their interval",
+		model.Duration(p.SparseInterval()), model.Duration(milliseconds(p.lookback)))}
 }

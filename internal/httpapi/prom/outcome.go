@@ -25,6 +25,8 @@ type outcome struct {
 	Infos     []string `json:"infos,omitempty"`
 	ErrorType string   `json:"errorType,omitempty"`
 	Error     string   `json:"error,omitempty"`
+	// SparseSeconds is the interval that a warning of too short a look-back names.
+	SparseSeconds float64 `json:"sparse_seconds,omitempty"`
 	// Fault is the failure as Sluice's own clients read it.
 	Fault *fault.Error `json:"fault,omitempty"`
 }

@@ -32,6 +32,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
 		case err == nil:
 			warnings, infos := answer.plan.Notes().AsStrings(answer.req.Query, 0, 0)
+			warnings, ending.SparseSeconds = append(warnings, answer.plan.ExportWarnings()...), answer.plan.SparseInterval().Seconds()
 			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
 		s.conclude(w, r, endpoint, status, err)
@@ -82,7 +83,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 }
 
 func queryRequest(form *params.Form, isRange bool) (req stream.Request, err error) {
-	req = stream.Request{Query: form.Get("query"), ShardWait: stream.DefaultShardWait, SkipExpired: true}
+	req = stream.Request{Query: form.Get("query"), ShardWait: stream.DefaultShardWait, SkipExpired: true, CheckLookback: true}
 	if req.Query == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}

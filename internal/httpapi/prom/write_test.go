@@ -138,6 +138,7 @@ func TestWriteRefusals(t *testing.T) {
 	f.post(good, "Content-Type", "application/json").expect(t, 415, "application/json")
 	f.post(good, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").expect(t, 415, "v3")
 	f.post(good, "Content-Encoding", "zstd").expect(t, 415, "zstd")
+	f.post(nil, "Content-Encoding", "Snappy").expect(t, 400, "Snappy") // a coding has no case, so it is the body that is refused
 	f.post(good, "Content-Type", typeV2).expect(t, 400, "other remote write version")
 	f.do(http.MethodPost, writeproto.Path+"?start=5", bytes.NewReader(good)).expect(t, 400, "would ignore start")
 	f.post(nil).expect(t, 400, "Snappy")

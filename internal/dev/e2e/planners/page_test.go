@@ -165,3 +165,27 @@ func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 		"fdr-0 2025-10-25=200, fdr-0 2025-10-26=900, fdr-0 2025-10-27=1050, "+
 			"fdr-1 2025-10-25=600, fdr-1 2025-10-26=751, fdr-1 2025-10-27=200", len(meters)*96, 950)
 }
+
+// Three meters change feeder in a ring at noon. Each feeder would have two of them for the length of the look-back.
+func TestThePlannersPageCountsAMeterOnceWhenItChangesFeeder(t *testing.T) {
+	t.Parallel()
+	c := up(t, 2)
+	var all []client.Series
+	report := func(device, feeder int, kw float64, from, to time.Time) {
+		s := client.Series{Labels: map[string]string{"__name__": power, "feeder": fmt.Sprint("fdr-", feeder), "device": fmt.Sprint(device)}}
+		for at := from; at.Before(to); at = at.Add(15 * time.Minute) {
+			s.Timestamps, s.Values = append(s.Timestamps, at.UnixMilli()+10_000), append(s.Values, kw)
+		}
+		all = append(all, s)
+	}
+	for device := range 3 {
+		report(device, device, float64(30-10*device), utc(24, 0, 0), utc(26, 12, 0))
+		report(device, (device+1)%3, 5, utc(26, 12, 0), utc(29, 0, 0))
+	}
+	check(t, connect(t, c).Write(t.Context(), all...))
+	keepsTheCluster := func(s e2e.Snippet) bool { return !strings.Contains(s.Text, "--dir cluster") }
+	answers, out := follow(t, t.TempDir(), keepsTheCluster, "SLUICE_SERVER="+c.URL)
+	requireAnswers(t, answers, out, "fdr-0=30, fdr-1=20, fdr-2=10",
+		"fdr-0 2025-10-25=30, fdr-0 2025-10-26=30, fdr-0 2025-10-27=5, "+
+			"fdr-1 2025-10-25=20, fdr-1 2025-10-26=20, fdr-1 2025-10-27=5", 3*96, 30)
+}

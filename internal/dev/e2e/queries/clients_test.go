@@ -169,6 +169,15 @@ func TestTheQueryBoxPlots(t *testing.T) {
 	tab.Shows("results truncated due to limit")
 	tab.Has("#query svg path", 50)
 
+	seldom := e2e.Samples{}
+	for ago := time.Minute; ago < 25*time.Hour; ago += 15 * time.Minute {
+		seldom[e2e.Point{Name: "seldom", Time: time.Now().Add(-ago).Truncate(time.Second).UnixMilli()}] = 10
+	}
+	c.Save(seldom)
+	ask("count(seldom) or vector(0)")
+	tab.Shows("Each point looks back 16m")
+	tab.Await(`document.querySelector("#query path").getBBox().height === 0`)
+
 	ask("sum(")
 	tab.Shows("unclosed left parenthesis")
 	tab.Has("#query figure:not([hidden])", 0)

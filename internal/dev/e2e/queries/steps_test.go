@@ -186,6 +186,9 @@ func TestSparseMetersAreIncludedByALookbackOrReported(t *testing.T) {
 
 	oneStep := []string{"query", "sum(quarterly)", "start", "2026-01-02T10:15:00Z", "end", "2026-01-02T10:15:00Z", "step", "15m"}
 	expect(t, "one step", post(t, c, "/api/v1/export", oneStep...), 200, "lie 15m or more apart")
+	expect(t, "a range query", post(t, c, "/api/v1/query_range", oneStep...), 200, `"10"]]}]},"status":"success","warnings":["matching series`)
+	expect(t, "an instant query", post(t, c, "/api/v1/query", "query", "sum(quarterly)", "time", "2026-01-02T10:15:00Z"), 200, "lie 15m or more apart")
+	expect(t, "one in an outage", post(t, c, "/api/v1/query", "query", "with_outage", "time", "2026-01-02T02:00:00Z"), 200, `[]},"status":"success"}`)
 	whole := post(t, c, "/api/v1/export", append(oneStep, "lookback_delta", "16m")...)
 	expect(t, "lookback_delta", whole, 200, `"values":[30]`)
 	expect(t, "its trailer", whole, 200, `"missing_shards":[]}}`)

@@ -3,6 +3,7 @@
 import { $, call, element, show } from "./common.js";
 
 const maxSeries = 50;
+const maxTries = 4;
 const pointsPerPlot = 360;
 const margin = { left: 64, right: 12, top: 8, bottom: 22 };
 const valueFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 6 });
@@ -70,6 +71,16 @@ function plot(result, { start, end, step }) {
   }));
 }
 
+// ask runs a query again with a longer look-back while the server says that some series are too sparse for it.
+// The interval that it names is only the least that they can have, and a minute more allows for jitter.
+async function ask(parameters) {
+  for (let tries = 1, lookback = {}; ; tries++) {
+    const answer = await call("POST", "api/v1/query_range", new URLSearchParams({ ...parameters, ...lookback }));
+    if (!answer.sparse_seconds || tries === maxTries) return { ...answer, lookback: lookback.lookback_delta };
+    lookback = { lookback_delta: `${Math.round(answer.sparse_seconds / 60) + 1}m` };
+  }
+}
+
 $("#query form").onsubmit = async (event) => {
   event.preventDefault();
   const { query, hours, end: ending } = event.target.elements;
@@ -82,8 +93,8 @@ $("#query form").onsubmit = async (event) => {
   message.className = "quiet";
   show(message, "Running…");
   try {
-    const form = new URLSearchParams({ query: query.value, limit: maxSeries, ...range });
-    const { data: { result }, warnings = [], infos = [] } = await call("POST", "api/v1/query_range", form);
+    const { data: { result }, warnings = [], infos = [], lookback } = await ask({ query: query.value, limit: maxSeries, ...range });
+    if (lookback) infos.push(`Each point looks back ${lookback}, since some series report seldom.`);
     figure.hidden = result.length === 0;
     plot(result, range);
     const summary = `${result.length} series in ${Math.round(performance.now() - began)} ms`;
