@@ -30,7 +30,7 @@ type Query struct {
 	Agg  string
 	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar, as this machine's tzdata has it.
 	Zone string
-	// Lookback is how far a step looks back for a series' newest sample. The default is 5 minutes.
+	// Lookback is how far a step looks back for a series' newest sample. The default is the cluster's.
 	Lookback time.Duration
 
 	// AllowPartial leaves out shards that have no quorum, and names them in the trailer.
@@ -79,6 +79,9 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	request, err := query.request()
 	if err != nil {
 		return Trailer{}, err
+	}
+	if request.Lookback, err = c.conn.Lookback(ctx, request); err != nil {
+		return Trailer{}, publicError(err)
 	}
 	if request.Cutoff, request.Unchecked, err = c.conn.Cutoff(ctx, request); err != nil {
 		return Trailer{}, publicError(err)

@@ -117,8 +117,9 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	defer c.job.Client.Close()
 
 	var trailer result.Trailer
-	var err error
+	err := c.settleLookback(cmd)
 	switch {
+	case err != nil:
 	case c.estimate:
 		err = c.printEstimate(cmd)
 	case c.parts > 0:

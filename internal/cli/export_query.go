@@ -85,3 +85,15 @@ func (f *queryFlags) readKeyRange(inside bool) error {
 	}
 	return nil
 }
+
+// settleLookback gives the jobs the cluster's look-back if they have none. The part of a plan has the plan's.
+func (c *exportCommand) settleLookback(cmd *cobra.Command) (err error) {
+	if cmd.Flags().Changed("part") {
+		return nil
+	}
+	c.job.Query.Lookback, err = c.job.Client.Lookback(cmd.Context(), c.job.Query)
+	for i := range c.earlierDays {
+		c.earlierDays[i].Query.Lookback = c.job.Query.Lookback
+	}
+	return err
+}

@@ -28,7 +28,7 @@ func (f *selectionFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.agg, "agg", "",
 		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
 	flags.StringVar(&f.lookback, "lookback", "",
-		"how far a step looks back for a series' newest sample, a `duration` (default 5m)")
+		"how far a step looks back for a series' newest sample, a `duration` (default: the cluster's, or 5m)")
 }
 
 // request returns what the flags describe. Its errors are mistakes of usage.

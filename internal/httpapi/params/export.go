@@ -1,6 +1,7 @@
 package params
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -44,6 +45,9 @@ func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan 
 	digest := f.Get("tz_digest")
 	if err := CheckExport(req); err != nil || req.Step == 0 {
 		return req, nil, err
+	}
+	if req.Agg == "" {
+		req.Lookback = cmp.Or(req.Lookback, cluster.Lookback.Milliseconds())
 	}
 	if plan, err = f.Plan(&req); err != nil {
 		return req, nil, err

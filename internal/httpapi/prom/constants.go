@@ -1,22 +1,28 @@
 package prom
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
+	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/common/version"
 
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
-// registerConstants adds the endpoints that Grafana and promtool call, and for which Sluice has nothing to list.
-func registerConstants(mux *http.ServeMux) {
+// registerConstants adds the endpoints that Grafana and promtool call, and whose answers never change.
+func registerConstants(mux *http.ServeMux, lookback time.Duration) {
+	flags := result.Flags{Lookback: model.Duration(cmp.Or(lookback, promql.DefaultLookback*time.Millisecond))}
 	// Grafana takes a server that lists "features" here for Mimir.
 	build := map[string]string{"application": "Sluice", "version": promql.Version, "goVersion": version.GoVersion}
 	for path, data := range map[string]any{
 		"/api/v1/status/buildinfo": build,
+		result.FlagsPath:           flags,
 		"/api/v1/metadata":         struct{}{},
 		"/api/v1/rules":            map[string][]any{"groups": {}},
 		"/api/v1/alerts":           map[string][]any{"alerts": {}},

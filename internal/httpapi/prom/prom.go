@@ -75,7 +75,7 @@ func (s *server) register(mux *http.ServeMux) {
 	mux.Handle("POST "+DeletePath, Enveloped(s.serveDelete))
 	mux.Handle("PUT "+DeletePath, Enveloped(s.serveDelete))
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)
-	registerConstants(mux)
+	registerConstants(mux, s.topology.Lookback)
 	for _, method := range []string{"GET ", "POST "} {
 		mux.Handle(method+"/api/v1/query", Enveloped(s.query("query", false)))
 		mux.Handle(method+"/api/v1/query_range", Enveloped(s.query("query_range", true)))

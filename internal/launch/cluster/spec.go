@@ -21,6 +21,7 @@ const maxTierServers = 1 << 16
 
 // The flags that a restart may change.
 const (
+	lookbackFlag = "lookback"
 	colocateFlag = "colocate"
 	exportToFlag = "export-to"
 )
@@ -35,7 +36,8 @@ type Spec struct {
 	Synthetic             topology.Synthetic
 	Retention             time.Duration
 	ShardBy               string
-	// Colocate and ExportTo may change at any restart. Nil keeps what the cluster has.
+	// These may change at any restart. A zero value keeps what the cluster has.
+	Lookback           time.Duration
 	Colocate, ExportTo []string
 }
 
@@ -68,6 +70,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
 	f.StringVar(&s.ShardBy, "shard-by", s.ShardBy,
 		"series with the same value of this `label` share a shard; fixed for the cluster's life")
+	f.Var((*model.Duration)(&s.Lookback), lookbackFlag,
+		"how long a sample counts in queries that set no look-back; a little above the slowest meter's interval (default 5m)")
 	f.StringArrayVar(&s.Colocate, colocateFlag, s.Colocate,
 		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
@@ -80,7 +84,7 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
-			if has.Name == colocateFlag || has.Name == exportToFlag {
+			if has.Name == lookbackFlag || has.Name == colocateFlag || has.Name == exportToFlag {
 				return // These amend the cluster, so they contradict nothing.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
@@ -137,6 +141,9 @@ func (s *Spec) amend(t *topology.Topology) (changed bool) {
 			*list = given
 		}
 	}
+	if s.Lookback != 0 {
+		changed, t.Lookback = t.Lookback != s.Lookback, s.Lookback
+	}
 	replace(&t.Colocate, s.Colocate)
 	replace(&t.ExportTo, s.ExportTo)
 	return changed
@@ -165,7 +172,7 @@ func SpecOf(t *topology.Topology) Spec {
 	s := Spec{
 		Shards: t.Shards, Roots: len(roots),
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
-		Synthetic: t.Synthetic, Retention: t.Retention,
+		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback,
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {

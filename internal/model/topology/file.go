@@ -23,6 +23,7 @@ type file struct {
 	Shards     int            `json:"shards"`
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
 	Retention  model.Duration `json:"retention,omitempty"`
+	Lookback   model.Duration `json:"lookback,omitempty"`
 	ShardBy    string         `json:"shard_by,omitempty"`
 	Colocate   []string       `json:"colocate,omitempty"`
 	ExportTo   []string       `json:"export_to,omitempty"`
@@ -63,7 +64,8 @@ func Parse(text []byte) (*Topology, error) {
 	}
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
-		Retention: time.Duration(f.Retention), ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
+		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback),
+		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
 		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
@@ -92,7 +94,8 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: model.Duration(t.Retention), ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
+		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback),
+		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 		NoRacks: t.NoRacks,
 	}, "", "  ")
 	if err != nil {

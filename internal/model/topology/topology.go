@@ -81,6 +81,8 @@ type Topology struct {
 	Synthetic Synthetic
 	// Retention is the age at which samples are deleted. Zero keeps them all.
 	Retention time.Duration
+	// Lookback, unless it is zero, is that of the queries which give none.
+	Lookback time.Duration
 	// ShardBy, if set, is the label whose value alone places the series that have it.
 	ShardBy string
 	// Colocate holds selectors, whose series a store keeps in files of their own. It changes only speed.

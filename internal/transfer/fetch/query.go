@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"net/url"
 	"strconv"
 	"strings"
@@ -61,7 +62,7 @@ func (q Query) values() url.Values {
 	set("tz", q.Zone != "", q.Zone)
 	set("tz_rules", q.ZoneRules != "", q.ZoneRules)
 	set("tz_digest", q.zoneDigest != "", q.zoneDigest)
-	set("lookback_delta", q.Lookback != 0, seconds(q.Lookback))
+	set("lookback_delta", q.Lookback != 0 || q.looksBack(), seconds(cmp.Or(q.Lookback, usualLookback.Milliseconds())))
 	set("allow_partial", q.AllowPartial, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))
 	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))

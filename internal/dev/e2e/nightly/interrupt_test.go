@@ -97,7 +97,7 @@ func TestAResumedNightHasTheReadingsThatCameLate(t *testing.T) {
 	t.Parallel()
 	c := up(t)
 	c.Save(sample("a", midnight).With(sample("b", midnight)))
-	night := []string{"--match", "*", "--day", "2027-01-03", "--step", "1m"}
+	night := []string{"--match", "*", "--day", "2027-01-03", "--step", "1m", "--lookback", "5m"} // or it would first ask the paused root
 	out := leaveUnpublished(t, c, night)
 	c.Save(sample("a", midnight+day/2))
 	want := c.Sluice("export", append(night, "--format", "none")...).Succeeded().LastLine()

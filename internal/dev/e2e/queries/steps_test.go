@@ -3,6 +3,7 @@ package queries_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -192,4 +193,41 @@ func TestSparseMetersAreIncludedByALookbackOrReported(t *testing.T) {
 	whole := post(t, c, "/api/v1/export", append(oneStep, "lookback_delta", "16m")...)
 	expect(t, "lookback_delta", whole, 200, `"values":[30]`)
 	expect(t, "its trailer", whole, 200, `"missing_shards":[]}}`)
+}
+
+func TestTheClustersLookbackIsTheDefaultOnEveryRoute(t *testing.T) {
+	t.Parallel()
+	day := time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)
+	c, _ := everyQuarter(t, "kw", day, day.AddDate(0, 0, 2))
+	dir := t.TempDir()
+	minutes := []string{"--match", "kw", "--step", "1m", "--day", "2026-01-03"}
+	plan := filepath.Join(dir, "plan.json")
+	c.Sluice("export", append(minutes, "--plan", plan, "--parts", "1")...).Succeeded()
+	c.Down()
+	c.Up("--lookback", "16m")
+
+	const ofDay = "count_over_time(kw[1d:1m])"
+	expect(t, "a query", post(t, c, "/api/v1/query", "query", ofDay, "time", "2026-01-03T00:00:00Z"), 200, `"1440"]}]},"status":"success"}`)
+	expect(t, "one with its own", post(t, c, "/api/v1/query", "query", ofDay, "time", "2026-01-03T00:00:00Z", "lookback_delta", "5m"), 200, `"480"`)
+	export := []string{"match[]", "kw", "step", "1m", "start", "2026-01-03T00:00:00Z", "end", "2026-01-03T23:59:59.999Z"}
+	expect(t, "a plain export", post(t, c, "/api/v1/export", export...), 200, `"samples":1440,`)
+	expect(t, "one with agg", post(t, c, "/api/v1/export", append(export, "agg", "sum")...), 200, `"samples":96,`)
+
+	c.Sluice("export", append(minutes, "--last", "2", "--out", filepath.Join(dir, "{day}"))...).Exited(0, `"samples":1440,`)
+	for _, night := range []string{"2026-01-02", "2026-01-03"} {
+		if manifest, _ := os.ReadFile(filepath.Join(dir, night, "_manifest.json")); !strings.Contains(string(manifest), "960000") {
+			t.Errorf("the manifest does not record the look-back: %s", manifest)
+		}
+	}
+	c.Sluice("export", "--plan", plan, "--part", "0").Exited(0, `"samples":480,`) // as the parts before the change had
+
+	conn, err := client.New(client.Config{Servers: []string{c.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	query := client.Query{Match: []string{"kw"}, Start: day, End: day.Add(59 * time.Minute), Step: time.Minute}
+	if trailer, err := conn.Export(t.Context(), query, func(client.Series) error { return nil }); err != nil || trailer.Samples != 60 {
+		t.Errorf("the Go client gets %+v, %v", trailer, err)
+	}
 }

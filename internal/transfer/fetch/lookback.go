@@ -1,0 +1,32 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// usualLookback is what a Query, a plan or a manifest without a look-back means, whatever the cluster's is.
+const usualLookback = 5 * time.Minute
+
+func (q Query) looksBack() bool { return q.Step != 0 && q.Agg == "" }
+
+// Lookback returns the Lookback for query: its own, or else the cluster's. A job asks once, before it begins,
+// so that all its requests agree while an operator changes the setting, and its manifest records it.
+func (c *Client) Lookback(ctx context.Context, query Query) (int64, error) {
+	if query.Lookback != 0 || !query.looksBack() {
+		return query.Lookback, nil
+	}
+	var answer struct{ Data result.Flags }
+	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.FlagsPath, Header: http.Header{}}, &answer)
+	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+		return 0, nil // a root of fd531f7c, which has no such setting
+	}
+	if lookback := time.Duration(answer.Data.Lookback); lookback != usualLookback {
+		return lookback.Milliseconds(), err
+	}
+	return 0, err
+}
