@@ -26,9 +26,9 @@ func TestSalvageCatchesMutants(t *testing.T) {
 		"an old peer lacks everything": {"TestASalvageTakesWhatAnOldPeerHasOfALostSegment", "peer.go",
 			"!p.hadLosses", "false"},
 		"a mend from ahead stays": {"TestASalvageShowsNoEntryBeyondItsLog", "salvage.go",
-			"UndoMendsAhead(ctx, s.last)", "UndoMendsAhead(ctx, s.Through)"},
+			"UndoMendsAhead(ctx, s.Committed)", "UndoMendsAhead(ctx, s.last)"},
 		"a peer that is ahead supplies": {"TestASalvageShowsNoEntryBeyondItsLog", "peer.go",
-			"page.Reach > p.last", "false"},
+			"page.Reach > p.committed", "false"},
 		"writes go on after a lost entry": {"TestASalvagePutsNoSampleInAnotherSeriesAfterALostEntry", "salvage.go",
 			"return s.Store.GiveUpPreparedWrites(ctx)", "return nil"},
 	} {

@@ -9,8 +9,8 @@ import (
 
 // An attempt is what the peers of one mend share.
 type attempt struct {
-	// last is the seed's last entry before the loss.
-	last uint64
+	// committed is the last entry that a peer may show.
+	committed uint64
 	// hadLosses says that the shard has given up samples before, which an old store may still hold.
 	hadLosses bool
 	// away is the failure of a call that has not shown what a peer holds.
@@ -55,7 +55,7 @@ func (p frozenPeer) ask(ctx context.Context, w store.Want, bytes int) (store.Pag
 	page, err := p.Peer.Supply(ctx, w, bytes)
 	isChecked := w.Durable == 0 && w.AnyEdit // against the file's own sums
 	switch {
-	case err == nil && !isChecked && page.Reach > p.last: // it shows entries that are given up
+	case err == nil && !isChecked && page.Reach > p.committed: // it shows entries that are given up
 		return store.Page{}, store.ErrOutOfStep
 	case err != nil && !errors.Is(err, store.ErrOutOfStep) && !errors.Is(err, store.ErrCorrupt):
 		p.away = &awayError{err}

@@ -7,6 +7,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ type Config struct {
 	// Through is the log's last entry, which is not read. It records the loss, as of the time At in milliseconds.
 	Through uint64
 	At      int64
+	// Committed is the last entry that was known to be committed, or 0 if all before Through were. The later ones are
+	// applied too. But the shard may have saved others at their indexes, of which a mend must not bring anything.
+	Committed uint64
 
 	Ledger *flow.Ledger
 	Log    *slog.Logger
@@ -44,6 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer memory.Release()
 	s := &seed{Config: cfg, last: cfg.Through - 1}
+	s.Committed = cmp.Or(s.Committed, s.last)
 	if s.Store.Applied() < s.Through {
 		if err := s.finishLog(ctx); err != nil {
 			return err
@@ -63,12 +68,13 @@ type seed struct {
 	// last is the last entry before the loss.
 	last uint64
 	// unmendable counts the files that were still damaged after the last mend.
-	unmendable int
+	unmendable       int
+	hasGivenUpWrites bool
 }
 
 // finishLog makes the store durable through the last entry before the loss.
 func (s *seed) finishLog(ctx context.Context) error {
-	if err := s.Store.UndoMendsAhead(ctx, s.last); err != nil {
+	if err := s.Store.UndoMendsAhead(ctx, s.Committed); err != nil {
 		return err
 	}
 	if err := s.mendNewDamage(ctx); err != nil {
@@ -135,6 +141,10 @@ func (s *seed) overcomeDamage(ctx context.Context, step, lossy func() error) err
 }
 
 func (s *seed) giveUpWrites(ctx context.Context, cause error) error {
+	if s.hasGivenUpWrites {
+		return nil
+	}
+	s.hasGivenUpWrites = true
 	// A crash would cost those that are not durable too.
 	if err := s.Store.Flush(ctx); err != nil && !errors.Is(err, store.ErrCorrupt) {
 		return err
@@ -161,7 +171,7 @@ func (s *seed) mend(ctx context.Context, opts store.MendOptions) error {
 	if s.Store.Applied() >= s.Through {
 		losses--
 	}
-	all := &attempt{last: s.last, hadLosses: losses > 0}
+	all := &attempt{committed: s.Committed, hadLosses: losses > 0}
 	for _, peer := range s.Peers {
 		opts.Peers = append(opts.Peers, frozenPeer{peer, all})
 	}

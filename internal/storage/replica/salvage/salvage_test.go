@@ -286,18 +286,24 @@ func TestASalvageDropsNothingWhileAPeerIsAway(t *testing.T) {
 	})
 }
 
-// The loss takes the index of the peer's replacement.
+// The loss takes the index of the peer's replacement, or else an entry of a deposed leader does.
 func TestASalvageShowsNoEntryBeyondItsLog(t *testing.T) {
-	inShard(t, func(s *shard) {
-		s.writeDay()
-		want := s.leader.shown()
-		s.write(values{at(0, minute): 666}, true)
-		seed, ahead := s.withoutFirstChunk(), s.replicaAt(2)
-		seed.scrub()
-		check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{ahead}, PageBytes: 1 << 20}))
-		s.log = s.log[:1]
-		s.expectNothingWrong(s.salvage(seed, s.config(seed, ahead)), want)
-	})
+	for _, tail := range [][]raft.Entry{nil, {{Position: raft.Position{Index: 2}}}} {
+		t.Run(fmt.Sprint("uncommitted: ", len(tail)), func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				s.writeDay()
+				want := s.leader.shown()
+				s.write(values{at(0, minute): 666}, true)
+				seed, ahead := s.withoutFirstChunk(), s.replicaAt(2)
+				seed.scrub()
+				check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{ahead}, PageBytes: 1 << 20}))
+				s.log = append(s.log[:1], tail...)
+				cfg := s.config(seed, ahead)
+				cfg.Committed = 1
+				s.expectNothingWrong(s.salvage(seed, cfg), want)
+			})
+		})
+	}
 }
 
 // A seed that has been running knows the series by heart, so only its flush needs the table.
