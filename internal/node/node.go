@@ -113,11 +113,12 @@ func Run(ctx context.Context, cfg Config) error {
 	defer n.network.Close()
 
 	if cfg.Self.Role == topology.Storage {
-		if n.role, err = newStorage(n, budget.store); err != nil {
-			return err
-		}
+		n.role, err = newStorage(n, budget.store)
 	} else {
-		n.role = newQueryServer(n)
+		n.role, err = newQueryServer(n)
+	}
+	if err != nil {
+		return err
 	}
 	n.registerMetrics()
 	n.registerRoutes()

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
 	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -19,10 +20,16 @@ import (
 type queryServer struct {
 	engine *query.Engine
 	writer *write.Coordinator
+	placer *placer.Placer
 }
 
-func newQueryServer(n *node) *queryServer {
+func newQueryServer(n *node) (*queryServer, error) {
+	p, err := placer.Open(placer.Config{Client: &placer.Client{Topology: n.topology, Network: n.network}, Self: n.Self, Log: n.Log})
+	if err != nil {
+		return nil, err
+	}
 	q := &queryServer{
+		placer: p,
 		engine: query.NewEngine(query.Config{
 			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
 			SelectorBytes: selectorQuota(n.Topology),
@@ -43,7 +50,7 @@ func newQueryServer(n *node) *queryServer {
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	admin.Register(n.mux, admin.Config{
-		Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log,
+		Topology: n.topology, Network: n.network, Placer: p, Ledger: n.ledger, Log: n.Log,
 	})
 	service := status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
@@ -52,7 +59,7 @@ func newQueryServer(n *node) *queryServer {
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)
-	return q
+	return q, nil
 }
 
 func (q *queryServer) registerMetrics(n *node) {
@@ -99,5 +106,6 @@ func (q *queryServer) cut()         { q.engine.Close() }
 
 func (q *queryServer) close() error {
 	q.writer.Close()
+	q.placer.Close()
 	return nil
 }

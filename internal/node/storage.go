@@ -2,24 +2,33 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
+// settleTimeout is how long a node that is otherwise ready waits to count for the map, which may be down.
+const settleTimeout = 300 * time.Millisecond
+
+// placersNote is the file in which a node remembers who keeps the map.
+const placersNote = "placers"
+
 // A storageNode holds one replica of one shard.
 type storageNode struct {
 	replica    *replica.Replica
+	placer     *placer.Placer
 	server     *storage.Server
 	keeper     *lineage.Keeper
 	stopKeeper context.CancelFunc
@@ -33,23 +42,25 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	replicas := n.Topology.Replicas(n.Self.Shard)
 	peers := slices.DeleteFunc(replicas[:], n.Self.Is)
 	keeper := lineage.NewKeeper(record, n.network, peers, n.Log)
+	dir := datadir.Dir{FS: vfs.Default, Root: n.Self.DataDir, Log: n.Log}
+	placers := &placer.Client{Topology: n.topology, Network: n.network, OnMove: func(names []string) { dir.JotNote(placersNote, names) }}
+	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		OnOverride: keeper.TakeOverride, OnUpgrade: record.Begin, Locate: n.locate,
-		// This disk may soon be the only one that can keep the time, whether or not a query comes.
-		OnEra: func(era uint64) { go keeper.LastOverride(context.Background(), era) },
+		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate,
 	})
 	if err != nil {
 		return nil, err
 	}
-	wire.HandleJSON(n.network, wire.Lineage, func(*topology.Node, struct{}) (struct{}, error) {
-		return struct{}{}, record.Override()
-	})
+	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: r.IsUnused()})
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
 	ctx, stop := context.WithCancel(context.Background())
 	go keeper.Run(ctx)
-	s := &storageNode{replica: r, keeper: keeper, stopKeeper: stop}
+	s := &storageNode{replica: r, placer: p, keeper: keeper, stopKeeper: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network,
@@ -63,7 +74,8 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
-	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return max(keeper.LastOverride(ctx, r.Era()), r.LastLoss()) }
+	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return s.lastLoss(ctx) }
+	cfg.HasRoster = r.HasRoster
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
@@ -92,12 +104,24 @@ func (s *storageNode) health() (status.State, string) {
 // confirm also awaits the lineage and the time of the last override, since readiness is leave to empty the next disk.
 func (s *storageNode) confirm(ctx context.Context) {
 	s.replica.Confirm(ctx)
-	s.keeper.LastOverride(ctx, s.replica.Era())
+	settling, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	s.placer.Settle(settling)
+	s.lastLoss(ctx)
 	s.keeper.Inherit(ctx)
+}
+
+// lastLoss returns when the shard last gave up what it may have saved, as stream.Overrides has it, or 0.
+func (s *storageNode) lastLoss(ctx context.Context) int64 {
+	if at := s.replica.LastLoss(); at > 0 {
+		return at
+	}
+	return s.keeper.LastOverride(ctx, s.replica.Era())
 }
 
 func (s *storageNode) drain() {
 	s.server.Drain()
+	s.placer.Leave()
 	s.replica.Leave()
 }
 
@@ -106,5 +130,6 @@ func (*storageNode) cut()           {} // drain has left none
 
 func (s *storageNode) close() error {
 	s.stopKeeper()
+	s.placer.Close()
 	return s.replica.Close()
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Watch func(start, end int64) (isUnchanged func() bool)
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
+	// HasRoster, if set, reports whether a reader must ask who votes, which release fd531f7c does not.
+	HasRoster func() bool
 	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it, or 0.
 	Overridden func(context.Context) int64
 	Shard      int
@@ -70,6 +72,9 @@ func (s *Server) LastSmallScan() time.Time { return time.Unix(0, s.lastSmallScan
 func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
 	if req.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
+	}
+	if req.HasOldParent && s.cfg.HasRoster != nil && s.cfg.HasRoster() {
+		return fault.New(fault.Unavailable, "the storage nodes have been upgraded, and need this query server to be too")
 	}
 	account, err := s.admit(req.Selectors)
 	if err != nil {

@@ -18,6 +18,8 @@ const (
 	Incompatible Reason = "incompatible"
 	// Upgrading means that a storage node is converting its disk.
 	Upgrading Reason = "upgrading"
+	// MapWaits means that the placers have no quorum.
+	MapWaits Reason = "map_waits"
 	// Twin means that the caller is not the process that answers at its address.
 	Twin Reason = "twin"
 	// Alone means that a leader reaches no follower.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/cgroup"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/launch/ports"
 )
@@ -232,6 +234,30 @@ func (c *Cluster) Metric(name, metric string) float64 {
 		c.t.Fatalf("%s has no metric %s", name, metric)
 	}
 	return value
+}
+
+// Disk returns what the cluster's status says of a storage node that runs.
+func (c *Cluster) Disk(name string) *status.Disk {
+	c.t.Helper()
+	var disk *status.Disk
+	Eventually(c.t, func() error {
+		response, err := c.HTTP.Get(c.URL + status.Path)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		var report status.Cluster
+		if err := json.NewDecoder(response.Body).Decode(&report); err != nil {
+			return err
+		}
+		for _, node := range report.Nodes {
+			if disk = node.Disk; node.Name == name && disk != nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("the status has no disk of %s", name)
+	})
+	return disk
 }
 
 // Usage returns a node's memory by its cgroup's figures, and false if the OS gave it no cgroup.

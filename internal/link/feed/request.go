@@ -29,6 +29,8 @@ type OpenRequest struct {
 	Brief bool `cbor:"-3,keyasint,omitzero"`
 	// Parent is the node that sent the request, as its link says.
 	Parent *topology.Node `cbor:"-"`
+	// HasOldParent says that this runs release fd531f7c. It does not travel either.
+	HasOldParent bool `cbor:"-"`
 }
 
 // Label values need not be UTF-8. Constant options cannot be invalid.

@@ -49,7 +49,7 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 	if err != nil {
 		return err
 	}
-	req.Parent = out.Receiver()
+	req.Parent, req.HasOldParent = out.Receiver(), out.Version() < transport.Version4
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	entry := &served{req.Lineage, cancel}

@@ -2,18 +2,7 @@ package wire
 
 import (
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
-
-// A RollCallReply says which of a replica's peers it can call.
-type RollCallReply struct {
-	Running [topology.Replicas]bool `json:"running"`
-}
-
-// An OverrideRequest says which of the shard's replicas are known to run, and so must not be given up.
-type OverrideRequest struct {
-	Running [topology.Replicas]bool `json:"running"`
-}
 
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {

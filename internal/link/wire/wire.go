@@ -14,9 +14,8 @@ import (
 
 // The calls. A change of encoding needs a new name, unless both ends are known to read it.
 const (
-	RollCall = "shard.rollcall" // nothing → RollCallReply
-	Override = "shard.override" // OverrideRequest → OverrideReply
-	Lineage  = "shard.lineage"  // nothing → nothing, once the disk has begun a new lineage
+	// A node answers this call only while it converts a disk of format 1.
+	OverrideUpgrade = "upgrade.override" // nothing → OverrideReply
 
 	// A replica makes this call to the roots.
 	Witness = "shard.witness" // nothing → the Position of the last write that a query server was told is saved there

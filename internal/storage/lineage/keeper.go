@@ -73,15 +73,6 @@ func (k *Keeper) Inherit(ctx context.Context) {
 	}
 }
 
-// TakeOverride records an override that this replica has taken. It also tells the peers, since the root may not live to.
-func (k *Keeper) TakeOverride() error {
-	err := k.record.Override()
-	for _, peer := range k.peers {
-		go k.exchange(peer)
-	}
-	return err
-}
-
 // LastOverride returns the time of the last override of a log in that era, in milliseconds: 0 for none, or stream.Undated.
 func (k *Keeper) LastOverride(ctx context.Context, era uint64) int64 {
 	if era == 0 {

@@ -1,5 +1,6 @@
 // Package lineage records when a disk last went on without all that its cluster may have saved before:
-// at `sluice init`, at an override, and at an upgrade, before which it may have been put back to a copy.
+// at `sluice init`, and at an upgrade, before which it may have been put back to a copy. Earlier releases also
+// recorded their overrides here; a history now carries that time.
 // A backup carries the latest such time of all disks, so that a restore
 // can tell samples that were lost from samples that were deleted.
 //
@@ -26,7 +27,7 @@ const (
 
 type content struct {
 	Began int64 `json:"began_ms"`
-	// Overridden is the time of the last override, if there was one.
+	// Overridden is the time of the last override of an earlier release, if there was one.
 	Overridden int64 `json:"overridden_ms,omitempty"`
 }
 
@@ -64,19 +65,10 @@ func (r *Record) set(c content) {
 }
 
 // Begin starts a new lineage now, for a disk that is new or of an earlier release.
-func (r *Record) Begin() error { return r.begin(false) }
-
-// Override starts a new lineage now, since the shard has given up what it may have saved.
-func (r *Record) Override() error { return r.begin(true) }
-
-func (r *Record) begin(override bool) error {
+func (r *Record) Begin() error {
 	r.changing.Lock()
 	defer r.changing.Unlock()
-	c := content{time.Now().UnixMilli(), r.Overridden()}
-	if override {
-		c.Overridden = c.Began
-	}
-	return r.save(c)
+	return r.save(content{time.Now().UnixMilli(), r.Overridden()})
 }
 
 // learn takes those of a peer's times that are later.

@@ -108,17 +108,16 @@ func Begin(cfg Config) (*Migration, error) {
 	cfg.Network.Handle(wire.Raft, func(context.Context, *topology.Node, []byte) ([]byte, error) {
 		return nil, wire.ErrUpgrading
 	})
-	wire.HandleJSON(cfg.Network, wire.RollCall, func(*topology.Node, struct{}) (wire.RollCallReply, error) {
-		return wire.RollCallReply{}, nil
-	})
-	wire.HandleJSON(cfg.Network, wire.Override, m.override)
+	wire.HandleJSON(cfg.Network, wire.OverrideUpgrade, m.override)
 	return m, nil
 }
 
 // override lets the only sound old store stand for the shard. Any other replica ignores it.
+// The reseed has to wait, since it needs a converted disk.
 func (m *Migration) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
 	reply := wire.OverrideReply{Waiting: m.Status(), Taken: m.isOnlySource.Load()}
 	if reply.Taken {
+		reply.Waiting += "; run the override again once it has converted its disk, so that its peers copy that"
 		m.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost", "through", from.Name)
 		m.readers.Lock()
 		defer m.readers.Unlock()

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
@@ -19,9 +18,7 @@ func (s *shard) giveUpWhatAHasSetAside() {
 	s.damage(C, paths[C], 10, 1)
 	s.start(A)
 	s.awaitUnmendable()
-	if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-		s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-	}
+	s.mustOverride()
 	s.awaitReady(A, B, C)
 }
 

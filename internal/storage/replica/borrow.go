@@ -1,10 +1,12 @@
 package replica
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
-// A refill or a mend can take the store beyond the log. At an override the Raft node notes how far the store is,
-// and adopts it or sets it aside. If the store moved on after that, with what a peer had sent before, it would skip
-// the entries that take the place of those which were given up. So both end before the node hears of an override.
+// A refill or a mend can take the store beyond the log. At a reseed, how far it is decides whether the disk is kept.
+// So both end before the Raft node freezes, or hears of another history.
 
 // A borrower is the refill or the mend. It belongs to the loop.
 type borrower struct {
@@ -20,11 +22,16 @@ func (s *session) borrow(b *borrower, attempt func(context.Context) error) error
 	defer cancel()
 	ended := make(chan struct{})
 	defer close(ended)
+	isFrozen := make(chan bool, 1)
 	err := s.post(ctx, func() {
 		b.stop = func() { cancel(); <-ended }
+		isFrozen <- s.node.State().Frozen != 0
 	})
 	if err != nil {
 		return err
+	}
+	if <-isFrozen {
+		return errors.New("the replica is frozen for a reseed")
 	}
 	return attempt(ctx)
 }

@@ -36,9 +36,7 @@ func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		want, _ := s.loseEverywhere()
 		heal := s.impose(false, func(r route) bool { return r.from == s.machines[C].node && r.method == wire.Supply })
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		s.awaitWhole(want, A, B)
 		time.Sleep(10 * scrub.MinRest)
 		if s.status(C).DamagedFiles == 0 {

@@ -12,7 +12,7 @@ import (
 // So before it tells anyone that it is ready, it asks whether its peers have fenced it meanwhile.
 // That is no greeting, which would clear the failures for which they are about to.
 
-// fencedCall takes nothing, and returns a fenceReply. It is new in version 4.
+// fencedCall takes nothing, and returns a fenceReply.
 const fencedCall = "shard.fenced"
 
 // confirmTimeout is well below the second that probes usually get.
@@ -29,9 +29,9 @@ func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, e
 	if v.Role == raft.Recovering { // its disk may be from before the fence
 		return nil, s.notReady()
 	}
-	f := v.lastFence
-	reply := fenceReply{f.Index > 0 && f.Replica == from, v.Commit}
-	if f.Lifts { // as soon as the caller answered, however far behind it was
+	f := v.Roster
+	reply := fenceReply{f.Index > 0 && f.Seat == from, v.Commit}
+	if f.Full {
 		reply.Commit.Index = f.Index
 	}
 	return json.Marshal(reply)
@@ -40,7 +40,7 @@ func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, e
 // Confirm brings Ready up to date with the first peer that answers. A fence takes both, so either knows of it.
 func (r *Replica) Confirm(ctx context.Context) {
 	s := r.session.Load()
-	if !s.isCurrent() || !s.uses(version4) {
+	if !s.isCurrent() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
@@ -64,8 +64,8 @@ func (r *Replica) Confirm(ctx context.Context) {
 	}
 }
 
-// hasMissedFence reports whether a peer has told of a fence which the log has not reached, and no override has undone.
+// hasMissedFence reports whether a peer has told of a fence which the log has not reached.
 func (s *session) hasMissedFence(v *view) bool {
 	at := s.fencedAt.Load()
-	return at != nil && v.Commit.Index < at.Index && raft.Era(v.Commit.Term) <= raft.Era(at.Term)
+	return at != nil && v.Commit.Index < at.Index
 }

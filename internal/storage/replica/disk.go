@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -29,9 +31,11 @@ func logOptions(fs vfs.FS, t *topology.Topology, node *topology.Node) wal.Option
 
 // Init formats a node's disk for a new cluster. A disk that replaces a lost one
 // must be left blank instead, so that the replica knows that it lost something.
-func Init(t *topology.Topology, node *topology.Node) error { return format(vfs.Default, t, node) }
+func Init(t *topology.Topology, node *topology.Node) error {
+	return format(vfs.Default, t, node, newestVersion)
+}
 
-func format(fs vfs.FS, t *topology.Topology, node *topology.Node) error {
+func format(fs vfs.FS, t *topology.Topology, node *topology.Node, version uint64) error {
 	dir, id, opts := fs.PathJoin(node.DataDir, datadir.StoreDir), identity(t, node), logOptions(fs, t, node)
 	err := store.Format(fs, dir, id)
 	if errors.Is(err, store.ErrLocked) {
@@ -39,7 +43,9 @@ func format(fs vfs.FS, t *topology.Topology, node *topology.Node) error {
 	}
 	if errors.Is(err, os.ErrExist) && isEmptyStore(fs, dir, id) || err == nil {
 		if isUnusedLog(opts) {
-			return wal.Create(opts, raft.NewState(false))
+			state := raft.NewState(false)
+			state.Version = version
+			return cmp.Or(fs.RemoveAll(fs.PathJoin(node.DataDir, placer.Dir)), wal.Create(opts, state))
 		}
 		return fmt.Errorf("%s holds a log: %w", opts.Dir, os.ErrExist)
 	}
@@ -68,7 +74,7 @@ func Adopt(t *topology.Topology, node *topology.Node, index uint64, fenced int) 
 	state.Term = 1
 	state.Base.Position = raft.Position{Term: 1, Index: index}
 	if fenced != raft.None {
-		state.Base.LastFence = raft.FenceEntry{Index: index, Replica: fenced}
+		state.Base.Roster = raft.Roster{Index: index, Seat: fenced}
 	}
 	return wal.Create(logOptions(vfs.Default, t, node), state)
 }
@@ -86,26 +92,45 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return errors.Join(err, opened.Close())
 	}
-	eras, err := r.checkEra(opened, log, contents)
-	if err != nil {
+	if err := s.matchHistories(log, &contents); err != nil {
 		s.end(err)
-		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || !errors.Is(err, errOverridden) {
+		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil {
 			return errors.Join(err, closeErr)
 		}
-		r.cfg.Log.Error("the store is set aside", "error", err)
-		if err := r.dir.SetAside(datadir.OverriddenDir, datadir.StoreDir); err != nil {
-			return err
-		}
-		return r.mount(ctx)
+		return r.mountWithout(ctx, err)
 	}
-	s.begin(eras, log, contents)
+	if contents.State.Version < version4 && contents.Log.Last().Index > 0 && r.cfg.OnUpgrade != nil {
+		if err := r.cfg.OnUpgrade(); err != nil {
+			r.cfg.Log.Error("the upgrade is not recorded for backups", "error", err)
+		}
+	}
+	contents.State.Version = max(contents.State.Version, version4)
+	s.begin(log, contents)
 	r.session.Store(s)
 	return nil
 }
 
+// mountWithout sets aside the half of the disk that does not fit the other, and mounts the rest.
+func (r *Replica) mountWithout(ctx context.Context, mismatch error) error {
+	into, folder := datadir.OverriddenDir, datadir.StoreDir
+	if errors.Is(mismatch, errOtherLog) {
+		into, folder = datadir.DamagedDir, datadir.LogDir // the map then judges the store
+	} else if !errors.Is(mismatch, errOlderStore) {
+		return mismatch
+	}
+	r.cfg.Log.Error("a part of the disk is set aside", "folder", folder, "error", mismatch)
+	if err := r.dir.SetAside(into, folder); err != nil {
+		return err
+	}
+	return r.mount(ctx)
+}
+
+// IsUnused reports whether the disk was sound at the start, and from before its cluster had a map.
+func (r *Replica) IsUnused() bool { return r.wasUnused }
+
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {
-	if errors.Is(cause, errOverridden) {
+	if errors.Is(cause, errGivenUp) {
 		r.dir.Discard(datadir.RefillDir) // it may be a copy of what was given up
 		// The log goes last, since it shows the divergence again after a crash.
 		if err := r.dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
@@ -135,7 +160,9 @@ func (r *Replica) openLog() (log *wal.Log, contents wal.Contents, _ error) {
 	if err := r.dir.SetAside(datadir.DamagedDir, datadir.LogDir); err != nil {
 		return nil, wal.Contents{}, err
 	}
-	if err = wal.Create(opts, raft.NewState(true)); err == nil {
+	blank := raft.NewState(true)
+	blank.Frozen, r.frozenFor = r.frozenFor, 0
+	if err = wal.Create(opts, blank); err == nil {
 		err = open()
 	}
 	return log, contents, err

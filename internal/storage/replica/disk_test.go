@@ -99,7 +99,7 @@ func TestALogThatCannotBeReadIsKept(t *testing.T) {
 					spoil(s, i)
 				}
 				s.start(A, B, C)
-				s.override(holders[0])
+				s.overrideOnceBlocked(holders[0])
 				s.awaitReady(A, B, C)
 				time.Sleep(time.Hour)
 				for _, i := range holders {
@@ -154,7 +154,7 @@ func TestBadSectorsInEntriesThatTheStoresHoldCostNothing(t *testing.T) {
 
 func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node) }
+		initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node, newestVersion) }
 		s.wipe(A, B, C)
 		s.start(A, B, C)
 		s.await("told to run init", func() bool { return strings.Contains(s.status(A).Waiting, "sluice init") })

@@ -16,11 +16,10 @@ type envelope struct {
 	notes
 	// to is the receiver. Only the sender knows it.
 	to int
-	// extended says that it has an extension, which holds the fields that version 2 lacks.
-	extended bool
 }
 
-// extendedKind is added to the kind of an envelope that has an extension.
+// extendedKind is added to the kind of an envelope that has an extension. Release fd531f7c leaves that out
+// while its disk is blank.
 const extendedKind = 64
 
 // notes are what a replica tells its peers beside Raft.
@@ -43,15 +42,14 @@ func (n *notes) differ(old *notes) bool {
 
 // code passes every field through c, so that one list serves both directions.
 func (e *envelope) code(c *codec) {
-	kind := e.Kind
-	if e.extended {
-		kind += extendedKind
-	}
+	kind := e.Kind + extendedKind
 	codeNumber(c, &kind, uint64(extendedKind+raft.TakeOver))
-	e.Kind, e.extended = kind%extendedKind, kind >= extendedKind
+	e.Kind = kind % extendedKind
 	c.bad = c.bad || e.Kind > raft.TakeOver
-	if e.extended {
+	if kind >= extendedKind {
 		e.extension(c)
+	} else {
+		e.Knows, e.room = version4, math.MaxInt
 	}
 	codeNumber(c, &e.Role, uint64(raft.Leader))
 	c.numbers(&e.Incarnation, &e.Term, &e.Joined[0], &e.Joined[1], &e.Joined[2], &e.Override.Term)
@@ -60,9 +58,9 @@ func (e *envelope) code(c *codec) {
 	c.flags(&e.Lost, &e.OK, &e.Trimmed, &e.Unfit, &e.Leaving)
 	codeNumber(c, &e.due, math.MaxUint64)
 	if e.Trimmed {
-		c.numbers(&e.Base.Term, &e.Base.Index, &e.Base.LastFence.Index)
-		c.replicas(&e.Base.LastFence.Replica)
-		c.flags(&e.Base.LastFence.Lifts)
+		c.numbers(&e.Base.Term, &e.Base.Index, &e.Base.Roster.Index)
+		c.replicas(&e.Base.Roster.Seat)
+		c.flags(&e.Base.Roster.Full)
 	}
 	for i := 0; i < len(e.Entries) || c.decoding && len(c.buf) > 0 && !c.bad; i++ {
 		if c.decoding {
@@ -70,13 +68,16 @@ func (e *envelope) code(c *codec) {
 		}
 		entry := &e.Entries[i]
 		c.numbers(&entry.Term)
-		codeNumber(c, &entry.Kind, uint64(raft.Lift))
+		codeNumber(c, &entry.Kind, uint64(raft.Seats))
 		c.replicas(&entry.Replica)
 		c.bytes(&entry.Data)
+		if _, err := entry.Roster(); err != nil {
+			c.bad = true
+		}
 	}
 }
 
-// extension codes the fields that version 2 lacks, after their size. A later version may add more, which this one skips.
+// extension codes more fields, after their size. A later version may add to them, and an earlier one skips those.
 func (e *envelope) extension(outer *codec) {
 	c := codec{decoding: outer.decoding}
 	if c.decoding {
@@ -91,12 +92,18 @@ func (e *envelope) extension(outer *codec) {
 	codeNumber(&c, &e.Slow.Replica, raft.Size-1)
 	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
 	c.flags(&e.Stuck)
-	if e.Knows >= version4 {
-		c.numbers(&e.Stored, &e.Ahead, &e.EraBegan)
-		c.flags(&e.Forced, &e.Damaged)
-		for i := range e.Leaps {
-			c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
-		}
+	c.numbers(&e.Stored, &e.Ahead, &e.EraBegan)
+	c.flags(new(false), &e.Damaged) // the first is set in an override of version 4
+	for i := range e.Leaps {
+		c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
+	}
+	if e.Knows >= raft.NamesNodes {
+		codeNumber(&c, &e.History.ID, math.MaxUint64)
+		codeNumber(&c, &e.History.LostAt, math.MaxInt64)
+		c.flags(&e.Refills, &e.Frozen, &e.Guest)
+		c.roster(&e.Roster)
+		c.rosterUnless(&e.LastRoster, e.Roster)
+		c.rosterUnless(&e.Base.Roster, raft.Roster{})
 	}
 	if !c.decoding {
 		outer.bytes(&c.buf)
@@ -105,7 +112,7 @@ func (e *envelope) extension(outer *codec) {
 }
 
 func (e *envelope) encode() []byte {
-	size := 192
+	size := 256
 	for _, entry := range e.Entries {
 		size += 16 + len(entry.Data)
 	}
@@ -125,12 +132,8 @@ func parseEnvelope(from int, src []byte) (envelope, error) {
 		return envelope{}, errMalformed
 	}
 	e.From = from
-	if !e.extended {
-		e.Knows, e.room = impliedVersion(e.Incarnation), math.MaxInt
-		e.full, e.Stuck = e.Unfit, e.Unfit // it does not tell which
-	}
-	if !e.extended || e.Knows < version4 {
-		e.Stored = e.Last.Index // it does not tell, and its store may be that far
+	if e.Knows < raft.NamesNodes {
+		e.History.ID = raft.FoundingHistory(raft.Era(e.Override.Term))
 	}
 	return e, nil
 }
@@ -165,6 +168,26 @@ func (c *codec) replicas(fields ...*int) {
 		shifted := *field - raft.None
 		codeNumber(c, &shifted, raft.Size)
 		*field = shifted + raft.None
+	}
+}
+
+func (c *codec) roster(r *raft.Roster) {
+	c.numbers(&r.Term, &r.Index)
+	c.replicas(&r.Seat)
+	c.flags(&r.Full)
+	for seat := range r.Nodes {
+		codeNumber(c, &r.Nodes[seat], math.MaxUint64)
+	}
+	c.bad = c.bad || r.Index > 0 && r.Seat == raft.None && !r.Full
+}
+
+// rosterUnless takes only a flag for a roster that is the usual one.
+func (c *codec) rosterUnless(r *raft.Roster, usual raft.Roster) {
+	isUsual := *r == usual
+	if c.flags(&isUsual); isUsual {
+		*r = usual
+	} else {
+		c.roster(r)
 	}
 }
 

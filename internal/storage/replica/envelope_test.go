@@ -12,16 +12,20 @@ import (
 // fullEnvelope has no field at its zero value, so a field that is not encoded shows.
 func fullEnvelope(t testing.TB) envelope {
 	var e envelope
+	roster := func(index uint64) raft.Roster {
+		return raft.Roster{Term: 2, Index: index, Seat: 1, Full: true, Nodes: [...]raft.NodeID{1, math.MaxUint64, 3}}
+	}
 	e.Header = raft.Header{
-		Kind: raft.Fetch, From: 2, OK: true, Prev: raft.Position{Term: 3, Index: 40}, Trimmed: true,
+		Kind: raft.Fetch, From: 2, OK: true, Guest: true, Prev: raft.Position{Term: 3, Index: 40}, Trimmed: true,
 		Base: raft.Base{
-			Position: raft.Position{Term: 2, Index: 30}, LastFence: raft.FenceEntry{Index: 20, Replica: 1, Lifts: true},
+			Position: raft.Position{Term: 2, Index: 30}, Roster: roster(20),
 		},
 		Status: raft.Status{
 			Role: raft.Leader, Incarnation: math.MaxUint64, Term: 5, Vouches: raft.None, Lost: true,
 			Last: raft.Position{Term: 5, Index: 50}, Commit: raft.Position{Term: 4, Index: 45},
-			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.Override{Term: 1 << 32, Absent: 2},
-			Knows: 4, Version: 3, Stored: 44, Ahead: 60, EraBegan: 7, Forced: true,
+			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.OldOverride{Term: 1 << 32, Absent: 2},
+			Knows: 5, Version: 3, Stored: 44, Ahead: 60, EraBegan: 7, Refills: true, Frozen: true,
+			Node: 1, History: raft.History{ID: math.MaxUint64, LostAt: 9}, Roster: roster(31), LastRoster: roster(46),
 			Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
 		},
 	}
@@ -32,10 +36,9 @@ func fullEnvelope(t testing.TB) envelope {
 		Leaving: true, Absent: 1, Benched: true, Damaged: true, Slow: leadership.Slowness{Replica: 2, Cause: leadership.SlowLink},
 		Sync: leadership.Delay{Mean: 1, Peak: 2}, Apply: leadership.Delay{Mean: 3, Peak: 4},
 	}}
-	e.extended = true
 	e.to = 1
 	requireNoZero(t, reflect.ValueOf(e), "envelope")
-	e.to = 0 // it does not travel
+	e.to, e.Node = 0, 0 // they do not travel
 	return e
 }
 

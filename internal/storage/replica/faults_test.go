@@ -263,9 +263,10 @@ func (s *shard) returnBehindACut() (leader, fenced, third int) {
 	return leader, fenced, third
 }
 
-// The third replica vouches that it has all that is saved, so the leader may recover from it alone.
+// The leader may recover from the third replica alone, unless the map has recorded a reseed.
 func TestALeaderSavesNothingWithAFencedReplica(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
+		s.impose(false, func(r route) bool { return strings.HasPrefix(r.method, "map.") })
 		s.returnBehindACut()
 		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
 			s.t.Errorf("broken promise: a write is saved without the third replica:\n%s", s.describe())
@@ -406,11 +407,7 @@ func TestAnOverrideGivesUpAPeerThatIsGone(t *testing.T) {
 		heal()
 		s.start(leader)
 		s.await("blocked", func() bool { return s.status(leader).Blocked })
-		for i, want := range map[int]bool{second: false, leader: true} {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || reply.Taken != want {
-				s.t.Fatalf("%c answers the override with %+v, %v", 'A'+i, reply, err)
-			}
-		}
+		s.mustOverride()
 		s.awaitReady(leader)
 		s.save(y.with(2))
 

@@ -25,11 +25,7 @@ func (s *session) recognise(ctx context.Context, sender raft.Header) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	identify := s.identify
-	if sender.Knows == version2 {
-		identify = s.identifyByGreeting
-	}
-	answering, err := identify(ctx, sender.From)
+	answering, err := s.identify(ctx, sender.From)
 	if err != nil { // if it has moved, its next request is taken
 		return fault.New(fault.Unavailable, "%s cannot call this node back at %s, its address there: %s",
 			s.cfg.Self.Name, s.cfg.Locate(s.nodes[sender.From]), fault.From(err).Message)
@@ -57,13 +53,6 @@ func parseIncarnation(encoded []byte) (uint64, error) {
 	return binary.LittleEndian.Uint64(encoded), nil
 }
 
-// identifyByGreeting is identify for version 2, which lacks that call. Two later replicas cannot
-// use it to recognise each other, since each would wait to recognise the other before it answered.
-func (s *session) identifyByGreeting(ctx context.Context, peer int) (uint64, error) {
-	status, err := s.askStatus(ctx, peer)
-	return status.Incarnation, err
-}
-
 // askStatus greets a peer apart from the loop, and returns the status that it has now.
 func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) {
 	greeting, err := ask(ctx, s.loop, func() func() []byte {
@@ -79,8 +68,16 @@ func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) 
 	if err != nil {
 		return raft.Status{}, err
 	}
-	reply, err := parseEnvelope(peer, encoded)
+	reply, err := s.decode(peer, encoded)
 	return reply.Status, err
+}
+
+// askCommit asks a peer how far it has committed.
+func (s *session) askCommit(ctx context.Context, peer int) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := s.askStatus(ctx, peer)
+	return status.Commit.Index, err
 }
 
 func (s *session) answerIdentify(context.Context, int, []byte) ([]byte, error) {

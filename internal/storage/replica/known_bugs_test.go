@@ -19,31 +19,27 @@ func (s *shard) requireWritable() {
 }
 
 func TestAFencedReplicaThatReturnsStandsInForOneThatDies(t *testing.T) {
-	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.save(x.with(1))
-			s.crash(C)
-			s.awaitFence(C)
-			s.crash(B)
-			s.start(C)
-			s.requireWritable()
-		})
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.crash(C)
+		s.awaitFence(C)
+		s.crash(B)
+		s.start(C)
+		s.requireWritable()
 	})
 }
 
 func TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp(t *testing.T) {
-	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
-		inShard(t, options{limits: tinyLimits}, func(s *shard) {
-			s.crash(C)
-			s.awaitFence(C)
-			s.fill("x", 40)
-			s.flush(A, B)
-			s.wipe(B)
-			s.start(B)
-			s.machines[B].fill(true)
-			s.start(C)
-			s.requireWritable()
-		})
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.crash(C)
+		s.awaitFence(C)
+		s.fill("x", 40)
+		s.flush(A, B)
+		s.wipe(B)
+		s.start(B)
+		s.machines[B].fill(true)
+		s.start(C)
+		s.requireWritable()
 	})
 }
 

@@ -23,7 +23,7 @@ func (s *session) lead() {
 		shard.Peers[peer] = leadership.Peer{
 			Status: status, Report: c.notes.Report, Heard: c.heard, Reachable: reachable, Answered: c.answered,
 			FailingSince: c.failingSince, Failed: c.failed, Failures: c.failures,
-			Older: status.Knows < version4, Unanswered: c.unanswered, Voting: c.calling && c.latest.kind == raft.Vote,
+			Unanswered: c.unanswered, Voting: c.calling && c.latest.kind == raft.Vote,
 		}
 	}
 	s.decided = s.leadership.Tick(s.now, shard)

@@ -23,11 +23,7 @@ func TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {
 				want, day := s.loseEverywhere()
-				for i := range s.machines {
-					if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-						s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
-					}
-				}
+				s.mustOverride()
 				s.awaitWhole(want, A, B, C)
 				estimate := point{"meter0000", day[0].Times[3]}
 				s.save(estimate.with(-1))
@@ -90,11 +86,7 @@ func TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead(t *testing.T) {
 			delete(want, point{"meter0000", daysAgo(0) + 10 + i})
 		}
 		s.awaitUnmendable()
-		for i := range s.machines {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
-			}
-		}
+		s.mustOverride()
 		s.awaitWhole(want, A, B, C)
 	})
 }
@@ -136,10 +128,8 @@ func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
 				for _, i := range []int{A, B} {
 					s.await("said that it cannot be mended", func() bool { return strings.Contains(s.status(i).Waiting, "cannot mend") })
 				}
-				for i := range s.machines {
-					if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || reply.Taken {
-						s.t.Errorf("%s answers an override with %+v, %v", letter(i), reply, err)
-					}
+				if s.override() {
+					s.t.Error("the override is taken")
 				}
 				time.Sleep(2 * time.Minute)
 				end()
@@ -153,9 +143,7 @@ func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.loseEverywhere()
 		s.impose(false, func(r route) bool { return r.to == s.machines[C].node && r.method == wire.Supply })
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		time.Sleep(2 * time.Minute)
 		if s.status(A).DamagedFiles == 0 {
 			s.t.Error("A has given up samples without an answer from C")
@@ -173,9 +161,7 @@ func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
 				if role == "follower" {
 					taker = follower
 				}
-				if reply, err := s.live(taker).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-					s.t.Fatalf("%s answers an override with %+v, %v", letter(taker), reply, err)
-				}
+				s.mustOverride()
 				s.awaitWhole(want, A, B, C)
 				estimate := point{"meter0000", day[0].Times[3]}
 				s.save(estimate.with(-1))
@@ -203,9 +189,7 @@ func TestAnOverrideOfDamageBringsBackNoReplacedValue(t *testing.T) {
 			s.damage(i, files[len(files)-1], 0, 1)
 		}
 		s.await("found", func() bool { return s.status(A).DamagedFiles == 2 })
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		delete(want, corrected)
 		s.awaitWhole(want, A, B, C)
 	})
@@ -225,9 +209,7 @@ func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
 			s.damage(i, path, 10, 1)
 		}
 		s.awaitUnmendable()
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		s.awaitWhole(want, A, B, C)
 
 		// A loses the whole day, and can ask only C, which has yet to be refilled.
@@ -261,9 +243,7 @@ func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testin
 			s.damage(i, path, 10, 1)
 		}
 		s.awaitUnmendable()
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		s.awaitWhole(want, A, B, C)
 
 		// A asks C for a chunk that both have lost, before C has heard of the loss.
@@ -308,10 +288,9 @@ func (s *shard) overrideLostKeys() (isTaken bool) {
 	s.await("said that it cannot be mended", func() bool {
 		return strings.Contains(s.status(A).Waiting, "no peer can supply the keys")
 	})
-	reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
-	s.must(err)
+	isTaken = s.override()
 	time.Sleep(10 * time.Minute)
-	return reply.Taken
+	return isTaken
 }
 
 func TestAnOverrideOfLostKeysIsNotTakenInVain(t *testing.T) {

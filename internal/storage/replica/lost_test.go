@@ -143,11 +143,7 @@ func TestAnOverrideAfterARefusedRepeatLetsItBeSaved(t *testing.T) {
 		if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err == nil {
 			s.t.Fatal("a write was compared with samples that no replica can read")
 		}
-		for i := range s.machines {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
-			}
-		}
+		s.mustOverride()
 		s.awaitWhole(want, A, B, C)
 		s.save(day[0], y.with(1))
 		day[:1].addTo(want)
@@ -204,9 +200,7 @@ func TestAnOverrideOfDamageAsksForManySeriesAtOnce(t *testing.T) {
 			}
 			return false
 		})
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		s.await("mended", func() bool { return s.status(A).DamagedFiles == 0 })
 		if calls.Load() > meters/10 {
 			s.t.Errorf("it takes %d calls to give up some of %d series", calls.Load(), meters)
@@ -218,13 +212,10 @@ func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.loseEverywhere()
 		s.impose(true, func(r route) bool { return r.method == wire.Supply })
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-		}
+		s.mustOverride()
 		time.Sleep(mend.SupplyTimeout / 2)
-		reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
-		if err != nil || reply.Taken || !strings.Contains(reply.Waiting, "giving up") {
-			s.t.Errorf("A answers a second override with %+v, %v", reply, err)
+		if waiting := s.status(A).Waiting; s.override() || !strings.Contains(waiting, "giving up") {
+			s.t.Errorf("A says %q, or takes a second override", waiting)
 		}
 		s.await("said that the attempt has failed", func() bool { return strings.Contains(s.status(A).Waiting, "cannot mend") })
 	})

@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -30,11 +31,11 @@ type machine struct {
 	name    string
 	disk    *vfs.MemFS
 	replica *Replica // nil while it is down
+	placer  *placer.Placer
 	starts  uint64
-	// retention, clockError, knows and onOverride take effect at the next start.
+	// retention, clockError and knows take effect at the next start.
 	retention, clockError time.Duration
 	knows                 uint64
-	onOverride            func() error
 	// faults are those of the disk since the last start.
 	faults *diskFaults
 	// These outlast a restart. size is that of the disk, or 0 for no limit, and space counts what is taken of it.
@@ -116,23 +117,37 @@ func (s *shard) boot(m *machine) error {
 	e := s.newEndpoint(m.node)
 	e.claims = s.machines[m.node.Replica].node
 	s.plug(m.node, e)
+	var (
+		log     = slog.New(traceHandler{&s.trace, m.name})
+		fs      = errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m)))
+		placers = &placer.Client{Topology: topology.Hold(&own), Network: e}
+	)
 	r, err := Open(Config{
-		Topology: &own, Self: e.claims, Network: e, Ledger: s.newLedger(),
-		Log:    slog.New(traceHandler{&s.trace, m.name}),
+		Topology: &own, Self: e.claims, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
 		Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
-		fs:     errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))),
+		fs:     fs,
 		now:    func() time.Time { return time.Now().Add(clockError) },
 		random: func() uint64 { return series.Mix(draws.Add(1)) },
-
-		OnOverride: m.onOverride,
 	})
 	if err != nil {
 		s.plug(m.node, nil)
 		return err
 	}
-	m.replica = r
+	m.replica, m.placer = r, nil
+	if m.knows == 0 {
+		m.placer, err = placer.Open(placer.Config{
+			Client: placers, Self: e.claims, Log: log, IsUnused: r.IsUnused(), FS: fs, Random: seeded(draws.Load() + 1<<20),
+		})
+		s.must(err)
+	}
 	synctest.Wait()
 	return nil
+}
+
+// seeded returns a source of random numbers that any goroutine may use.
+func seeded(seed uint64) func() uint64 {
+	var draws atomic.Uint64
+	return func() uint64 { return series.Mix(series.Mix(seed) + draws.Add(1)) }
 }
 
 // startTwin starts a second process of a replica's name, on a copy of disk, as a machine that was replaced does
@@ -175,7 +190,7 @@ func (s *shard) inject(m *machine) func(errorfs.Op) error {
 			reads && m.readErrors.Load() > 0 && s.process(m.node) == process && m.readErrors.Add(-1) < 2:
 			return syscall.EIO
 		case faults.full.Load() && op.Kind == errorfs.OpFilePreallocate,
-			faults.full.Load() && writes && !strings.Contains(op.Path, "/log/"):
+			faults.full.Load() && writes && !strings.Contains(op.Path, "/log/") && !strings.Contains(op.Path, "/map/"):
 			return syscall.ENOSPC
 		case !syncs:
 			return nil
@@ -225,6 +240,9 @@ func (s *shard) halt(m *machine, percent int) {
 	m.replica, m.space = nil, newSizedDisk(m.disk, m.size, m.space)
 	r.stop()
 	m.resume()
+	if m.placer != nil {
+		s.dying.Go(m.placer.Close)
+	}
 	s.dying.Go(func() { <-r.done }) //nolint:errcheck // nobody sees that disk again
 }
 
@@ -232,6 +250,9 @@ func (s *shard) halt(m *machine, percent int) {
 func (s *shard) stop(replica int) {
 	m := s.machines[replica]
 	if r := s.live(replica); r != nil {
+		if m.placer != nil && !m.faults.hung.isOn() {
+			m.placer.Leave()
+		}
 		r.Leave()
 		m.resume()
 		r.session.Load().flushForClose()

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
@@ -235,11 +234,7 @@ func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 		want, day := values{}, s.repeatLostSamples()
 		day[1:].addTo(want)
 		s.awaitUnmendable()
-		for i := range s.machines {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
-			}
-		}
+		s.mustOverride()
 		day[:1].addTo(want) // the write was in the log
 		s.awaitWhole(want, A, B, C)
 		s.save(y.with(1))

@@ -38,13 +38,13 @@ func newParts(s *session) (p parts, err error) {
 	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() {
 		s.checked.Store(new(s.cfg.now()))
 		// The replica has all that the folder may hold. After an override nobody can know what is missing.
-		if s.view.Load().caughtUp && !s.hasHadOverride() && s.store.Load().Stats().DamagedFiles == 0 {
+		if s.view.Load().caughtUp && !s.hasHadLoss() && s.store.Load().Stats().DamagedFiles == 0 {
 			s.dir.Discard(datadir.DamagedDir)
 		}
 	})
 	p.comparer = &scrub.Comparer{
-		Store: p.store, Peers: s.peers, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
-		StoreAt: s.storeAt, CountLosses: s.countLosses, IsEnabled: func() bool { return s.uses(version3) },
+		Store: p.store, Peers: storePeers{s.peers}, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
+		StoreAt: s.storeAt, CountLosses: s.countLosses,
 		CheckReady: func() error {
 			if !s.isReady() {
 				return s.notReady()
@@ -60,7 +60,7 @@ func newParts(s *session) (p parts, err error) {
 			s.changed.fire()
 			s.wakeLoop()
 		},
-		HasMissedLoss: s.hasMissedLoss, RefusedAhead: s.refusedAhead, OnApplied: s.noteRefused,
+		HasMissedLoss: s.hasMissedLoss,
 	})
 	return p, nil
 }
@@ -79,7 +79,7 @@ func newStore(s *session) (*datadir.Store, error) {
 		Dir: s.dir, Identity: identity(cfg.Topology, cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log, Colocate: colocate,
-			OnDurable: s.wakeLoop, Version3: func() bool { return s.uses(version3) }, Replicated: s.replicated,
+			OnDurable: s.wakeLoop, Replicated: s.replicated,
 			OnDamage: func(error) {
 				s.damages.Add(1) // the store has logged it
 				s.mender.Notice()
@@ -102,40 +102,44 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 		},
 		Sources: func() (sources []store.Peer) {
 			for _, slot := range raft.Peers(s.self) {
-				source := mend.Source{Peers: s.peers, Slot: slot, Fetched: &s.fetchedBytes, CommitOf: s.askCommit}
-				sources = append(sources, s.withLosses(source))
+				sources = append(sources, s.mendSource(slot))
 			}
 			return sources
 		},
 	})
 	return mender, &mend.Supplier{
 		Ledger: s.cfg.Ledger, PageBytes: s.cfg.limits.batchBytes, StoreAt: s.storeAt,
-		AllowsAnyEdit: func() bool { return s.uses(version3) },
-		CountLosses:   s.countLosses, MarkLoss: s.markLoss, OnWitness: func() { s.losses.witnessed.Store(true) },
+		CountLosses: s.countLosses,
 	}
+}
+
+func (s *session) mendSource(slot int) mend.Source {
+	return mend.Source{Peers: storePeers{s.peers}, Slot: slot, Fetched: &s.fetchedBytes, Losses: s.countLosses(), CommitOf: s.askCommit}
 }
 
 func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Lender) {
 	refiller := refill.New(refill.Config{
-		Store: held, Peers: s.peers, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
+		Store: held, Peers: storePeers{s.peers}, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
 		BatchBytes: s.cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: s.cfg.random,
 		Guard:      func(attempt func(context.Context) error) error { return s.borrow(&s.borrowers.refill, attempt) },
-		Replicated: s.replicated, HasLost: s.hasHadOverride, OnCopied: s.markCopy,
+		Replicated: s.replicated, HasLost: s.hasHadLoss,
+		OnCopied: func(dir string) error { return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History.ID) },
 		OnReplaced: func(err error) {
+			if err == nil { // an empty store has no name yet
+				err = s.nameStore(s.view.Load().History.ID)
+			}
 			if err != nil {
 				s.end(err)
 				return
 			}
-			s.recallLoss()
-			s.forgetRefused()
 			s.mender.Notice() // damage that the store reported as it opened may have been looked for in the old one
 			s.scrubber.Hurry()
 			s.wakeLoop()
 		},
 	})
 	return refiller, &refill.Lender{
-		Store: held, Ledger: s.cfg.Ledger, BatchBytes: s.cfg.limits.batchBytes, HasLost: s.hasHadOverride,
-		HasLostLog: func() bool { return s.view.Load().Lost }, Scrub: func() { s.scrubber.Hurry() },
+		Store: held, Ledger: s.cfg.Ledger, BatchBytes: s.cfg.limits.batchBytes, HasLost: s.hasHadLoss,
+		HasLostLog: func() bool { v := s.view.Load(); return v.Lost || v.isSeeding }, Scrub: func() { s.scrubber.Hurry() },
 	}
 }
 
@@ -152,7 +156,7 @@ func (s *session) storeAt(ctx context.Context, index uint64) *store.Store {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	_ = s.await(ctx, func() bool {
-		return s.store.Load().Applied() >= index || s.applier.Failure() != nil || s.view.Load().HasDoubtfulStore()
+		return s.store.Load().Applied() >= index || s.applier.Failure() != nil
 	})
 	return s.store.Load()
 }

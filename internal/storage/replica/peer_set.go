@@ -3,11 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -32,13 +34,43 @@ func (p *peerSet) Sources() []int {
 	return slices.DeleteFunc(sources[:], func(slot int) bool { return slot == raft.None })
 }
 
-// Check fails if the peer is away, or its store may hold what an override has given up.
+// Check fails if the peer is away, or its store is not known to be of this history.
 func (p *peerSet) Check(slot int) error {
 	v := p.view.Load()
 	if slices.Contains(v.sources[:], slot) {
 		return nil
 	}
 	return cmp.Or(v.away[slot], errUnknownStore)
+}
+
+// storePeers is the peer.Set of the parts that read the peers' stores. From version 5 on, their calls have inHistory
+// after their names, and begin with the caller's history, since a peer may restart on any disk between two of them.
+type storePeers struct{ *peerSet }
+
+const inHistory = ".in"
+
+func (p storePeers) Call(ctx context.Context, slot int, method string, request []byte) ([]byte, error) {
+	if v := p.view.Load(); v.Version >= raft.NamesNodes {
+		method, request = method+inHistory, append(binary.LittleEndian.AppendUint64(nil, uint64(v.History.ID)), request...)
+	}
+	return p.peerSet.Call(ctx, slot, method, request)
+}
+
+// handleStore registers a call of storePeers.
+func (r *Replica) handleStore(method string, h peerHandler) {
+	refusal := fault.New(fault.Unavailable, "its store is of another history")
+	r.handlePeer(method, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
+		if s.view.Load().Version >= raft.NamesNodes {
+			return nil, refusal
+		}
+		return h(s, ctx, from, request)
+	})
+	r.handlePeer(method+inHistory, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
+		if len(request) < 8 || raft.HistoryID(binary.LittleEndian.Uint64(request)) != s.view.Load().History.ID {
+			return nil, refusal
+		}
+		return h(s, ctx, from, request[8:])
+	})
 }
 
 // lastReceipt returns when a peer was last known to be reading calls.

@@ -32,6 +32,8 @@ const (
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
 )
 
+var errStranger = errors.New("its disk is of another history of the shard")
+
 // A contact is the state of the calls to one peer. It decides when things are tried, never whether they are safe.
 type contact struct {
 	// calling says that a call is in flight. It is the latest request, and began at called.
@@ -141,7 +143,7 @@ func (s *session) callPeers() {
 			continue
 		}
 		c.calling, c.called = true, s.now
-		encoded := s.encode(envelope{Message: m, to: peer, extended: s.readsExtension(peer)}, false)
+		encoded := s.encode(envelope{Message: m, to: peer}, false)
 		bytes := len(encoded)
 		if m.Kind == raft.Fetch {
 			bytes = s.cfg.limits.batchBytes
@@ -180,6 +182,7 @@ func (s *session) decode(from int, encoded []byte) (envelope, error) {
 	if err != nil {
 		return envelope{}, err
 	}
+	e.Node = raft.NodeID(s.nodes[from].ID())
 	return e, s.checkVersion(e)
 }
 
@@ -216,7 +219,9 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	case err == nil:
 		c.answered, c.unanswered = c.called, false
 		s.hear(&reply)
-		progress = s.node.Step(reply.Message)
+		if progress = s.node.Step(reply.Message); s.node.IsStranger(peer) {
+			s.miss(peer, c.called, errStranger)
+		}
 	case wire.IsTwin(err):
 		s.end(err)
 	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
@@ -247,9 +252,6 @@ func (s *session) miss(peer int, began time.Time, err error) {
 
 // hear comes before the node gets a peer's message. It takes in the notes, and leaves only entries for which the disk has room.
 func (s *session) hear(e *envelope) {
-	if raft.Era(e.Term) > raft.Era(s.view.Load().Term) {
-		s.stopBorrowing()
-	}
 	c := &s.contacts[e.From]
 	before, reachable := s.node.Peer(e.From)
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
@@ -273,7 +275,7 @@ func (s *session) hear(e *envelope) {
 
 func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]byte, error) {
 	e, err := s.decode(from, request)
-	if err == nil && s.cfg.knows >= version3 {
+	if err == nil {
 		err = s.recognise(ctx, e.Header)
 	}
 	if err != nil {
@@ -293,7 +295,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 			s.pinger.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
-		reply := envelope{Message: s.node.Answer(e.Message), to: from, extended: min(e.Knows, s.cfg.knows) >= version3}
+		reply := envelope{Message: s.node.Answer(e.Message), to: from}
 		reply.Kind = asked
 		return func() []byte { return s.encode(reply, true) }
 	})

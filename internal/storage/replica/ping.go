@@ -77,7 +77,7 @@ func (p *pinger) startPing(peer int, ping func(peer int)) {
 		running.Store(false)
 		p.loop.tell(func() {
 			p.leadership.WasLate(p.loop.now, late)
-			if peer == p.node.Leader() && !p.contacts[peer].isAway() && p.uses(version3) && p.leadership.Doubts() {
+			if peer == p.node.Leader() && !p.contacts[peer].isAway() && p.leadership.Doubts() {
 				p.startPing(raft.Third(p.self, peer), p.pingFollower)
 				p.startPing(peer, p.pingLeader)
 			}
@@ -147,7 +147,7 @@ func (p *pinger) pingFollower(peer int) {
 func (p *pinger) checkFollower(peer int) {
 	c, third := &p.contacts[peer], &p.contacts[raft.Third(p.self, peer)]
 	mayFence := p.node.Leader() == p.self && p.node.Excluded() == raft.None && third.answered.After(c.answered)
-	if !c.isLong || !mayFence || !p.uses(version4) || !p.loop.due(c.called.Add(longCall-callTimeout)) {
+	if !c.isLong || !mayFence || !p.loop.due(c.called.Add(longCall-callTimeout)) {
 		return
 	}
 	c.isLong = false

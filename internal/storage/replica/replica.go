@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -41,15 +41,12 @@ type Config struct {
 	Topology *topology.Topology
 	Self     *topology.Node
 	Network  Network
+	Placers  Placers
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	// Memory is for the store and the log. It is not on the ledger.
 	Memory int64
-	// OnOverride, if set, is called when the replica has taken an override, and so may have lost saved writes.
-	OnOverride func() error
-	// OnEra, if set, is called with the era of the log when that opens or rises, unless it is 0. It must not block.
-	OnEra func(era uint64)
-	// OnUpgrade, if set, is called once, when the replica opens a log of an earlier version or meets a peer of one.
+	// OnUpgrade, if set, is called when the replica opens a log from before version 4.
 	// That log may be an old copy, and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error
 	// Locate, if set, is called when a new process of a peer cannot be called back. It may find that the peer
@@ -103,11 +100,11 @@ type Replica struct {
 
 	// session is the latest one. It may have ended.
 	session atomic.Pointer[session]
-	// version is the one that the shard uses, as the log has saved it.
-	version atomic.Uint64
-	upgrade sync.Once
-	// pendingOverride is one that the next session must take again. The loops hand it on.
-	pendingOverride *raft.Override
+	// frozenFor is the reseed in which the last session took part, if that has given its disk up. The blank disk
+	// takes part in its place. The loops hand it on.
+	frozenFor raft.HistoryID
+	opened    time.Time
+	wasUnused bool
 	counters
 
 	stop context.CancelFunc
@@ -133,7 +130,7 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.random = rand.Uint64
 	}
 	r := &Replica{
-		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard), done: make(chan error, 1),
+		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard), done: make(chan error, 1), opened: time.Now(),
 		dir: datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -142,9 +139,8 @@ func Open(cfg Config) (*Replica, error) {
 		stop()
 		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
 	}
-	if !r.uses(version4) && r.session.Load().view.Load().Last.Index > 0 {
-		r.recordUpgrade()
-	}
+	v := r.session.Load().view.Load()
+	r.wasUnused = !v.Lost && (v.Version < raft.NamesNodes || v.Last.Index == 0)
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
@@ -154,25 +150,28 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Echo, func(_ *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return request, nil
 	})
-	r.handlePeer(wire.Snapshot, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
+	r.handleStore(wire.Snapshot, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
 		return s.lender.Answer(ctx, from, request)
 	})
-	r.handlePeer(wire.Supply, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
+	r.handleStore(wire.Supply, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		return s.supplier.Answer(ctx, request)
 	})
-	r.handlePeer(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
+	r.handleStore(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		return s.comparer.Answer(ctx, request)
 	})
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
-	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)
-	wire.HandleJSON(cfg.Network, wire.Override, r.override)
+	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
+	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }
 
+// A peerHandler answers the peer in a seat.
+type peerHandler func(s *session, ctx context.Context, from int, request []byte) ([]byte, error)
+
 // handlePeer registers a call that only the other two replicas may make.
-func (r *Replica) handlePeer(method string, h func(*session, context.Context, int, []byte) ([]byte, error)) {
+func (r *Replica) handlePeer(method string, h peerHandler) {
 	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
 		if from.Role != topology.Storage || from.Shard != r.cfg.Self.Shard || from.Replica == r.self {
 			return nil, fault.New(fault.BadRequest, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
@@ -190,6 +189,9 @@ func (r *Replica) run(ctx context.Context) error {
 		closeErr := s.close()
 		if ctx.Err() != nil {
 			return closeErr
+		}
+		if errors.Is(cause, errRestart) && closeErr == nil && r.mount(ctx) == nil {
+			continue
 		}
 		r.cfg.Log.Error(s.ended().Error(), "closing", closeErr)
 		switch {
@@ -219,6 +221,14 @@ func (r *Replica) Close() error {
 	r.session.Load().flushForClose()
 	r.stop()
 	return <-r.done
+}
+
+// founders returns the nodes that the topology file has for the shard.
+func (r *Replica) founders() (ids [raft.Size]raft.NodeID) {
+	for seat, node := range r.nodes {
+		ids[seat] = raft.NodeID(node.ID())
+	}
+	return ids
 }
 
 func (r *Replica) name(replica int) string {

@@ -119,7 +119,7 @@ func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
 	}
 	if r.outcome == wire.Saved {
 		// A deposed leader may be the only one to know of the commit, and readers need two that do.
-		err = s.await(ctx, func() bool { return s.view.Load().peerCommit >= p.position.Index })
+		err = s.await(ctx, func() bool { return s.view.Load().confirmed >= p.position.Index })
 	}
 	return r, cmp.Or(r.err, err)
 }

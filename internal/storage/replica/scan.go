@@ -27,7 +27,7 @@ const (
 func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	v := s.view.Load()
-	if !v.readable || s.ctx.Err() != nil {
+	if !v.readable || s.ctx.Err() != nil || v.excluded == r.self && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
 	if req.MinEdit > v.Commit.Index {
@@ -48,10 +48,24 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 		return nil, unavailable(err)
 	}
 	result := &scan{Source: opened}
-	if standing := (stream.Standing{Edit: lastEdit, Joined: v.Joined, Applied: applied}); standing.Token() != req.KnownEdit {
+	if standing := s.standing(v, lastEdit, applied); standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
 	return result, nil
+}
+
+// standing returns what a reader needs to judge this replica beside another. v must be from before its store was read.
+func (s *session) standing(v *view, lastEdit, applied uint64) stream.Standing {
+	standing := stream.Standing{Edit: lastEdit, Joined: v.Joined, Applied: applied}
+	if v.Version < raft.NamesNodes {
+		return standing
+	}
+	standing.Shard, standing.History = s.cfg.Self.Shard, uint64(v.History.ID)
+	for seat, voter := range v.voters {
+		standing.Voters[seat], standing.Incarnations[seat] = uint64(voter), s.incarnations[seat].Load()
+	}
+	standing.Incarnations[s.self] = v.Incarnation
+	return standing
 }
 
 // fetchThrough asks the peers what is committed, and waits briefly until the replica knows that of index.

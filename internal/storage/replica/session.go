@@ -31,14 +31,9 @@ type session struct {
 	stuckReads atomic.Int32 // of the store, for a write
 	suspected  [raft.Size]atomic.Bool
 	// incarnations holds the one that last answered at each peer's address.
-	incarnations [raft.Size]atomic.Uint64
-	queue        queue
-	firstEpoch   firstEpoch
-	losses       losses
-	unlogged     unlogged
-
-	// ahead belongs to the applier's goroutine.
-	ahead lookahead
+	incarnations   [raft.Size]atomic.Uint64
+	queue          queue
+	salvageFailure atomic.Pointer[error]
 
 	// The rest belongs to the loop.
 	node       *raft.Node
@@ -54,7 +49,8 @@ type session struct {
 	trimmer   *trimmer
 	retention *retention.Keeper
 	sweeping  job
-	marked    markedStore
+	liaison   *liaison
+	standIn   *standIn
 	borrowers borrowers
 	logScrub  scrub.Log
 	readiness readiness
@@ -74,16 +70,19 @@ func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	return s, nil
 }
 
-func (s *session) begin(eras storeEras, log *wal.Log, contents wal.Contents) {
+func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.mender.Recall()
-	s.recallLoss()
 	opened := s.store.Load()
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
-		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
+		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Incarnation: max(s.cfg.random(), 1), Knows: s.cfg.knows,
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
-		StoreEra: eras.latest, StoreTerms: eras.terms,
 	})
+	s.liaison = &liaison{
+		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
+		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.stopBorrowing,
+	}
+	s.standIn = &standIn{loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, liaison: s.liaison, random: s.cfg.random}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.retention = retention.NewKeeper(log)
 	s.entries = &logReader{loop: s.loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}
@@ -96,7 +95,7 @@ func (s *session) begin(eras storeEras, log *wal.Log, contents wal.Contents) {
 		limits: s.cfg.limits, purged: opened.Purged(),
 	}
 	s.pinger = &pinger{
-		loop: s.loop, self: s.self, peers: s.peers, view: &s.view, uses: s.uses,
+		loop: s.loop, self: s.self, peers: s.peers, view: &s.view,
 		node: s.node, leadership: s.leadership, contacts: &s.contacts, miss: s.miss,
 	}
 	s.room.check()
@@ -109,9 +108,12 @@ func (s *session) begin(eras storeEras, log *wal.Log, contents wal.Contents) {
 
 // run is the loop. It returns why the session has ended.
 func (s *session) run() error {
-	for _, run := range [...]func(context.Context){s.applier.Run, s.mender.Run, s.scrubber.Run, s.comparer.Run} {
-		s.workers.Go(func() { run(s.ctx) })
-	}
+	s.workers.Go(func() {
+		s.salvage()
+		for _, run := range [...]func(context.Context){s.applier.Run, s.mender.Run, s.scrubber.Run, s.comparer.Run} {
+			s.workers.Go(func() { run(s.ctx) })
+		}
+	})
 	s.workers.Go(s.askWitnesses)
 	s.wakeLoop()
 	timer := time.NewTimer(greetEvery)
@@ -152,12 +154,12 @@ func (s *session) step(event func()) {
 		return
 	}
 	s.logScrub.Step(s.now, s.entries)
-	s.repeatOverride()
 	s.greet()
 	s.lead()
 	s.checkGate()
 	s.expire()
-	s.logLoss()
+	s.standIn.step()
+	s.liaison.step()
 	s.sweep()
 	s.startRound()
 	if !s.persistAndPublish() {
@@ -171,12 +173,19 @@ func (s *session) step(event func()) {
 
 // persistAndPublish makes the node's changes durable, and then lets others see them. It returns false if the session has ended.
 func (s *session) persistAndPublish() bool {
-	s.checkConflict()
+	s.checkOutcome()
 	if s.ctx.Err() != nil {
 		return false
 	}
 	update, began := s.node.Update(), time.Now()
-	if err := s.log.Save(update); err != nil {
+	err := s.log.Save(update)
+	if err == nil {
+		err = s.followLog()
+	}
+	if err == nil && s.node.Outcome() == raft.Restart {
+		err = errRestart
+	}
+	if err != nil {
 		s.end(err)
 		return false
 	}
@@ -191,8 +200,7 @@ func (s *session) persistAndPublish() bool {
 		s.reply()
 		s.reply = nil
 	}
-	s.markEra()
-	if leader := s.node.Leader(); s.applier.Feed(s.entries) && leader != s.self && leader != raft.None {
+	if leader := s.node.Leader(); !update.State.Salvages && s.applier.Feed(s.entries) && leader != s.self && leader != raft.None {
 		s.node.Greet(leader) // to hear that it knows of the commit too
 	}
 	s.callPeers()

@@ -25,6 +25,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -46,8 +48,10 @@ type shard struct {
 	machines [raft.Size]*machine
 	twins    []*machine
 	writers  []*write.Coordinator
-	ledgers  []*flow.Ledger
-	trace    trace
+	// roots are the placers of the writers' nodes.
+	roots   []*placer.Placer
+	ledgers []*flow.Ledger
+	trace   trace
 	// patience is how long a read waits for a replica.
 	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
@@ -100,7 +104,7 @@ func newShard(t *testing.T, o options) *shard {
 		node.DataDir = "/data"
 		s.machines[i] = newMachine(node, o.retention)
 		s.machines[i].knows = o.knows
-		s.must(format(s.machines[i].disk, s.topology, node))
+		s.must(format(s.machines[i].disk, s.topology, node, cmp.Or(o.knows, newestVersion)))
 	}
 	for _, node := range s.topology.Tier(1) {
 		e := s.newEndpoint(node)
@@ -108,6 +112,11 @@ func newShard(t *testing.T, o options) *shard {
 		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger()}
 		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
+		root, err := placer.Open(placer.Config{
+			Client: &placer.Client{Topology: topology.Hold(s.topology), Network: e}, Self: node, Log: cfg.Log, Random: seeded(o.seed + node.ID()),
+		})
+		s.must(err)
+		s.roots = append(s.roots, root)
 	}
 	return s
 }
@@ -125,7 +134,11 @@ func (s *shard) close() {
 	for _, w := range s.writers {
 		w.Close()
 	}
+	for _, root := range s.roots {
+		s.dying.Go(root.Close)
+	}
 	close(s.closed)
+	time.Sleep(time.Minute) // for the last syncs of the map
 	s.dying.Wait()
 	s.messages.Wait()
 	if s.verbose || s.t.Failed() {
@@ -142,6 +155,32 @@ func (s *shard) must(err error) {
 	s.t.Helper()
 	if err != nil {
 		s.t.Fatal(err)
+	}
+}
+
+// override is an operator's, through the first root. It reports whether the shard has taken it.
+func (s *shard) override() bool {
+	root := s.topology.Tier(1)[0]
+	verdicts, err := override.Run(s.t.Context(), override.Config{
+		Topology: s.topology, Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
+		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())),
+	}, []int{0})
+	s.trace.add("override", []any{verdicts, err})
+	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
+}
+
+// overrideOnceBlocked waits until a replica is, and overrides that.
+func (s *shard) overrideOnceBlocked(replica int) {
+	s.t.Helper()
+	time.Sleep(2 * maxPause) // so that it has asked every peer that runs
+	s.await("blocked", func() bool { return s.status(replica).Blocked })
+	s.mustOverride()
+}
+
+func (s *shard) mustOverride() {
+	s.t.Helper()
+	if !s.override() {
+		s.t.Fatalf("the override is not taken:\n%s", s.describe())
 	}
 }
 
@@ -278,8 +317,9 @@ func (s *shard) save(batch ...write.Series) time.Duration {
 type reading struct {
 	values map[point]float64
 	// edit is the last one that it has applied, and cutoff its retention cutoff.
-	edit   uint64
-	cutoff int64
+	edit     uint64
+	cutoff   int64
+	standing stream.Standing
 }
 
 // read returns what a replica shows, or nil if it says that it cannot answer.
@@ -306,7 +346,7 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 }
 
 func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) error {
-	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit}
+	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit, KnownEdit: stream.NoEditKnown}
 	source, err := r.Scan(ctx, req, selector.Filter{{}})
 	if err != nil {
 		return err
@@ -321,7 +361,7 @@ func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) erro
 		case err != nil:
 			return err
 		case record.Kind() == stream.Edit:
-			shown.edit = record.EditIndex()
+			shown.edit, shown.standing = record.EditIndex(), *record.Standing()
 			continue
 		case record.Kind() != stream.Piece:
 			continue

@@ -123,7 +123,7 @@ func (s *schedule) flipLive() {
 // damageTwo leaves some samples only one sound copy: it damages two stores, or damages one and empties another.
 // The sound one may miss what follows, until no log has that any more. All three must become whole, under edits.
 func (s *schedule) damageTwo() {
-	if s.bad.replica != raft.None || s.isMixed() || s.times("damage two") > 0 {
+	if s.bad.replica != raft.None || s.times("damage two") > 0 {
 		return
 	}
 	s.recover()
@@ -155,7 +155,7 @@ func (s *schedule) damageTwo() {
 // replaceDisksInTurn follows the manual: it empties one disk, and the next as soon as the first replica is ready.
 // The third, which is the likely source, has damage that it does not know of yet. Mends may be held up.
 func (s *schedule) replaceDisksInTurn() {
-	if s.bad.replica != raft.None || s.isMixed() || s.times("replace disks in turn") > 0 {
+	if s.bad.replica != raft.None || s.times("replace disks in turn") > 0 {
 		return
 	}
 	s.recover()

@@ -2,21 +2,13 @@ package replica
 
 import (
 	"slices"
-	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 // These are the simulation's moves of an operator.
-
-// isMixed reports whether a replica runs version 2, which has fewer safeguards.
-func (s *schedule) isMixed() bool {
-	return slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.knows == version2 })
-}
 
 // isOlder reports whether a replica runs any version but the newest.
 func (s *schedule) isOlder() bool {
@@ -41,36 +33,10 @@ func (s *schedule) changeRelease() {
 	s.start(i)
 }
 
-// awaitReady also completes an upgrade, if the shard waits for that.
-func (s *schedule) awaitReady(replicas ...int) {
-	s.t.Helper()
-	s.await("ready", func() bool {
-		if s.isStuckInVersion2() {
-			s.note("upgrade to mend")
-			for i, m := range s.machines {
-				s.stop(i)
-				m.knows, s.upgraded[i] = 0, true
-				s.start(i)
-			}
-		}
-		return s.areReady(replicas)
-	})
-}
-
-// isStuckInVersion2 reports a weakness that a shard keeps until it is upgraded: a replica that has missed an edit
-// supplies no mend. If both peers have lost the same samples, and their logs lack that edit, it cannot catch up either.
-func (s *schedule) isStuckInVersion2() bool {
-	lacksSupply := func(i int) bool { return strings.Contains(s.status(i).Unmendable, store.ErrOutOfStep.Error()) }
-	return s.isMixed() && slices.ContainsFunc([]int{A, B, C}, func(behind int) bool {
-		peers, r := raft.Peers(behind), s.live(behind)
-		return r != nil && r.session.Load().view.Load().needed > 0 && lacksSupply(peers[0]) && lacksSupply(peers[1])
-	})
-}
-
 // bootOldMachine moves a replica to a new machine, and lets the old one boot all the same.
 // That stays to the end, and may be parted from its successor together with a peer.
 func (s *schedule) bootOldMachine() {
-	if s.isMixed() || len(s.twins) > 0 {
+	if len(s.twins) > 0 {
 		return
 	}
 	i := s.claimBadDisk()
@@ -95,7 +61,7 @@ func (s *schedule) bootOldMachine() {
 // loseTwo goes beyond the promise: one replica loses its log, and another its disk or its machine. Overrides then
 // reach the replicas one by one. Only what the third had missed may be lost, and all that follows must hold again.
 func (s *schedule) loseTwo() {
-	if s.bad.replica != raft.None || s.isMixed() || s.times("override") > 2 {
+	if s.bad.replica != raft.None || s.isOlder() || s.times("override") > 2 {
 		return
 	}
 	s.recover()
@@ -141,8 +107,8 @@ func (s *schedule) overrideUntilReady(replicas []int) {
 	time.Sleep(noticeTime) // an operator does not give up a replica that is just starting
 	s.await("ready after overrides", func() bool {
 		if i := pick(s.random, replicas...); s.status(i).Blocked {
-			reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
-			s.note("override", letter(i), reply, err)
+			s.tally("override")
+			s.override()
 			if time.Sleep(s.pause()); restarts > 0 {
 				restarts--
 				i = pick(s.random, replicas...)

@@ -177,7 +177,7 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	}
 	isFull := m.full || m.size > 0
 	cannotCatchUp := !r.Status().Voting && (isFull || m.faults.stuck.isOn() && s.bad.replica == sick)
-	return cannotCatchUp || isFull && (s.isMixed() || !hasRoomForALift(r.session.Load()))
+	return cannotCatchUp || isFull && !hasRoomForALift(r.session.Load())
 }
 
 // hasRoomForALift asks the loop, which owns the log. One that hangs or has ended can log no lift either.
@@ -214,9 +214,6 @@ func (s *schedule) countReadable() (count int) {
 
 // writeBesideEdits requires that edits through one server, back to back, do not starve one that is farther away.
 func (s *schedule) writeBesideEdits() {
-	if s.isMixed() {
-		return
-	}
 	s.recover()
 	s.insistOn("written to", 1, s.probe()) // for a moment, a server may still turn away writes after an earlier fault
 	near, far := s.topology.Tier(1)[0], s.topology.Tier(1)[1]
@@ -244,7 +241,7 @@ func (s *schedule) writeBesideEdits() {
 // fillAll writes until three equal disks are full. The shard must then say so, answer reads, and take the
 // deletion of a whole day.
 func (s *schedule) fillAll() {
-	if s.bad.replica != raft.None || s.isMixed() || s.times("all disks are full") > 0 {
+	if s.bad.replica != raft.None || s.times("all disks are full") > 0 {
 		return
 	}
 	s.recover()
@@ -282,7 +279,7 @@ func (s *schedule) fillAll() {
 // fillBesideAnAbsence takes one replica away, and sends its peers twice as much log as they have room for.
 // The stores hardly grow, since it repeats one write. So the two must go on saving, and the third must catch up.
 func (s *schedule) fillBesideAnAbsence() {
-	if s.bad.replica != raft.None || s.isMixed() || s.times("fill beside an absence") > 0 {
+	if s.bad.replica != raft.None || s.times("fill beside an absence") > 0 {
 		return
 	}
 	s.recover()

@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
@@ -72,6 +73,7 @@ func TestSimulation(t *testing.T) {
 		"outlasts an absence on tight disks", "refill has copied damage",
 		"withdrawn", "refused as withdrawn", "refused for its epoch",
 		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
+		"read of a stale pair", "the map shows a loss", "has stood in", "the seed goes back",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
 			t.Errorf("no schedule had %q", event)
@@ -131,7 +133,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		memory:    pick[int64](random, 64<<10, 1<<20),
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
-		knows:     pick[uint64](random, 0, 0, 0, version3, version2),
+		knows:     pick[uint64](random, 0, 0, 0, version4),
 		preferred: pick(random, nil, new(A), new(B), new(C)),
 	}
 	inShard(t, o, func(shard *shard) {
@@ -231,6 +233,12 @@ func (s *schedule) read(replica int, minEdit uint64) *reading {
 	return s.shard.read(replica, minEdit)
 }
 
+// mayUnite is a leaf's rule for the streams of two seats.
+func mayUnite(i, j int, a, b stream.Standing) bool {
+	counts := func(s stream.Standing) bool { return !s.HasVoters() || s.Voters[i] != 0 && s.Voters[j] != 0 }
+	return counts(a) && counts(b) && (a.History == b.History || !a.HasVoters() || !b.HasVoters())
+}
+
 func (s *schedule) checkPair(i, j int, readings [raft.Size]*reading, began time.Time) {
 	if readings[i].edit > readings[j].edit {
 		i, j = j, i
@@ -244,6 +252,10 @@ func (s *schedule) checkPair(i, j int, readings [raft.Size]*reading, began time.
 			return
 		}
 		s.tally("read that waits for an edit")
+	}
+	if !mayUnite(i, j, lagging.standing, other.standing) {
+		s.tally("read of a stale pair")
+		return
 	}
 	if readings[raft.Third(i, j)] == nil {
 		s.tally("read of two")

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -15,10 +16,12 @@ import (
 // beginOnGoodDisks makes the shard whole and equal, and returns its replicas in any order. It does nothing
 // while a disk is bad, or once the move has been made twice.
 func (s *schedule) beginOnGoodDisks(move string) (first, second, third int, ok bool) {
-	if s.bad.replica != raft.None || s.isMixed() || s.times(move) > 1 {
+	if s.bad.replica != raft.None || s.isOlder() || s.times(move) > 1 {
 		return 0, 0, 0, false
 	}
 	s.recover()
+	s.await("upgraded", func() bool { return s.status(A).Version+s.status(B).Version+s.status(C).Version == 3*newestVersion })
+	s.awaitPlacers(4)
 	s.awaitEqual(func(*reading) bool { return true })
 	order := s.random.Perm(raft.Size)
 	s.note(move, letter(order[0]), letter(order[1]), "beside", letter(order[2]))
@@ -36,7 +39,7 @@ func (s *schedule) crashAndFence(replica int) {
 		s.crashOne(replica)
 		s.await("fenced", func() bool {
 			return isFenced() || slices.ContainsFunc(peers[:], func(i int) bool {
-				return s.live(i).session.Load().view.Load().obstacle == raft.FencerAway && s.status(i).Blocked
+				return s.live(i).session.Load().view.Load().obstacle == raft.PartnerAway && s.status(i).Blocked
 			})
 		})
 		if isFenced() {
@@ -55,6 +58,52 @@ func (s *schedule) work() {
 		s.check()
 	}
 	s.clients.Wait()
+}
+
+// standIn loses one replica, and then one of the pair. The first returns on any disk, and the shard must go on by itself.
+// The seed may then restart on a disk from before the reseed, or the absent one return at any moment.
+func (s *schedule) standIn() {
+	first, second, seed, ok := s.beginOnGoodDisks("two fail apart")
+	if !ok {
+		return
+	}
+	s.crashAndFence(first)
+	s.work()
+	s.await("led", func() bool { return s.status(seed).Fenced == s.machines[first].node.Name })
+	before := s.backup(seed)
+	lose := pick(s.random, s.crashOne, func(i int) {
+		node := s.machines[i].node
+		s.disturb(i, s.random.IntN(2) == 0, func(r route) bool { return r.from == node || r.to == node })
+	})
+	lose(second)
+	if s.random.IntN(3) == 0 {
+		s.bad.replica = first
+		s.wipe(first)
+	}
+	s.start(first)
+	if s.random.IntN(2) == 0 { // the random moves go on, perhaps in the middle of the reseed
+		time.Sleep(logUniform(s.random, standInAfter, 2*standInAfter))
+		return
+	}
+	s.awaitReady(seed, first)
+	s.note("has stood in")
+	s.insist()
+	if s.check(); s.bad.replica == raft.None && s.random.IntN(2) == 0 {
+		s.note("the seed goes back")
+		s.bad.replica = seed
+		s.restore(seed, before)
+		s.healNetwork(raft.None)
+		s.start(second, seed)
+	}
+}
+
+// awaitPlacers waits until so many nodes keep the map, and all the replicas that run count for it.
+func (s *shard) awaitPlacers(count int) {
+	s.await("placed", func() bool {
+		reply, err := s.roots[0].Do(s.t.Context(), placer.Request{})
+		isUnsettled := func(m *machine) bool { return m.replica != nil && m.placer != nil && !m.placer.IsSettled() }
+		return err == nil && len(reply.Placers) == count && !slices.ContainsFunc(s.machines[:], isUnsettled)
+	})
 }
 
 // rollBackTwo takes two disks back to copies, which may hold a fence on the third, or empties one of them.
@@ -86,9 +135,9 @@ func (s *schedule) rollBackTwo() {
 	s.overrideUntilReady([]int{A, B, C})
 }
 
-// fork takes two disks back while the third lacks what they lose. Only the writers can notice that, and then the
-// shard must wait for an override. If they cannot be asked, one of the true disks returns later.
-// All three must then halt, with their disks, until an operator empties that one.
+// fork takes two disks back while the third lacks what they lose. The map notices that if the copies are from before
+// the third was fenced, and the writers in any case. The shard must then wait for an override. If neither can,
+// one of the true disks returns later. All three must then halt, with their disks, until an operator empties that one.
 func (s *schedule) fork() {
 	a, b, absent, ok := s.beginOnGoodDisks("fork")
 	if !ok {
@@ -96,23 +145,33 @@ func (s *schedule) fork() {
 	}
 	copyOfA, copyOfB, lostSince := s.backup(a), s.backup(b), time.Now()
 	s.crashAndFence(absent)
+	shown := pick(s.random, "the map shows a loss", "writers show a loss", "")
+	s.await("reported", func() bool {
+		reply, err := s.roots[0].Do(s.t.Context(), placer.Request{})
+		return err == nil && reply.Row.Mark.Out() == absent
+	})
+	if shown != "the map shows a loss" {
+		copyOfA, copyOfB = s.backup(a), s.backup(b)
+	}
 	s.work()
 	s.insist()
 	s.stop(a)
 	trueDisk := s.backup(a)
 	s.restore(a, copyOfA)
 	s.restore(b, copyOfB)
-	if s.random.IntN(2) == 0 {
+	if shown != "writers show a loss" {
+		defer s.impose(false, func(r route) bool { return r.method == wire.Witness })()
+	}
+	if shown != "" {
 		s.start(A, B, C)
 		time.Sleep(noticeTime)
-		s.note("writers show a loss")
+		s.note(shown)
 		s.check()
 		s.forgive(lostSince)
 		s.overrideUntilReady([]int{A, B, C})
 		return
 	}
 	s.forgive(lostSince)
-	defer s.impose(false, func(r route) bool { return r.method == wire.Witness })()
 	s.start(A, B, C)
 	s.awaitReady(A, B, C)
 	s.insist()

@@ -88,7 +88,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
-		Version: r.version.Load(),
+		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
@@ -123,18 +123,22 @@ func (s *session) waiting() string {
 	case refill != nil:
 		done, size := humanize.IBytes(uint64(refill.Done)), humanize.IBytes(uint64(refill.Size))
 		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.Source), done, size)
+	case v.Frozen:
+		return "frozen for a reseed"
+	case v.salvages:
+		return s.explainSalvage()
 	case v.blocked:
 		return s.explain(v)
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
 	case s.mender.Unmendable() != "":
 		return "has damage that it cannot mend yet: " + s.mender.Unmendable()
-	case s.mender.IsAcceptingLoss():
-		return "giving up the samples that no replica can read, after an override"
 	case failure != nil:
 		return failure.Error()
 	case v.leader == raft.None && v.lacksRoom != raft.None:
 		return "waits for " + s.name(v.lacksRoom) + ", whose disk is too full for it to catch up"
+	case v.obstacle == raft.MapAway:
+		return "asking the map"
 	case v.obstacle == raft.PeerAway:
 		return "greeting its peers"
 	case v.Role == raft.Recovering:
@@ -193,7 +197,13 @@ func (r *Replica) explain(v *view) string {
 	case v.obstacle == raft.TwoLost:
 		return strings.Join(lost, " and ") +
 			" have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`"
-	case v.obstacle == raft.FencerAway:
+	case v.obstacle == raft.MapAway:
+		return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
+	case v.obstacle == raft.MapOlder:
+		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
+	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0:
+		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place", absent, r.name(v.excluded))
+	case v.obstacle == raft.PartnerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
 			r.name(v.excluded), absent)
 	default:

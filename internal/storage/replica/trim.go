@@ -51,8 +51,7 @@ func (t *trimmer) trim() bool {
 	}
 	crowded := t.room.isCrowded()
 	// The store flushes by its own needs, and does not know the log's.
-	adopting := t.node.Adopting()
-	wanted := max(t.entries.damaged, t.eraseThrough, adopting)
+	wanted := max(t.entries.damaged, t.eraseThrough)
 	if crowded {
 		wanted = max(wanted, base+uint64(t.log.Len()/2))
 	}
@@ -61,11 +60,6 @@ func (t *trimmer) trim() bool {
 	}
 	if durable < wanted && source.Applied() >= wanted {
 		t.loop.start(&t.flush, "a flush", func() error { return source.Flush(t.loop.ctx) })
-	}
-
-	if 0 < adopting && adopting <= durable {
-		t.node.Trim(adopting)
-		return true
 	}
 
 	unneeded := min(durable, t.node.Status().Commit.Index) // by this replica

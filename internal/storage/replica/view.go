@@ -12,11 +12,13 @@ import (
 type view struct {
 	raft.Status
 	leader, excluded int
-	lastFence        raft.FenceEntry
+	voters           [raft.Size]raft.NodeID
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peerCommit is the highest commit index that a peer has been known to have.
 	peerCommit uint64
+	// confirmed is the last index that two voters know to be committed.
+	confirmed uint64
 	// bothCommit is the lower of the commit indexes that the peers last had.
 	bothCommit uint64
 	// leaderHeard is when a follower last heard from its leader.
@@ -26,8 +28,11 @@ type view struct {
 	readable, caughtUp, behind bool
 	// needed is the index that a refill must reach, or 0.
 	needed uint64
-	// adopting is the end of an adoption that is not complete, or 0.
-	adopting uint64
+	// These are those of the Raft node.
+	isSeeding, salvages bool
+	salvaging           uint64
+	// mapFailure is why the map has not answered, if the replica waits for that.
+	mapFailure error
 	// blocked says that obstacle ends only when a peer returns, or by an override.
 	obstacle raft.Obstacle
 	blocked  bool
@@ -38,9 +43,7 @@ type view struct {
 	neverUsed bool
 	// sources lists the peers to refill from, the best first, and then raft.None.
 	sources [raft.Size - 1]int
-	// eras holds that of each peer's last commit.
-	eras [raft.Size]eraMark
-	full bool
+	full    bool
 	// lacksRoom is a peer that is recovering on a full disk, or raft.None.
 	lacksRoom int
 	mayStop   bool
@@ -66,9 +69,9 @@ func (s *session) publish() {
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.room.isFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
-		lastFence: s.node.LastFence(), adopting: s.node.Adopting(),
+		voters: s.node.Voters(), confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
+		salvages: s.node.State().Salvages,
 	}
-	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()
 	if old != nil {
 		v.peerCommit = old.peerCommit
@@ -83,10 +86,6 @@ func (s *session) publish() {
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}
-		if reachable && status.Knows < version4 { // a blank disk has no other sign of an upgrade
-			s.recordUpgrade()
-		}
-		v.eras[peer] = markOf(status)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)
@@ -95,12 +94,7 @@ func (s *session) publish() {
 			v.away[peer] = s.contacts[peer].err
 		case reachable:
 			answering++
-			status.Override.Term = max(status.Override.Term, v.Override.Term) // the peer may not have heard of it yet
-			if !status.HasDoubtfulStore() {
-				sources = append(sources, peer)
-			}
-		case s.node.IsPresent(peer):
-			answering++
+			sources = append(sources, peer)
 		default:
 			v.blocked = false // it has yet to be asked
 		}
@@ -108,7 +102,14 @@ func (s *session) publish() {
 			v.leaderHeard = s.contacts[peer].heard
 		}
 	}
-	v.blocked = v.blocked && (v.obstacle == raft.TwoLost || answering < 2)
+	switch v.obstacle {
+	case raft.PeerAway, raft.PartnerAway:
+		v.blocked = v.blocked && answering < 2
+	case raft.MapAway:
+		v.mapFailure = s.liaison.failure
+		v.blocked = v.mapFailure != nil
+	case raft.NoObstacle, raft.TwoLost, raft.MapOlder:
+	}
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
@@ -120,9 +121,6 @@ func (s *session) publish() {
 	if old != nil {
 		s.logChanges(old, &v)
 		s.applier.RefuseReplaced(v.Commit)
-	}
-	if era := raft.Era(v.Commit.Term); s.cfg.OnEra != nil && era > 0 && (old == nil || era > raft.Era(old.Commit.Term)) {
-		s.cfg.OnEra(era)
 	}
 	s.view.Store(new(v))
 	s.changed.fire()
@@ -139,7 +137,7 @@ func (s *session) logChanges(old, v *view) {
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
 	}
-	if v.Version > max(old.Version, version2) {
+	if v.Version > old.Version {
 		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)
 	}
 	if v.leader != old.leader && v.leader != raft.None {

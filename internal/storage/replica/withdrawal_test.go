@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/write"
@@ -114,22 +113,5 @@ func TestAWithdrawnAttemptFailsNoOtherThatSharesItsCall(t *testing.T) {
 			s.t.Errorf("%d writes took %d calls, so they have shared none", count, calls)
 		}
 		s.expect(saved, A, B, C)
-	})
-}
-
-func TestNothingIsWithdrawnUntilAllReplicasCanReadIt(t *testing.T) {
-	inShard(t, options{seed: 1, knows: version3}, func(s *shard) {
-		for _, i := range []int{A, B, C} {
-			if err := s.writers[0].Withdraw(s.t.Context(), nthAttempt(0)); !fault.Is(err, fault.BadRequest) {
-				s.t.Fatalf("before the upgrade of %s, a withdrawal got %v", letter(i), err)
-			}
-			s.stop(i)
-			s.machines[i].knows = 0
-			s.start(i)
-			s.awaitReady(A, B, C)
-		}
-		time.Sleep(2 * greetEvery)
-		s.must(s.writers[0].Withdraw(s.t.Context(), nthAttempt(0)))
-		s.requireWithdrawn(nthAttempt(0))
 	})
 }

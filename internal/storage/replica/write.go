@@ -157,9 +157,6 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 			p.startBy = time.Now().Add(req.Linger)
 		}
 		result, err := s.propose(ctx, p)
-		if err == nil && result.Conflicts != nil {
-			err = s.logRefused(ctx, result.Conflicts)
-		}
 		if err != nil || !result.Stale {
 			reply := result.reply()
 			reply.Load = max(result.took*time.Duration(max(calls, s.queue.calls.Load())), time.Microsecond)
@@ -177,16 +174,10 @@ func (s *session) prepare(req wire.WriteRequest) (command []byte, unknown []int,
 			return nil, nil, fault.New(fault.BadRequest, "a deletion: %v", err)
 		}
 		if deletion.MixedCase != nil {
-			if !s.uses(version4) {
-				return nil, nil, wire.ErrMixedCase
-			}
 			deletion.Selectors = deletion.MixedCase
 		}
 		command, err = s.store.Load().PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
 	case wire.Withdraw:
-		if !s.uses(version4) {
-			return nil, nil, wire.ErrNoWithdrawals
-		}
 		command, err = s.store.Load().PrepareWithdrawal(req.Payload)
 	default:
 		return s.store.Load().Prepare(req.Payload, req.Kind == wire.Replace)

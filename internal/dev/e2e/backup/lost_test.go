@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/storage/lineage"
 )
 
 func replicasOf(shard int) (names []string) {
@@ -27,6 +26,17 @@ func (o operator) requireAsks(want e2e.Samples) {
 	restored.RequireHolds(0, want)
 }
 
+// override ends the waits of the old cluster.
+func (o operator) override() {
+	e2e.Eventually(o.t, func() error {
+		o.old.Sluice("override", "--all", "--accept-data-loss") // it is refused until the replicas have met
+		if out := o.old.Sluice("status", "--check"); out.Status != 0 {
+			return fmt.Errorf("the shard still waits: %s", out.Stdout)
+		}
+		return nil
+	})
+}
+
 func TestABackupAfterInitSupersedesNothingThatWasLost(t *testing.T) {
 	t.Parallel()
 	for name, shards := range map[string][]int{"of all disks": {0, 1}, "of one shard": {1}} {
@@ -45,7 +55,10 @@ func TestABackupAfterInitSupersedesNothingThatWasLost(t *testing.T) {
 					e2e.Run(t, "init", "--topology", o.old.TopologyFile(), "--name", node).Succeeded()
 				}
 			}
-			o.old.Up()
+			if o.old.Up("--wait", "0"); len(shards) == 1 { // the map is left, and knows that the shard had more
+				o.override()
+			}
+			o.old.AwaitReady()
 			since := sample("m0", today()-day)
 			o.old.Save(since)
 			o.requireAsks(saved.With(since))
@@ -70,19 +83,12 @@ func TestABackupAfterAnOverrideSupersedesNothingThatWasLost(t *testing.T) {
 	for _, node := range nodes {
 		o.old.Start(node)
 	}
-	e2e.Eventually(t, func() error {
-		o.old.Sluice("override", "--all", "--accept-data-loss") // it is refused until the replicas have met
-		if out := o.old.Sluice("status", "--check"); out.Status != 0 {
-			return fmt.Errorf("the shard still waits: %s", out.Stdout)
-		}
-		return nil
-	})
+	o.override()
 	o.old.Down() // the disks must remember
 	o.old.Up()
 	for _, node := range nodes { // since any one of them may be away during the next backup
-		record := lineage.In(o.old.Node(node).DataDir)
-		if err := record.Load(); err != nil || record.Began() < lostAt {
-			t.Errorf("the lineage of %s began at %d, before the loss at %d: %v", node, record.Began(), lostAt, err)
+		if began := o.old.Disk(node).Lineage; began < lostAt {
+			t.Errorf("the lineage of %s began at %d, before the loss at %d", node, began, lostAt)
 		}
 	}
 	o.requireAsks(kept.With(lost))

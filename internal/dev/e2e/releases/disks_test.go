@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 const replicaA, replicaB, replicaC = "storage-0-a", "storage-0-b", "storage-0-c"
@@ -208,27 +207,5 @@ func TestDisksThatRejoinedAfterAnOverrideOpenWhole(t *testing.T) {
 }
 
 func TestOverriddenDisksOpenWholeBesideTheOneThatWasGivenUp(t *testing.T) {
-	forEach(t, second, func(t *testing.T, r release) {
-		if r != fourth {
-			requireOverriddenWhole(t, r.unpack(t, "given-up"))
-			return
-		}
-		const halted = "the replica has halted: a peer has found that the shard's disks have saved different entries"
-		knownbug.Expect(t, halted, func(t *testing.T) {
-			c := r.unpack(t, "given-up")
-			e2e.Run(t, "up", "--dir", c.Dir, "--wait", "1s") // since a halted shard would use up all patience
-			e2e.Eventually(t, func() error {
-				ready := e2e.Run(t, "status", "--server", c.State().URL)
-				if strings.Contains(ready.Stdout, halted) {
-					t.Fatal(ready.Stdout)
-				}
-				if ready.Status != 0 {
-					return errors.New(ready.Stdout)
-				}
-				return nil
-			})
-			c.Down()
-			requireOverriddenWhole(t, c)
-		})
-	})
+	forEach(t, second, func(t *testing.T, r release) { requireOverriddenWhole(t, r.unpack(t, "given-up")) })
 }

@@ -1,7 +1,6 @@
 package replicas_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/storage/lineage"
 )
 
 // giveUpAll loses all disks, overrides, and saves the late samples.
@@ -100,11 +98,9 @@ func TestAnHTTPExportNamesAnOverride(t *testing.T) {
 	c.Wipe(replicaA)
 	c.Start(replicaA)
 	c.AwaitReady()
-	e2e.Eventually(t, func() error {
-		c.ExportFrom(0).Succeeded()
-		_, err := os.Stat(filepath.Join(c.Node(replicaA).DataDir, "lineage.json"))
-		return err
-	})
+	if c.Disk(replicaA).Log.Overridden == 0 {
+		t.Error("the new disk is ready without the time of the override")
+	}
 	c.Kill(replicaB)
 	requireNamed()
 }
@@ -131,31 +127,25 @@ func TestALossIsNoticedWhicheverServerConfirmedTheWrite(t *testing.T) {
 	}
 }
 
-// The root tells the other replicas only once all have answered, for which a frozen one takes seconds.
-func TestAnOverridesTimeReachesASecondDiskWithoutItsRoot(t *testing.T) {
+// The record in the map is all of an override. The replicas hear of it from there.
+func TestAnOverrideTakesEffectWithoutItsRoot(t *testing.T) {
 	t.Parallel()
 	c := upOneShard(t)
 	c.Save(early)
+	awaitInStep(t, c, replicaB)
 	c.Pause(replicaC)
 	c.Kill(replicaA)
 	c.Wipe(replicaA)
 	c.Start(replicaA)
-	awaitTime := func(name string) {
-		t.Helper()
-		e2e.Eventually(t, func() error {
-			record := lineage.In(c.Node(name).DataDir)
-			if must(t, record.Load()); record.Overridden() == 0 {
-				return fmt.Errorf("%s has no time of an override", name)
-			}
-			return nil
-		})
-	}
 	awaitBlocked(t, c, replicaC, replicaA)
-	override := e2e.Command(t, "override", "--server", c.URL, "--all", "--accept-data-loss")
-	must(t, override.Start())
-	awaitTime(replicaA)
+	c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
 	c.Kill("root-0")
-	_ = override.Process.Kill()
-	_ = override.Wait()
-	awaitTime(replicaB)
+	c.AwaitReady(replicaA, replicaB)
+	c.Start("root-0")
+	c.AwaitReady("root-0")
+	for _, name := range []string{replicaA, replicaB} {
+		if c.Disk(name).Log.Overridden == 0 {
+			t.Errorf("%s has no time of an override", name)
+		}
+	}
 }

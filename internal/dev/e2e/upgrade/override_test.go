@@ -32,6 +32,10 @@ func TestAnOverrideUpgradesFromTheOnlyOldStore(t *testing.T) {
 		awaitWaiting(t, c, name, "waits for "+replicaC+" (it is upgrading")
 	}
 	c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
+	for _, name := range []string{replicaA, replicaB} {
+		awaitWaiting(t, c, name, "have empty or old disks")
+	}
+	c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
 	onC := e2e.Samples{raced: 230, corrected: 230}
 	for n := range int64(12) {
 		if n%4 != 2 {

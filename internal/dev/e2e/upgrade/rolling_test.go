@@ -118,14 +118,18 @@ func (f *fleet) damage(name string) {
 // lastVersion is that of the last release's disks, and of its replicas' messages.
 const lastVersion = 4
 
-// tryGoingBack starts the last release on an upgraded disk, which it must either serve, or refuse and leave as it is.
-func (f *fleet) tryGoingBack(name string) {
+// awaitNewVersion waits until all shards have left the last release's version, under traffic.
+func (f *fleet) awaitNewVersion() {
 	f.t.Helper()
-	if f.Metric(name, "sluice_replica_version") == lastVersion {
-		f.move(f.old, name)
-	} else {
-		f.restart(name, f.new, f.requireRefused)
+	for _, name := range storage {
+		e2e.Eventually(f.t, func() error {
+			if f.Metric(name, "sluice_replica_version") == lastVersion {
+				return fmt.Errorf("%s is still at version %d", name, lastVersion)
+			}
+			return nil
+		})
 	}
+	f.traffic.awaitRounds()
 }
 
 // requireRefused requires that the last release refuses a stopped node's disk, and loses nothing of it.
@@ -197,8 +201,9 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.requireWithdrawal("root-0", "root-1")
 		f.move(f.new, storage[:4]...)
 		f.move(f.old, replicaA, "root-1")
-		f.move(f.new, replicaA, storage[4], storage[5])
-		f.tryGoingBack(replicaB)
+		f.move(f.new, replicaA, storage[4], storage[5], "root-1")
+		f.awaitNewVersion()
+		f.restart(replicaB, f.new, f.requireRefused)
 		f.finish()
 	})
 	t.Run("storage first", func(t *testing.T) {
@@ -208,6 +213,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.move(f.new, "root-1")
 		f.requireWithdrawal("root-1", "root-0") // from now on the shards refuse writes that list no attempts
 		f.move(f.new, servers[:5]...)
+		f.awaitNewVersion()
 		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
 	})

@@ -37,10 +37,8 @@ type Config struct {
 	// OnChange is called when a task has ended, or an entry has failed.
 	OnChange func()
 
-	// HasMissedLoss, RefusedAhead and OnApplied are the replica's part in overrides of damage.
+	// HasMissedLoss reports whether the store must be refilled in place of applying an entry.
 	HasMissedLoss func(raft.Entry) bool
-	RefusedAhead  func(index uint64) (*store.Refused, error)
-	OnApplied     func(raft.Entry, store.Result)
 }
 
 // An Applier is the only one to change a store's entries. The log's goroutine feeds it, and another runs it.
@@ -143,16 +141,11 @@ func (a *Applier) apply(ctx context.Context, e raft.Entry) (_ store.Result, ok b
 	}
 	var failingSince time.Time
 	for {
-		refused, err := a.cfg.RefusedAhead(e.Index)
-		if err != nil {
-			return store.Result{}, false
-		}
 		target := a.cfg.Store.Load()
 		before := retention.MarksOf(target)
-		result, err := target.ApplyWithout(ctx, e.Index, e.Data, refused)
+		result, err := target.Apply(ctx, e.Index, e.Command())
 		if err == nil {
 			a.failure.Store(nil)
-			a.cfg.OnApplied(e, result)
 			retention.MarksOf(target).LogChange(a.cfg.Log, before)
 			return result, true
 		}

@@ -138,7 +138,7 @@ func (m *Machine) fence() {
 	}
 	for _, peer := range raft.Peers(m.Self) {
 		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
-		wanted := m.absent() == peer && (third.Absent == peer || third.Older)
+		wanted := m.absent() == peer && third.Absent == peer
 		if !m.isLeaving() && !third.Leaving {
 			wanted = p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))
 		}

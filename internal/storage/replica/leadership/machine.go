@@ -38,8 +38,6 @@ type Peer struct {
 	raft.Status
 	Report
 	Heard time.Time
-	// Older says that it runs a release which calls no roll for another replica's stop.
-	Older bool
 	// Reachable is true from a message of its own until a call to it fails.
 	Reachable bool
 	// Answered is when the last call that it answered began. Failures counts those that have failed

@@ -18,7 +18,7 @@ import (
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            damaged, unmended, away, recovering, leaving or older, or whom it finds absent
+//	                            damaged, unmended, away, recovering or leaving, or whom it finds absent
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -143,8 +143,6 @@ func (s *script) set(replica int, name, value string) {
 		p.Absent = replicaOf(value)
 	case "recovering":
 		p.Role = map[bool]raft.Role{true: raft.Recovering, false: raft.Follower}[on]
-	case "older":
-		p.Older = on
 	case "leaving":
 		p.Leaving = on
 	default:

@@ -45,8 +45,6 @@ type Mender struct {
 
 	// failure is why the last attempt has left damage, if it has.
 	failure atomic.Pointer[error]
-	// acceptLoss lets the next attempt give up what no peer can supply. It stays set until that has ended.
-	acceptLoss atomic.Bool
 }
 
 // New returns a Mender. The store need not be open yet.
@@ -77,15 +75,6 @@ func (m *Mender) Notice() {
 	m.recording.ask()
 }
 
-// AcceptLoss has the next attempt begin at once, and give up what no peer can supply.
-func (m *Mender) AcceptLoss() {
-	m.acceptLoss.Store(true)
-	m.mending.hurry()
-}
-
-// IsAcceptingLoss reports whether that attempt has yet to end.
-func (m *Mender) IsAcceptingLoss() bool { return m.acceptLoss.Load() }
-
 // IsBusy reports whether there may be damage that is not mended yet.
 func (m *Mender) IsBusy() bool { return m.mending.isPending() }
 
@@ -103,10 +92,10 @@ func (m *Mender) Fail(err error) { m.failure.Store(&err) }
 // LacksRoom reports whether the last attempt has failed for that.
 func (m *Mender) LacksRoom() bool { return errors.Is(m.Failure(), store.ErrFull) }
 
-// Unmendable says why the store has damage that the last attempt could not mend, unless that is being given up.
+// Unmendable says why the store has damage that the last attempt could not mend.
 func (m *Mender) Unmendable() string {
 	failure := m.Failure()
-	if failure == nil || m.acceptLoss.Load() || m.cfg.Store.Load().Stats().DamagedFiles == 0 {
+	if failure == nil || m.cfg.Store.Load().Stats().DamagedFiles == 0 {
 		return ""
 	}
 	first, _, _ := strings.Cut(failure.Error(), "\n")
@@ -137,24 +126,21 @@ func (m *Mender) CheckWrite(command []byte) error {
 }
 
 func (m *Mender) attempt(ctx context.Context) error {
-	began, acceptLoss := time.Now(), m.acceptLoss.Load()
-	err := m.cfg.Guard(func(ctx context.Context) error { return m.mendAll(ctx, acceptLoss) })
+	began := time.Now()
+	err := m.cfg.Guard(m.mendAll)
 	m.recording.ask()
 	if err == nil {
 		m.failure.Store(nil)
-		m.acceptLoss.Store(false)
 		m.cfg.OnAttempt(err)
 		return nil
 	}
-	if m.Fail(err); acceptLoss {
-		m.acceptLoss.Store(false)
-	}
+	m.Fail(err)
 	m.cfg.OnAttempt(err)
 	timing.Sleep(ctx, min(time.Since(began), maxPause)) // a failed attempt may have copied most of a large file
 	return err
 }
 
-func (m *Mender) mendAll(ctx context.Context, acceptLoss bool) error {
+func (m *Mender) mendAll(ctx context.Context) error {
 	damaged := m.cfg.Store.Load()
 	memory, err := m.cfg.Ledger.Await(ctx, flow.Background, damaged.MendBytes()+2*int64(m.cfg.PageBytes))
 	if err != nil {
@@ -162,6 +148,6 @@ func (m *Mender) mendAll(ctx context.Context, acceptLoss bool) error {
 	}
 	defer memory.Release()
 	return damaged.Mend(ctx, store.MendOptions{
-		Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, AcceptLoss: acceptLoss, HasLost: m.cfg.HasLost,
+		Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, HasLost: m.cfg.HasLost,
 	})
 }

@@ -23,6 +23,8 @@ type Source struct {
 	Slot  int
 	// Fetched counts the bytes that have come.
 	Fetched *atomic.Int64
+	// Losses counts how often the asking store has given up damaged samples.
+	Losses uint64
 	// CommitOf asks a peer how far it has committed.
 	CommitOf func(ctx context.Context, slot int) (uint64, error)
 }
@@ -32,7 +34,7 @@ func (s Source) Supply(ctx context.Context, w store.Want, bytes int) (store.Page
 	if err := s.Peers.Check(s.Slot); err != nil {
 		return store.Page{}, s.Named(err)
 	}
-	page, err := s.Fetch(ctx, w, bytes, LossClaim{})
+	page, err := s.fetch(ctx, w, bytes)
 	return page, s.Named(err)
 }
 
@@ -44,10 +46,9 @@ func (s Source) Named(err error) error {
 	return err
 }
 
-// Fetch is Supply for a caller that has checked the peer.
-func (s Source) Fetch(ctx context.Context, w store.Want, bytes int, claim LossClaim) (page store.Page, _ error) {
+func (s Source) fetch(ctx context.Context, w store.Want, bytes int) (page store.Page, _ error) {
 	defer func() { s.Fetched.Add(int64(len(page.Records))) }()
-	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, LossClaim: claim}
+	req := request{Damage: w, AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: s.Losses}
 	reply, err := peer.Ask(ctx, s.Peers, s.Slot, wire.Supply, req, SupplyTimeout)
 	if err != nil && fault.From(err).Damaged {
 		return store.Page{}, peerDamage{err}

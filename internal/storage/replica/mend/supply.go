@@ -19,14 +19,7 @@ type request struct {
 	AfterKey  []byte
 	AfterTime int64
 	Bytes     int
-	LossClaim
-}
-
-// A LossClaim is what a request says of overrides of damage.
-type LossClaim struct {
-	// Loss, if set, says that the asker is about to drop what neither peer could read.
-	Loss store.Losses `json:",omitzero"`
-	// Losses counts those that the asker's store had passed when its mend began.
+	// Losses is that of the asker's Source.
 	// A store that has missed one still holds what was given up.
 	Losses uint64 `json:",omitzero"`
 }
@@ -42,14 +35,8 @@ type Supplier struct {
 	PageBytes int
 	// StoreAt waits briefly until the store has applied an entry, and returns the store either way.
 	StoreAt func(ctx context.Context, index uint64) *store.Store
-	// AllowsAnyEdit reports whether every replica can take samples from a store that is ahead by an edit.
-	AllowsAnyEdit func() bool
-
-	// CountLosses, MarkLoss and OnWitness are the replica's part in overrides of damage. OnWitness is called
-	// before it tells a peer that it cannot read some samples.
+	// CountLosses returns how often the store has given up damaged samples.
 	CountLosses func() uint64
-	MarkLoss    func(store.Losses) error
-	OnWitness   func()
 }
 
 // Answer answers wire.Supply.
@@ -62,12 +49,8 @@ func (s *Supplier) Answer(ctx context.Context, encoded []byte) ([]byte, error) {
 	if hasMissedLoss && req.Damage.Durable > 0 { // otherwise the mend takes only an exact copy
 		return []byte(outOfStepReply), nil
 	}
-	if err := s.MarkLoss(req.Loss); err != nil {
-		return nil, fault.New(fault.Unavailable, "%v", err)
-	}
 	want, bytes := req.Damage, min(req.Bytes, s.PageBytes)
 	want.After = series.Cursor{Key: req.AfterKey, Time: req.AfterTime}
-	want.AnyEdit = want.AnyEdit && s.AllowsAnyEdit()
 	if want.After.IsZero() {
 		want.After.Time = series.MinTime - 1
 	}
@@ -84,7 +67,6 @@ func (s *Supplier) Answer(ctx context.Context, encoded []byte) ([]byte, error) {
 	case errors.Is(err, store.ErrCorrupt) && hasMissedLoss: // as a witness, it would pass that loss
 		return []byte(outOfStepReply), nil
 	case errors.Is(err, store.ErrCorrupt):
-		s.OnWitness()
 		answer := fault.New(fault.Unavailable, "%v", err)
 		answer.Damaged = true
 		return nil, answer

@@ -21,7 +21,8 @@ func (n *Node) Depose() {
 func (n *Node) SetRoom(fits bool) { n.noRoom = !fits }
 
 func (n *Node) mayLead() bool {
-	return n.role != Recovering && n.Excluded() != n.self && !n.noRoom && n.Adopting() == 0
+	// A log that lacks a committed roster would ask other nodes than its own voters.
+	return n.role != Recovering && n.Excluded() != n.self && !n.noRoom && (n.newest.Index <= n.commit || !n.newest.isNamed())
 }
 
 // askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.
@@ -95,11 +96,7 @@ func (n *Node) lead(end uint64) {
 	if fenced := n.vouches(); fenced != None {
 		n.peers[fenced].answered = false // its last answer to this replica may be older than the fence
 	}
-	first := Entry{Position: Position{n.state.Term, end + 1}, Kind: Noop}
-	if absent := n.overridden(); absent != None {
-		first.Kind, first.Replica = Fence, absent
-	}
-	n.add(first)
+	n.add(Entry{Position: Position{n.state.Term, end + 1}, Kind: Noop})
 }
 
 // HandOver makes a leader ask a peer to take over, once that peer holds the whole log.

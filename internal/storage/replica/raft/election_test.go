@@ -4,9 +4,9 @@ import "testing"
 
 // On a slow disk, a second sync would make the candidate's call time out, in one election after another.
 func TestAVoteIsSavedWithTheTermThatACandidatesReplyBrings(t *testing.T) {
-	n := New(Config{Self: 0, Incarnation: 1, State: NewState(false), Log: NewLog(Base{})})
+	n := New(Config{Node: 1, Founders: founders, Incarnation: 1, State: NewState(false), Log: NewLog(Base{})})
 	n.role = Follower
-	m := Message{Header: Header{Kind: Hello, From: 1, Status: Status{Role: Candidate, Term: 5, Vouches: None}}}
+	m := Message{Header: Header{Kind: Hello, From: 1, Status: Status{Node: 2, Role: Candidate, Term: 5, Vouches: None}}}
 	n.Step(m)
 	saved := n.Update().State
 	m.Kind = Vote

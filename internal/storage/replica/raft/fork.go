@@ -24,9 +24,6 @@ type Leap struct {
 	To    uint64 `json:"t,omitzero"`
 }
 
-// IsOverride reports whether the leap begins an era.
-func (l Leap) IsOverride() bool { return Era(l.From) < Era(l.To) }
-
 // Leaps holds those that a replica remembers in order, and then zeros.
 type Leaps [maxLeaps]Leap
 
@@ -44,9 +41,6 @@ func (l *Leaps) add(leap Leap) {
 	}
 	l[count] = leap
 }
-
-// latest returns the last leap, or zero if there is none.
-func (l *Leaps) latest() Leap { return l[max(l.count(), 1)-1] }
 
 // Sides returns the entries before and after each leap.
 func (l *Leaps) Sides() (sides []Position) {
@@ -66,28 +60,25 @@ func (l *Leaps) through(index uint64) (kept Leaps) {
 	return kept
 }
 
-// leapFrom returns a term far after the given one. Half of each era is left to elections.
-func (n *Node) leapFrom(term uint64) uint64 {
-	if term%overrideStep > overrideStep/2 {
+// leap returns a term far after the given one. Half of each era is left to elections.
+func leap(term, random uint64) uint64 {
+	if term%eraTerms > eraTerms/2 {
 		return term + 1
 	}
-	const spread = 0x9E3779B97F4A7C15 // carries every bit of the random incarnation into the highest
-	return term + minLeap + (n.incarnation+term)*spread>>(64-leapBits)
+	const spread = 0x9E3779B97F4A7C15 // carries every bit into the highest
+	return term + minLeap + (random+term)*spread>>(64-leapBits)
 }
 
 // noteLeaps remembers those among the entries that are about to be committed, through index.
 func (n *Node) noteLeaps(index uint64) {
 	for _, first := range n.log.termsAfter(n.commit) {
 		if from := n.log.At(first.Index - 1).Term; first.Index <= index && first.Term-from >= minLeap {
-			leap := Leap{Index: first.Index, From: from, To: first.Term}
-			if n.state.Leaps.add(leap); leap.IsOverride() {
-				n.state.EraBegan = leap.To
-			}
+			n.state.Leaps.add(Leap{Index: first.Index, From: from, To: first.Term})
 		}
 	}
 }
 
-// isForeign reports whether a position that a peer has committed is from another history, and no override parts the two.
+// isForeign reports whether a position that a peer has committed contradicts what this replica has, in the same era.
 func (n *Node) isForeign(p Position) bool {
 	own := n.log.At(n.commit)
 	if Era(p.Term) != Era(own.Term) || p.IsAdopted() || own.IsAdopted() {

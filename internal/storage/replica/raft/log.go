@@ -5,13 +5,13 @@ import (
 	"slices"
 )
 
-// A Log is the outline of a replica's log: its terms and fences, without any data.
+// A Log is the outline of a replica's log: its terms and rosters, without any data.
 type Log struct {
 	base Base
 	last Position
-	// terms holds the first position of each term after base, and fences every Fence and Lift there.
-	terms  []Position
-	fences []FenceEntry
+	// terms holds the first position of each term after base, and rosters every Roster there.
+	terms   []Position
+	rosters []Roster
 }
 
 // NewLog returns a log that holds nothing after base.
@@ -21,17 +21,17 @@ func NewLog(base Base) Log { return Log{base: base, last: base.Position} }
 func (l *Log) Last() Position { return l.last }
 
 // Add puts e at its index, and drops any entries that were there or later.
-// The index must lie after the base, and at most one past the end.
+// The index must lie after the base, and at most one past the end. A roster must be well formed.
 func (l *Log) Add(e Entry) {
 	if e.Index <= l.last.Index {
 		l.terms = slices.DeleteFunc(l.terms, func(p Position) bool { return p.Index >= e.Index })
-		l.fences = slices.DeleteFunc(l.fences, func(f FenceEntry) bool { return f.Index >= e.Index })
+		l.rosters = slices.DeleteFunc(l.rosters, func(r Roster) bool { return r.Index >= e.Index })
 	}
 	if len(l.terms) == 0 || l.terms[len(l.terms)-1].Term != e.Term {
 		l.terms = append(l.terms, e.Position)
 	}
-	if e.Kind == Fence || e.Kind == Lift {
-		l.fences = append(l.fences, FenceEntry{Index: e.Index, Replica: e.Replica, Lifts: e.Kind == Lift})
+	if r, _ := e.Roster(); r.Index > 0 {
+		l.rosters = append(l.rosters, r)
 	}
 	l.last = e.Position
 }
@@ -58,17 +58,17 @@ func (l *Log) Holds(p Position) bool {
 	return p.Index >= l.base.Index && p.Index <= l.last.Index && l.At(p.Index) == p
 }
 
-// lastFence returns the last Fence or Lift up to index. Its Index is 0 if there is none.
-func (l *Log) lastFence(index uint64) FenceEntry {
-	for _, f := range slices.Backward(l.fences) {
-		if f.Index <= index {
-			return f
+// rosterAt returns the last roster up to index.
+func (l *Log) rosterAt(index uint64) Roster {
+	for _, r := range slices.Backward(l.rosters) {
+		if r.Index <= index {
+			return r
 		}
 	}
-	return l.base.LastFence
+	return l.base.Roster
 }
 
-func (l *Log) baseAt(index uint64) Base { return Base{l.At(index), l.lastFence(index)} }
+func (l *Log) baseAt(index uint64) Base { return Base{l.At(index), l.rosterAt(index)} }
 
 // trim moves the base forward to index.
 func (l *Log) trim(index uint64) {
@@ -79,5 +79,5 @@ func (l *Log) trim(index uint64) {
 	}
 	later := slices.DeleteFunc(l.terms, func(p Position) bool { return p.Index <= index+1 })
 	l.base, l.terms = base, slices.Concat(terms, later)
-	l.fences = slices.DeleteFunc(l.fences, func(f FenceEntry) bool { return f.Index <= index })
+	l.rosters = slices.DeleteFunc(l.rosters, func(r Roster) bool { return r.Index <= index })
 }

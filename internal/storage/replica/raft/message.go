@@ -2,7 +2,7 @@ package raft
 
 import "fmt"
 
-// Size is the number of replicas. They are numbered from 0.
+// Size is the number of seats. They are numbered from 0, and a replica is known to its peers by its seat.
 const Size = 3
 
 // None stands for no replica.
@@ -26,10 +26,12 @@ const (
 	Noop EntryKind = iota
 	// Command carries data for the store.
 	Command
-	// Fence takes Entry.Replica out of every quorum.
+	// Fence takes Entry.Replica out of the roster. Version 5 writes Seats for that.
 	Fence
-	// Lift ends the fence on Entry.Replica.
+	// Lift puts it back.
 	Lift
+	// Seats carries a Roster.
+	Seats
 )
 
 // An Entry is one step of the log.
@@ -37,14 +39,22 @@ type Entry struct {
 	Position
 	Kind    EntryKind
 	Replica int    // for Fence and Lift
-	Data    []byte // for Command
+	Data    []byte // for Command and Seats
+}
+
+// Command returns what the entry has for the store, which may be nothing.
+func (e Entry) Command() []byte {
+	if e.Kind != Command {
+		return nil
+	}
+	return e.Data
 }
 
 // A Base stands for the entries that were trimmed from a log. All of them are committed.
 type Base struct {
 	Position
-	// LastFence is the last Fence or Lift among them.
-	LastFence FenceEntry
+	// Roster is the last among them.
+	Roster Roster `json:"LastFence"`
 }
 
 // A Role is the part that a replica plays.
@@ -69,26 +79,32 @@ func (r Role) String() string {
 
 // A Status is what a replica says about itself, in every message.
 type Status struct {
-	Role Role
+	Node    NodeID
+	History History
+	Role    Role
 	// Incarnation is different at every start.
 	Incarnation uint64
 	Term        uint64
 	// Last is the end of its log, and Commit the last entry that it knows to be committed.
 	Last, Commit Position
-	// Vouches names a replica whose fence is committed and has no Lift in this log, or is None.
+	// Roster is the last one through Commit, and LastRoster through Last. Version 4 sends neither.
+	Roster, LastRoster Roster
+	// Vouches is the seat that is out, if the sender has recovered and its last roster is a committed pair. Or it is None.
 	Vouches int
 	// Stored is how far its store is, if that is within its log, and Ahead if it is beyond. Otherwise each is 0.
 	Stored, Ahead uint64
-	// Forced says that it is recovering by an override.
-	Forced bool
-	// Knows is that of its Config. Lost, Joined, Override, Version and EraBegan are those of its State.
+	// Refills says that its store must be copied from a peer's.
+	Refills bool
+	// Frozen says that it takes part in a reseed.
+	Frozen bool
+	// Knows is that of its Config. The rest are those of its State.
 	Knows    uint64
 	Lost     bool
 	Joined   [Size]uint64
-	Override Override
 	Version  uint64
+	Override OldOverride
 	EraBegan uint64
-	// Leaps are those of its committed log. A peer needs them only after an override, or with a Base. Version 3 sends none.
+	// Leaps are those of its committed log. A peer needs them only with a Base.
 	Leaps Leaps
 }
 
@@ -121,6 +137,8 @@ type Header struct {
 	Status
 	// OK is set in a reply that grants a vote, or accepts or brings entries.
 	OK bool
+	// Guest is set in the reply to a node that does not occupy its seat. Its request has had no effect.
+	Guest bool
 	// Prev is the position that Entries follow. In a reply to Append it is where the logs are known to match.
 	Prev Position
 	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base.

@@ -10,13 +10,21 @@ type State struct {
 	Lost bool
 	// Joined holds the term of each replica's last recovery, as far as this one knows.
 	// A replica whose peers know of a later term than its own disk does has an old disk.
-	Joined   [Size]uint64
-	Override Override
+	Joined [Size]uint64
 	// Version is one that all three replicas know, or 0.
-	Version uint64 `json:",omitempty"`
-	Leaps   Leaps  `json:",omitzero"`
-	// EraBegan is the term to which the last committed override has leapt, or 0. It outlasts that Leap.
-	// A replica that recovers learns it with the override, so it may be of a later era than the log.
+	Version uint64  `json:",omitempty"`
+	Leaps   Leaps   `json:",omitzero"`
+	History History `json:",omitzero"`
+	// Former is the history that the store may still name, and how far it was when the log left that.
+	Former *Ancestor `json:",omitzero"`
+	// Frozen is the history that the reseed in which the replica takes part would begin, or 0.
+	Frozen HistoryID `json:",omitzero"`
+	// Seeds says that only this store can begin the history, and that the log has yet to.
+	Seeds bool `json:",omitzero"`
+	// Salvages says that the store has yet to give up its damaged samples for that.
+	Salvages bool `json:",omitzero"`
+	// Override and EraBegan are only passed on, to peers of version 4.
+	Override OldOverride
 	EraBegan uint64 `json:",omitzero"`
 }
 
@@ -25,7 +33,11 @@ func NewState(lost bool) State { return State{Vote: None, Lost: lost} }
 
 // Config describes a replica as it starts.
 type Config struct {
+	// Self is the seat that the Node has, or is to have.
 	Self int
+	Node NodeID
+	// Founders are the nodes of a roster that names none.
+	Founders [Size]NodeID
 	// Incarnation is a random number other than 0.
 	Incarnation uint64
 	// Knows is the newest version that its release knows.
@@ -36,10 +48,6 @@ type Config struct {
 	Commit uint64
 	// Stored and Mended are the first values for those methods.
 	Stored, Mended uint64
-	// StoreEra is the latest Era that the store is known to have reached.
-	StoreEra uint64
-	// StoreTerms are those in which the store's eras began, as far as is known.
-	StoreTerms EraTerms
 }
 
 // An Update is what must be durable before anything else happens: first Entries, then State.
@@ -60,6 +68,8 @@ type Update struct {
 // A Node is one replica's state machine. It is not safe for concurrent use.
 type Node struct {
 	self        int
+	id          NodeID
+	founders    [Size]NodeID
 	incarnation uint64
 	knows       uint64
 	state       State
@@ -74,31 +84,39 @@ type Node struct {
 	stored uint64
 	// needed is the index that the store must reach before the log can go on.
 	needed uint64
-	// copied is the base of the peer's log that made it so.
-	copied Position
 	// mended is the last entry of which a mend has brought the store anything.
-	// inherited is how far either had taken the store at the start, or when the current era began.
-	mended    uint64
-	inherited uint64
-	// storeEra and storeTerms are those of the Config.
-	storeEra   uint64
-	storeTerms EraTerms
-	conflict   Conflict
-	unsaved    Update
+	mended uint64
+	// confirmed is the last index that two voters know to be committed.
+	confirmed uint64
+	// newest is the last roster that is known to be committed, also if the log lacks it.
+	newest Roster
+	// learners holds those that are preferred for each seat. goal is the commit that the next to join must have.
+	learners [Size]learner
+	goal     uint64
+	// mapIsOlder says that the map does not know this disk's history.
+	mapIsOlder bool
+	// thawsRecovered says that the replica had recovered when it froze.
+	thawsRecovered bool
+	mayUpgrade     bool
+	outcome        Outcome
+	unsaved        Update
 	// noRoom says that the log could not take the first entry of a term.
 	noRoom bool
 }
 
 // A peer is what a Node knows of another replica.
 type peer struct {
+	// node occupies the seat.
+	node NodeID
+	// history is that of its latest message. If that is not this replica's, it is a stranger, and counts as unreachable.
+	history    HistoryID
+	isStranger bool
 	// status is from its latest message. It is only a hint, since a request may be long delayed.
 	status Status
 	// reachable is true from a message of the peer's until a call to it fails.
 	reachable bool
 	// answered is true from a reply of the peer's until a call to it fails, or it is fenced.
 	answered bool
-	// doubts says that an override has given it up, and that its last reply shows that it does not believe so.
-	doubts bool
 	// greeted is the incarnation for which this replica has already left a term.
 	greeted uint64
 	// hello, vote and takeOver are requests that the peer is owed.
@@ -116,11 +134,15 @@ type peer struct {
 // New returns a Node in the role Recovering.
 func New(cfg Config) *Node {
 	n := &Node{
-		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
+		self: cfg.Self, id: cfg.Node, founders: cfg.Founders, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
-		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended),
-		storeEra: cfg.StoreEra, storeTerms: cfg.StoreTerms,
+		stored: cfg.Stored, mended: cfg.Mended,
 	}
+	// A roster is appended only once the one before it is committed.
+	if last := n.lastRoster(); last.Index > n.commit {
+		n.commit = max(n.commit, n.log.rosterAt(last.Index-1).Index)
+	}
+	n.reseat()
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
@@ -141,16 +163,26 @@ func (n *Node) Update() Update {
 // Status returns what the replica would now tell a peer.
 func (n *Node) Status() Status {
 	status := Status{
-		Role: n.role, Incarnation: n.incarnation, Term: n.state.Term, Last: n.log.last, Commit: n.log.At(n.commit),
-		Vouches: n.vouches(), Lost: n.state.Lost, Joined: n.state.Joined, Override: n.state.Override,
-		Knows: n.knows, Version: n.state.Version, Ahead: n.ahead(), Forced: n.role == Recovering && n.recovery.forced,
-		Leaps: n.state.Leaps.through(n.commit), EraBegan: n.state.EraBegan,
+		Node: n.id, History: n.state.History, Role: n.role, Incarnation: n.incarnation, Term: n.state.Term,
+		Last: n.log.last, Commit: n.log.At(n.commit), Roster: n.Roster(), LastRoster: n.lastRoster(), Vouches: n.vouches(),
+		Refills: n.Needed() > 0, Frozen: n.state.Frozen != 0, Lost: n.state.Lost, Joined: n.state.Joined,
+		Knows: n.knows, Version: n.state.Version, Leaps: n.state.Leaps.through(n.commit),
+		Override: n.state.Override, EraBegan: n.state.EraBegan,
 	}
 	if n.stored <= n.log.last.Index {
 		status.Stored = n.stored
 	}
+	if reach := max(n.stored, n.mended); reach > n.log.last.Index {
+		status.Ahead = reach
+	}
 	return status
 }
+
+// State returns what the next Update will save.
+func (n *Node) State() State { return n.state }
+
+// Confirmed returns the last index that two voters know to be committed. No writer may be told of a later one.
+func (n *Node) Confirmed() uint64 { return n.confirmed }
 
 // Base returns the index after which the log begins.
 func (n *Node) Base() uint64 { return n.log.base.Index }
@@ -199,11 +231,21 @@ func (n *Node) Request(to int) (Message, bool) {
 
 // Answer takes a peer's request, and returns the reply.
 func (n *Node) Answer(m Message) Message {
-	if !n.observe(m) {
-		return n.message(m.Kind)
-	}
-	n.welcome(m)
 	var reply Message
+	switch {
+	case !n.admits(m):
+	case m.From == n.self || m.Node != n.peers[m.From].node:
+		reply = n.answerGuest(m)
+	default:
+		reply = n.answerPeer(m)
+	}
+	reply.Kind, reply.From, reply.Status = m.Kind, n.self, n.Status()
+	return reply
+}
+
+func (n *Node) answerPeer(m Message) (reply Message) {
+	n.observe(m)
+	n.welcome(m)
 	switch m.Kind {
 	case PreVote:
 		reply.OK = n.answerPreVote(m)
@@ -212,26 +254,40 @@ func (n *Node) Answer(m Message) Message {
 	case Append:
 		reply.Prev, reply.OK = n.answerAppend(m)
 	case Fetch:
-		n.adoptStore() // first, or the reply would offer entries of a log that is gone
 		reply = n.answerFetch(m)
 	case TakeOver:
 		n.takeOver(m)
 	case Hello:
 	}
-	n.adoptStore()
+	n.reseat()
 	n.recover()
-	reply.Kind, reply.From, reply.Status = m.Kind, n.self, n.Status()
+	return reply
+}
+
+// answerGuest serves a node that does not occupy its seat: a learner, or one that has been retired.
+func (n *Node) answerGuest(m Message) (reply Message) {
+	if m.Kind == Fetch {
+		reply = n.answerFetch(m)
+	}
+	if l := &n.learners[m.From]; l.node == m.Node {
+		isNew := l.status.Incarnation != m.Incarnation
+		if l.status = m.Status; isNew && m.From == n.vouches() {
+			n.noteReturn()
+		}
+		n.tend()
+	}
+	reply.Guest = true
 	return reply
 }
 
 // Step takes the reply to a request that this Node made, and reports whether the call made progress.
 func (n *Node) Step(m Message) (progress bool) {
 	p := &n.peers[m.From]
-	p.doubts = m.Role == Recovering && n.isFromGivenUpDisk(m)
 	before := *p
-	if !n.observe(m) {
+	if !n.admits(m) || m.Node != p.node {
 		return false
 	}
+	n.observe(m)
 	p.hello, p.answered = false, true
 	if m.Role == Candidate {
 		n.answerVote(m) // saved with its term, or a slow disk would answer the request only after two syncs
@@ -247,14 +303,15 @@ func (n *Node) Step(m Message) (progress bool) {
 		p.takeOver = false
 	case Hello:
 	}
-	n.adoptStore()
-	n.recovery.replies[m.From], n.recovery.heard[m.From] = m.Status, true
+	n.recovery.replies[m.From], n.recovery.heard[m.From] = m.Status, !m.Guest && !m.Frozen
+	n.recovery.tried[m.From] = true
+	n.reseat()
 	n.plan()
 	n.recover()
 	if !before.answered && m.From == n.vouches() {
-		n.callFencer(m.From)
+		n.noteReturn()
 	}
-	n.liftFence()
+	n.tend()
 
 	if m.Kind == Append && p.matched && p.status.Commit != before.status.Commit {
 		return true
@@ -269,23 +326,39 @@ func (n *Node) Step(m Message) (progress bool) {
 // Unreachable says that a call to a peer has failed.
 func (n *Node) Unreachable(peer int) {
 	p := &n.peers[peer]
-	p.reachable, p.answered, p.doubts, p.hello, p.takeOver = false, false, false, false, false
-	n.recovery.heard[peer] = false
+	p.reachable, p.answered, p.hello, p.takeOver = false, false, false, false
+	n.recovery.heard[peer], n.recovery.tried[peer] = false, true
+	n.plan()
+	n.recover()
 }
 
 func (n *Node) message(kind Kind) Message {
 	return Message{Header: Header{Kind: kind, From: n.self, Status: n.Status()}}
 }
 
-// observe takes in the status that every message carries. It returns false if the message must have no effect.
-func (n *Node) observe(m Message) bool {
-	if !n.compareBranches(m) || !n.learnOverride(m) {
+// admits reports whether a message may have any effect, and learns from it who occupies the seats.
+func (n *Node) admits(m Message) bool {
+	if n.outcome != GoesOn {
+		return false
+	}
+	if !n.sharesHistory(m) {
+		if p := &n.peers[m.From]; p.isStranger {
+			p.reachable, p.answered, p.hello = false, false, false
+			n.recovery.heard[m.From], n.recovery.tried[m.From] = false, true
+		}
 		return false
 	}
 	if n.isForeign(m.Commit) {
-		n.conflict = Contradicted
+		n.outcome = Contradicted
 		return false
 	}
+	n.learnRoster(m.Roster)
+	n.reseat()
+	return true
+}
+
+// observe takes in the status that every message of a peer carries.
+func (n *Node) observe(m Message) {
 	if m.Term > n.state.Term {
 		n.enterTerm(m.Term)
 	}
@@ -295,6 +368,10 @@ func (n *Node) observe(m Message) bool {
 	if n.log.Holds(m.Commit) {
 		n.commitTo(m.Commit.Index)
 	}
+	// A learner's word would not do, since no reader asks it.
+	if m.Roster.Index <= n.commit && n.has(m.Roster, m.From, m.Node) && n.has(m.Roster, n.self, n.id) {
+		n.confirmed = max(n.confirmed, min(m.Commit.Index, n.commit))
+	}
 	n.learnJoined(m.Joined)
 
 	p := &n.peers[m.From]
@@ -303,17 +380,14 @@ func (n *Node) observe(m Message) bool {
 		p.next = max(p.next, m.Commit.Index+1) // an append whose reply came too late is not sent again
 	}
 	n.agreeOnVersion(m.Version)
+	n.vet()
 	// An old disk may be of another history, which only the third replica would contradict.
 	if m.Kind != Fetch && m.From != n.leader && !n.hasBadDisk(m.From, m.Status) {
 		p.wanted = m.Commit.Index
 	}
-	return true
 }
 
 func (n *Node) enterTerm(term uint64) {
-	if Era(term) > Era(n.state.Term) {
-		n.inherited, n.needed, n.copied = max(n.stored, n.mended), 0, Position{}
-	}
 	n.state.Term, n.state.Vote = term, None
 	n.follow(None)
 }
@@ -330,8 +404,8 @@ func (n *Node) commitTo(index uint64) {
 	if index <= n.commit {
 		return
 	}
-	// A replica must still vouch for a fence, and know of its lift, after a crash.
-	if n.log.lastFence(index).Index > n.commit {
+	// After a crash, a pair would otherwise wait for the replica that is out.
+	if n.log.rosterAt(index).Index > n.commit {
 		n.unsaved.SaveCommit = true
 	}
 	n.noteLeaps(index)
@@ -346,7 +420,6 @@ func (n *Node) reset(base Base) {
 
 // add puts an entry in the log, in place of any that were at its index or later.
 func (n *Node) add(e Entry) {
-	n.checkStore(e.Position)
 	if len(n.unsaved.Entries) == 0 {
 		n.unsaved.PrevTerm = n.log.At(e.Index - 1).Term
 	}

@@ -5,14 +5,16 @@ import "slices"
 // Raft trusts a disk to keep every vote and every entry that it acknowledged. A replica cannot tell an old
 // copy of its disk from the current one, so at every start it assumes that it may have lost some.
 //
-//  1. It greets its peers, and each moves to its next term. It greets them again until both are in the same one.
-//     The replica has never led or voted in that term, so no message from before the start can still
-//     complete an election or a commit.
-//  2. From those replies it takes the best log as its target. One peer that has recovered itself, and vouches for
-//     a fence, does for both.
-//  3. It fetches until its own log is as good as the target. Only then does it vote and acknowledge.
+//  1. It greets the members of the newest committed roster that anyone shows, and of the best log's last one.
+//     Each moves to its next term. It greets them again until they are in the same one. The replica has never led
+//     or voted in that term, so no message from before the start can still complete an election or a commit.
+//  2. It asks the map too, unless those are one roster of three, and both peers have recovered. Otherwise they
+//     may all be retired nodes on old disks, or its partner may not know of a reseed. Its history must be the map's,
+//     and some log must reach the map's mark.
+//  3. It takes the best of the members' logs as its target, and fetches until its own is as good.
+//     Only then does it vote and acknowledge.
 //
-// If this replica's disk is bad, then its peers' disks are good, by the one assumption that a shard makes.
+// If this replica's disk is bad, then the other members' disks are good, by the one assumption that a shard makes.
 // Each of its promises was made to one of them, so the steps above restore or void it. If its disk is good,
 // the steps do no harm, whatever the peers' disks are.
 
@@ -21,6 +23,11 @@ type recovery struct {
 	// replies holds each peer's latest reply, if heard. A request would not do, since it may be older than this start.
 	replies [Size]Status
 	heard   [Size]bool
+	// tried marks the peers that have answered or failed.
+	tried [Size]bool
+	// asked says that the map has answered since the start, and mark is from its last answer.
+	asked bool
+	mark  Position
 	// witnessed says that those who write were asked, and saved is the last entry of which they were told.
 	witnessed bool
 	saved     Position
@@ -28,16 +35,9 @@ type recovery struct {
 	planned bool
 	target  Position
 	term    uint64
-	// forced says that an operator accepts the loss of what only bad or absent disks held.
-	// absent is the peer that was given up then, or None.
-	forced bool
-	absent int
 	// undecided is the end of the log when recovery ended.
 	undecided Position
 }
-
-// force lets the replica recover from what is left after an override.
-func (r *recovery) force(absent int) { r.forced, r.absent, r.planned = true, absent, false }
 
 // An Obstacle is why a shard cannot go on without a peer or an operator.
 type Obstacle int
@@ -49,8 +49,12 @@ const (
 	PeerAway
 	// TwoLost means that two disks are lost, so that committed entries may be gone.
 	TwoLost
-	// FencerAway means that the fenced replica is back, and one of the two that must lift the fence is not.
-	FencerAway
+	// PartnerAway means that the replica which is out is back, and one of the pair that must add it is not.
+	PartnerAway
+	// MapAway means that the map has yet to answer.
+	MapAway
+	// MapOlder means that the map does not know this disk's history.
+	MapOlder
 )
 
 // welcome leaves the current term when a peer has restarted.
@@ -62,7 +66,7 @@ func (n *Node) welcome(m Message) {
 	p.greeted = m.Incarnation
 	wasLeader, next := n.role == Leader, n.state.Term+1
 	if n.role == Recovering {
-		next = n.leapFrom(n.state.Term)
+		next = leap(n.state.Term, n.incarnation)
 	}
 	n.enterTerm(next)
 	if wasLeader {
@@ -98,7 +102,7 @@ func (n *Node) Witnessed(saved Position) {
 // plan sets the target if the replies allow it. Every target that they ever allowed is good enough, so the
 // least is kept: the peers' logs grow meanwhile, and may drop entries that were never committed.
 func (n *Node) plan() {
-	if n.role != Recovering {
+	if n.role != Recovering || n.state.Frozen != 0 || n.IsSeeding() {
 		return
 	}
 	r := &n.recovery
@@ -119,43 +123,45 @@ func (n *Node) plan() {
 }
 
 // chooseSources returns the replies that together speak for every promise of this replica's, or why there are none.
-func (n *Node) chooseSources() ([]Status, Obstacle) {
+func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 	r := &n.recovery
-	var heard []Status
-	sound := 0
-	for _, peer := range Peers(n.self) {
-		reply := r.replies[peer]
-		if !r.heard[peer] || Era(reply.Term) < Era(n.log.At(n.commit).Term) { // that peer doubts this replica's era
-			continue
-		}
-		heard = append(heard, reply)
-		if n.hasBadDisk(peer, reply) {
-			continue
-		}
-		sound++
-		// Under a fence on the third replica, this peer took part in every decision.
-		// Under a fence on this replica, none of its promises has counted since.
-		// Older releases also vouch while they recover.
-		if reply.Vouches != None && reply.Role != Recovering {
+	committed, last := n.outlook()
+	if n.state.Version < NamesNodes {
+		if reply, ok := n.voucher(); ok {
 			return []Status{reply}, NoObstacle
 		}
+		committed, last = Roster{}, Roster{}
 	}
-	givenUp := len(heard) == 1 && r.forced && r.absent != None && !r.heard[r.absent]
-	switch all := n.extentWith(heard); {
-	case len(heard) < 2 && !givenUp:
-		return nil, PeerAway
-	case sound < 2 && n.state.Lost && !r.forced:
+	best, end, ahead := n.log.last, n.log.last.Index, n.Status().Ahead
+	hasBadPeer := false
+	for _, peer := range Peers(n.self) {
+		reply := r.replies[peer]
+		switch {
+		case peer == committed.Out() && peer == last.Out():
+			continue
+		case !r.heard[peer]:
+			return nil, PeerAway
+		case best.Less(reply.Last):
+			best = reply.Last
+		}
+		sources, hasBadPeer = append(sources, reply), hasBadPeer || n.hasBadDisk(peer, reply)
+		end, ahead = max(end, reply.Last.Index), max(ahead, reply.Ahead)
+	}
+	isCold := slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })
+	peers := Peers(n.self)
+	switch {
+	case hasBadPeer && n.state.Lost:
 		return nil, TwoLost
-	case all.forced && n.isOverriding() && all.ahead > all.commit:
-		return nil, NoObstacle // its replica is about to adopt that store
-	case all.ahead > all.last:
-		return nil, TwoLost // two logs had what that store has
-	case !r.witnessed && slices.ContainsFunc(heard, func(s Status) bool { return s.Role == Recovering }):
+	case ahead > end: // two logs had what that store has
+		return nil, TwoLost
+	case n.state.Version >= NamesNodes && !r.asked && (isCold || committed != last || committed.Out() != None):
+		return nil, MapAway
+	case isCold && (!r.witnessed || !r.tried[peers[0]] || !r.tried[peers[1]]): // those may yet show two bad disks
 		return nil, NoObstacle
-	case Era(r.saved.Term) >= Era(n.state.Term) && all.best.Less(r.saved):
+	case best.Less(r.mark), Era(r.saved.Term) >= Era(n.state.Term) && best.Less(r.saved):
 		return nil, TwoLost
 	default:
-		return heard, NoObstacle
+		return sources, NoObstacle
 	}
 }
 
@@ -165,21 +171,19 @@ func (n *Node) recover() {
 	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index {
 		return
 	}
-	if n.inherited > n.log.last.Index && Era(n.state.Term) > Era(n.log.last.Term) {
-		n.conflict = Overridden // the store has applied entries that the override has given up
-	}
-	if n.conflict != NoConflict {
+	if n.outcome != GoesOn {
 		return
 	}
 	n.role = Follower
 	n.state.Lost, n.state.Joined[n.self] = false, max(r.term, n.state.Joined[n.self])
 	r.undecided = n.log.last
-	if f := n.log.lastFence(n.log.last.Index); f.Index > 0 && !f.Lifts && f.Replica == n.self {
+	if f := n.lastRoster(); f.Out() == n.self {
 		r.undecided = n.log.At(max(f.Index, n.commit)) // it has helped to commit nothing after the fence
 	}
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
 	}
+	n.vet()
 }
 
 // Readable reports whether the commit index covers every entry that this replica has helped to commit.
@@ -191,7 +195,12 @@ func (n *Node) Readable() bool {
 
 // Obstacle says what keeps the replica from recovering, or the shard from committing.
 func (n *Node) Obstacle() Obstacle {
-	if n.role == Recovering && !n.recovery.planned {
+	switch {
+	case n.mapIsOlder && n.role == Recovering:
+		return MapOlder
+	case n.state.Frozen != 0, n.IsSeeding():
+		return NoObstacle
+	case n.role == Recovering && !n.recovery.planned:
 		_, obstacle := n.chooseSources()
 		return obstacle
 	}
@@ -203,7 +212,7 @@ func (n *Node) Obstacle() Obstacle {
 	for _, peer := range Peers(n.self) {
 		other := Third(n.self, peer)
 		if excluded != None && excluded != peer && !n.peers[peer].reachable && n.peers[other].reachable {
-			return FencerAway
+			return PartnerAway
 		}
 	}
 	return NoObstacle

@@ -17,17 +17,16 @@ type retraction struct {
 	// held is the last index that may be committed.
 	held uint64
 	// fence, if its Index is not 0, is in force. Its replica has committed nothing since, and is not asked.
-	fence FenceEntry
+	fence Roster
 }
 
 // Retract makes a leader drop the entries that no follower holds. It reports whether it has begun to.
 func (n *Node) Retract() bool {
 	r, fenced := retraction{held: n.commit}, None
-	if f := n.log.lastFence(n.commit); f.Index > 0 && !f.Lifts {
-		r.fence, fenced = f, f.Replica
+	if f := n.Roster(); f.Out() != None {
+		r.fence, fenced = f, f.Out()
 	}
-	// An override's fence must stay, and the log's last fence must not be on the leader itself.
-	if n.role != Leader || Era(n.log.At(n.commit).Term) < Era(n.state.Term) || fenced == n.self {
+	if n.role != Leader || fenced == n.self {
 		return false
 	}
 	for _, peer := range Peers(n.self) {
@@ -50,7 +49,7 @@ func (n *Node) Retract() bool {
 
 // mayHaveCommitted returns the last of this log's entries that a peer, whose log ends at last, can have committed.
 func (n *Node) mayHaveCommitted(peer int, last Position) uint64 {
-	if f := n.log.lastFence(n.log.last.Index); f.Index > 0 && !f.Lifts && f.Replica == peer {
+	if f := n.lastRoster(); f.Out() == peer {
 		return min(last.Index, f.Index-1)
 	}
 	return last.Index
@@ -64,7 +63,7 @@ func (n *Node) countRetraction(m Message) {
 		return
 	}
 	end := min(max(r.held, n.commit), n.log.last.Index)
-	if r.fence.Index > 0 && n.log.lastFence(end) != r.fence {
+	if r.fence.Index > 0 && n.log.rosterAt(end) != r.fence {
 		end = n.log.last.Index // the fence may have been lifted, so the peer that was not asked may hold more
 	}
 	n.lead(end)

@@ -17,6 +17,7 @@ type shard struct {
 	mayFork bool
 	// forgetful says that no writer remembers what it was told.
 	forgetful bool
+	row       Row
 
 	// committed is the one history, by index. confirmed is the last index of which a writer was told.
 	committed []Entry
@@ -27,9 +28,8 @@ type shard struct {
 type replica struct {
 	node *Node // nil while it is down
 	disk disk
-	// knows is its release's version, or 0 for the newest. discards counts the disks that overrides have cost it.
-	knows    uint64
-	discards int
+	// knows is its release's version, or 0 for the newest.
+	knows uint64
 	// full makes it refuse a leader's commands, and unreadable makes it send no entries.
 	full, unreadable bool
 	// halted says that it has met a contradiction, and is down for that.
@@ -57,6 +57,8 @@ type call struct {
 	message  Message
 	answered bool
 }
+
+var founders = [Size]NodeID{1, 2, 3}
 
 type brokenPromise string
 
@@ -89,14 +91,15 @@ func (s *shard) start(i int) {
 	}
 	s.incarnations++
 	r.node = New(Config{
-		Self: i, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index,
-		Stored: r.disk.stored, Knows: cmp.Or(r.knows, tellsAhead),
+		Self: i, Node: founders[i], Founders: founders, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index,
+		Stored: r.disk.stored, Knows: cmp.Or(r.knows, NamesNodes),
 	})
 	var saved Position
 	if !s.forgetful {
 		saved = s.committed[s.confirmed].Position
 	}
 	r.node.Witnessed(saved)
+	r.node.MayUpgrade()
 }
 
 // crash stops a replica. Its requests stay on their way, and their replies are lost.
@@ -120,15 +123,15 @@ func (s *shard) do(i int, change func(*Node)) {
 		return
 	}
 	change(r.node)
-	if r.halted = r.node.Conflict() == Contradicted; r.halted {
+	if roster := r.node.Roster(); !s.mayFork && r.node.role != Recovering && roster.isNamed() && roster.Index > s.row.Mark.Index {
+		s.row.Mark = roster
+	}
+	if q, ok := r.node.Question(false); ok {
+		r.node.Placed(q, s.row)
+	}
+	if r.halted = r.node.Outcome() == Contradicted; r.halted {
 		require(s.mayFork, "%s meets a contradiction", name(i))
 		s.crash(i, false)
-		return
-	}
-	if r.node.Conflict() == Overridden {
-		r.discards++
-		s.wipe(i)
-		s.start(i)
 		return
 	}
 	update, d := r.node.Update(), &r.disk

@@ -49,7 +49,7 @@ type Config struct {
 	// HasLost reports whether the shard has ever given up data, which a store that was set aside may still hold.
 	HasLost func() bool
 	// OnCopied is called with a complete copy, before that becomes the store.
-	OnCopied func(source int, dir string)
+	OnCopied func(dir string) error
 	// OnReplaced is called with the result of datadir.Store.Replace.
 	OnReplaced func(error)
 }
@@ -162,7 +162,9 @@ func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
 	if err != nil {
 		return err
 	}
-	r.cfg.OnCopied(source, r.copy.dir)
+	if err := r.cfg.OnCopied(r.copy.dir); err != nil {
+		return err
+	}
 	err = r.replaceStore(r.copy.dir)
 	r.DropCopy()
 	if err == nil {

@@ -51,8 +51,6 @@ type Comparer struct {
 	StoreAt func(ctx context.Context, index uint64) *store.Store
 	// CheckReady fails unless the replica is current, and knows of no damage.
 	CheckReady func() error
-	// IsEnabled reports whether the peers know TallyCall.
-	IsEnabled func() bool
 	// CountLosses returns how often the store has given up damaged samples.
 	CountLosses func() uint64
 
@@ -103,7 +101,7 @@ func (c *Comparer) Run(ctx context.Context) {
 	pass := datadir.ReadNote[comparison](c.Store.Dir, compareNote)
 	dice := series.Mix(uint64(c.Store.Identity.Shard*raft.Size + c.Store.Identity.Replica))
 	for pause := Step + time.Duration(dice%uint64(MinRest)); timing.Sleep(ctx, pause); {
-		if pause = MinRest; !c.IsEnabled() || c.CheckReady() != nil {
+		if pause = MinRest; c.CheckReady() != nil {
 			continue
 		}
 		resumed := pass.Slice != nil

@@ -170,9 +170,12 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 		}
 		// Bad data in a committed entry is damage, which a peer makes up for.
 		// In a later one, it is a write that a crash cut short.
-		if h.Index > l.commit.Index && disk.Checksum(data[2*headerBytes:]) != h.checksum {
+		// The log cannot go on past a roster that it cannot read.
+		isNeeded := h.Index > l.commit.Index || h.Kind == raft.Seats
+		if isNeeded && disk.Checksum(data[2*headerBytes:]) != h.checksum {
 			return false, nil
 		}
+		h.Data = data[2*headerBytes:]
 		log.Add(h.Entry)
 		l.put(h.Entry, h.previous, s.place())
 		s.end += size

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -18,11 +17,12 @@ const (
 	// the disk. Version 1 of a replica's disk had no such log.
 	oldestVersion = 2
 	// NewestVersion is the newest that this release knows.
-	NewestVersion = 4
+	NewestVersion = 5
 	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the version,
 	// the commit position, the length of the state, the state in JSON, zeros, and a checksum.
-	slotBytes       = 1024
-	slotHeaderBytes = 4 + 8 + 8 + 4
+	// Version 4 has small slots. It finds a later version in a small one that comes first, and holds nothing else.
+	smallSlotBytes, slotBytes = 1024, 1536
+	slotHeaderBytes           = 4 + 8 + 8 + 4
 )
 
 // The reasons why a log cannot be opened. Damage to the state file is a disk.ErrCorrupt.
@@ -38,10 +38,8 @@ type state struct {
 	// Start is the place of the entry after Raft.Base.
 	Start place
 	Hold  Hold
-	// StoreEra is the raft.Era that the store is known to have reached.
+	// StoreEra is the raft.Era that the store had reached under an earlier release.
 	StoreEra uint64 `json:",omitzero"`
-	// Marked says that the store has been marked with each of its eras, which version 2 did not do.
-	Marked bool `json:",omitzero"`
 	// Stored is where the log could begin, if it did not keep entries for its peers.
 	Stored checkpoint `json:",omitzero"`
 }
@@ -74,18 +72,8 @@ func (l *Log) SetHold(h Hold) error {
 	return l.saveState(next, l.commit)
 }
 
-// StoreEra returns what was last given to SetStoreEra.
+// StoreEra returns the raft.Era that the store had reached under an earlier release.
 func (l *Log) StoreEra() uint64 { return l.state.StoreEra }
-
-// IsMarked reports whether this release has called SetStoreEra, since an older one last wrote to the log.
-func (l *Log) IsMarked() bool { return l.state.Marked }
-
-// SetStoreEra saves era.
-func (l *Log) SetStoreEra(era uint64) error {
-	next := l.state
-	next.StoreEra, next.Marked = era, true
-	return l.saveState(next, l.commit)
-}
 
 // Probe writes to the disk and syncs, and so returns only if the device takes writes.
 func (l *Log) Probe() error { return l.saveState(l.state, l.commit) }
@@ -110,30 +98,43 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 
 // writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
 func (l *Log) writeState() error {
-	slot := make([]byte, slotBytes-disk.ChecksumBytes, 2*slotBytes)
-	le.PutUint32(slot, uint32(max(oldestVersion, l.state.Raft.Version)))
-	le.PutUint64(slot[4:], l.commit.Term)
-	le.PutUint64(slot[12:], l.commit.Index)
-	le.PutUint32(slot[20:], uint32(len(l.encoded)))
-	copy(slot[slotHeaderBytes:], l.encoded)
-	slot = disk.Seal(slot)
-	_, err := l.stateFile.WriteAt(append(slot, slot...), 0)
+	version := max(oldestVersion, l.state.Raft.Version)
+	file, size := make([]byte, 0, smallSlotBytes+2*slotBytes), smallSlotBytes
+	if version >= raft.NamesNodes || len(l.encoded) > size-slotHeaderBytes-disk.ChecksumBytes {
+		file, size = appendSlot(file, size, NewestVersion, raft.Position{}, nil), slotBytes
+	}
+	file = appendSlot(file, size, version, l.commit, l.encoded)
+	_, err := l.stateFile.WriteAt(append(file, file[len(file)-size:]...), 0)
 	return disk.WriteError(err)
 }
 
+func appendSlot(dst []byte, size int, version uint64, commit raft.Position, encoded []byte) []byte {
+	slot := dst[len(dst):][:size-disk.ChecksumBytes]
+	le.PutUint32(slot, uint32(version))
+	le.PutUint64(slot[4:], commit.Term)
+	le.PutUint64(slot[12:], commit.Index)
+	le.PutUint32(slot[20:], uint32(len(encoded)))
+	copy(slot[slotHeaderBytes:], encoded)
+	return append(dst, disk.Seal(slot)...)
+}
+
 func (l *Log) readState(path string) error {
-	slots := make([]byte, 2*slotBytes)
-	n, err := l.stateFile.ReadAt(slots, 0)
-	if n < slotBytes {
+	file := make([]byte, smallSlotBytes+2*slotBytes)
+	n, err := l.stateFile.ReadAt(file, 0)
+	if n < smallSlotBytes {
 		return disk.ReadError(path, err)
 	}
-	for sealed := range slices.Chunk(slots, slotBytes) {
+	large := file[smallSlotBytes:]
+	for _, sealed := range [...][]byte{file[:smallSlotBytes], large[:smallSlotBytes], large[:slotBytes], large[slotBytes:]} {
 		slot, ok := disk.Unseal(sealed)
 		if !ok {
 			continue
 		}
 		if le.Uint32(slot) > NewestVersion {
 			return ErrNewerFormat
+		}
+		if le.Uint32(slot[20:]) == 0 {
+			continue
 		}
 		l.commit = raft.Position{Term: le.Uint64(slot[4:]), Index: le.Uint64(slot[12:])}
 		encoded := slot[slotHeaderBytes:]

@@ -23,14 +23,18 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer log.Close()
-	base := raft.Base{Position: raft.Position{Term: n, Index: n}, LastFence: raft.FenceEntry{Index: n}}
+	base := raft.Base{Position: raft.Position{Term: n, Index: n}, Roster: raft.Roster{
+		Term: n, Index: n, Seat: raft.None, Nodes: [...]raft.NodeID{math.MaxUint64, math.MaxUint64, math.MaxUint64},
+	}}
 	far := place{math.MaxUint32, math.MaxUint32}
 	largest := state{
-		Owner: opts.Owner, Start: far, Hold: Hold{series.MinTime, 1e17, n}, StoreEra: 200, Marked: true,
+		Owner: opts.Owner, Start: far, Hold: Hold{series.MinTime, 1e17, n}, StoreEra: 200,
 		Stored: checkpoint{base, far},
 		Raft: raft.State{
 			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},
-			Override: raft.Override{Term: n, Absent: raft.None}, Version: NewestVersion, EraBegan: n,
+			Override: raft.OldOverride{Term: n, Absent: raft.None}, Version: NewestVersion, EraBegan: n,
+			History: raft.History{ID: math.MaxUint64, LostAt: 10 * n}, Former: &raft.Ancestor{ID: math.MaxUint64, Through: n},
+			Frozen: math.MaxUint64, Seeds: true, Salvages: true,
 		},
 	}
 	for i := range largest.Raft.Leaps {

@@ -187,7 +187,7 @@ func rewrite(t *testing.T, fs vfs.FS, path string, change func(data []byte)) {
 }
 
 func TestAFlippedBitCostsAtMostOneEntry(t *testing.T) {
-	for path, size := range map[string]int{"/log/00000001.log": 3*2*headerBytes + 16, "/log/state": 2 * slotBytes} {
+	for path, size := range map[string]int{"/log/00000001.log": 3*2*headerBytes + 16, "/log/state": 2 * smallSlotBytes} {
 		damaged := 0
 		for offset := range size {
 			opts := smallLog(vfs.NewMem())

@@ -1,0 +1,199 @@
+// Package override is an operator's way out of a disaster. It reseeds each shard that cannot go on from the replicas
+// that answer, and gives up whatever only the others had. It runs on a query server.
+package override
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// The calls that a replica answers.
+const (
+	SurveyCall = "shard.survey" // nothing → Survey
+	FreezeCall = "shard.freeze" // the raft.HistoryID of a reseed → raft.Disk
+)
+
+const (
+	// Shards are taken maxShards at a time, and replicas that are gone must not take long.
+	maxShards   = 128
+	callTimeout = 3 * time.Second
+	// A shard that is about to change by itself is looked at again every settleEvery, for up to settleTimeout.
+	settleEvery, settleTimeout = 250 * time.Millisecond, 12 * time.Second
+	// attempts is how often a reseed is tried, since a replica that starts meanwhile voids it.
+	attempts = 3
+)
+
+// Config is what an override needs.
+type Config struct {
+	Topology *topology.Topology
+	Network  wire.Network
+	Placer   *placer.Placer
+	Log      *slog.Logger
+	Random   func() uint64
+}
+
+// A Verdict says whether a node was waiting, and has taken part in an override.
+type Verdict struct {
+	Node string `json:"node"`
+	wire.OverrideReply
+}
+
+// MapNode stands for the placers in a Verdict.
+const MapNode = "map"
+
+// Run overrides those of the shards that need it. If the map has no quorum, it first rebuilds that.
+func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
+	verdicts := make([][]Verdict, len(shards)+1)
+	rebuilt, err := cfg.Placer.Rebuild(ctx, func() []placer.Request { return cfg.gatherReports(ctx) })
+	if rebuilt != "" {
+		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
+	}
+	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
+	return slices.Concat(verdicts...), ctx.Err()
+}
+
+func each(shards []int, do func(i, shard int)) {
+	var running errgroup.Group
+	running.SetLimit(maxShards)
+	for i, shard := range shards {
+		running.Go(func() error { do(i, shard); return nil })
+	}
+	_ = running.Wait() // none fails
+}
+
+// gatherReports returns what the running replicas know that a rebuilt map may lack.
+func (cfg Config) gatherReports(ctx context.Context) []placer.Request {
+	reports := make([][]placer.Request, cfg.Topology.Shards)
+	each(cfg.Topology.AllShards(), func(_, shard int) {
+		for _, survey := range cfg.survey(ctx, shard).surveys {
+			if survey.Report != nil {
+				reports[shard] = append(reports[shard], placer.Request{Shard: shard, Report: survey.Report})
+			}
+		}
+	})
+	return slices.Concat(reports...)
+}
+
+// override takes one shard. mapFailure is why the map cannot record a reseed, if it cannot.
+func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []Verdict {
+	s := cfg.survey(ctx, shard)
+	for began := time.Now(); mapFailure == nil && s.isBusy() && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
+		s = cfg.survey(ctx, shard)
+	}
+	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
+		return refusals
+	}
+	var failure error
+	need := s.need()
+	if need != nothing {
+		failure = mapFailure
+		for attempt := 1; mapFailure == nil; attempt++ {
+			if failure = cfg.reseed(ctx, s, need == salvage); !errors.Is(failure, errVoided) || attempt == attempts {
+				break
+			}
+		}
+	}
+	var verdicts []Verdict
+	for seat, node := range s.nodes {
+		reply := wire.OverrideReply{Taken: need != nothing && failure == nil, Waiting: s.surveys[seat].Waiting}
+		switch {
+		case s.errs[seat] != nil:
+			reply = wire.OverrideReply{Waiting: fault.From(s.errs[seat]).Message}
+		case failure != nil:
+			reply.Waiting = failure.Error()
+		case need == nothing && s.awaited(seat) != nil:
+			reply.Waiting = s.awaited(seat).Name + " is running, and is not given up"
+		}
+		if reply.Waiting != "" {
+			verdicts = append(verdicts, Verdict{node.Name, reply})
+		}
+	}
+	return verdicts
+}
+
+// refusals names the replicas that run, but cannot take part. Nothing is given up beside one of those.
+// One that is converting a disk of format 1 has an override of its own.
+func (cfg Config) refusals(ctx context.Context, s *shardSurvey) (refusals []Verdict) {
+	for seat, node := range s.nodes {
+		if s.errs[seat] == nil || !s.isRunning(seat) {
+			continue
+		}
+		reply := wire.OverrideReply{Waiting: "it is running, but this server cannot reach it; mend that, or stop it"}
+		switch fault.ReasonOf(s.errs[seat]) {
+		case fault.Unserved, fault.Incompatible:
+			var err error
+			if reply, err = call[wire.OverrideReply](ctx, cfg, node, wire.OverrideUpgrade, struct{}{}); err != nil {
+				reply.Waiting = "it is still starting, or runs an older release; start it with this release, or stop it"
+			}
+		case fault.CertificateRefused:
+			reply.Waiting = "it is running, but its certificate or this server's is refused; renew that, or stop it"
+		}
+		refusals = append(refusals, Verdict{node.Name, reply})
+	}
+	return refusals
+}
+
+var errVoided = errors.New("a replica has started meanwhile; run the override again")
+
+// reseed freezes the replicas that have answered, and records the history that keeps the most of them.
+// They then hear of it from the map. If there is no record, they thaw by themselves.
+func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) error {
+	noted, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
+	if err != nil {
+		return err
+	}
+	history := raft.History{ID: raft.NewHistoryID(cfg.Random()), LostAt: time.Now().UnixMilli()}
+	var (
+		ids     [raft.Size]raft.NodeID
+		disks   [raft.Size]raft.Disk
+		freezes errgroup.Group
+	)
+	for seat, node := range s.nodes {
+		if ids[seat] = raft.NodeID(node.ID()); s.errs[seat] == nil {
+			freezes.Go(func() (err error) {
+				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, history.ID); err != nil {
+					return fmt.Errorf("%s has not taken the override: %w", node.Name, err)
+				}
+				return nil
+			})
+		}
+	}
+	if err := freezes.Wait(); err != nil {
+		return err
+	}
+	record := placer.Record{Revision: noted.Row.Revision}
+	for _, d := range disks {
+		if d.Node != 0 {
+			history.LostAt, record.Abandons = max(history.LostAt, d.History.LostAt+1), append(record.Abandons, d.History.ID)
+		}
+	}
+	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, salvages)
+	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
+	switch {
+	case err != nil:
+		return err
+	case !recorded.Row.IsCurrent(history.ID):
+		return errVoided
+	}
+	cfg.Log.Warn("an operator has overridden a shard", "shard", s.shard, "keeps_through", record.Reseed.After.Index)
+	return nil
+}
+
+func call[Reply any](ctx context.Context, cfg Config, node *topology.Node, method string, request any) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return wire.CallJSON[Reply](ctx, cfg.Network, node, method, request)
+}

@@ -1,0 +1,113 @@
+package override
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A Survey is how a replica stands.
+type Survey struct {
+	// Waiting says for what, if for anything. Obstacle is set if only a peer's return or an override can end that.
+	Waiting  string
+	Obstacle raft.Obstacle
+	History  raft.HistoryID
+	// Running marks the peers that it can call now.
+	Running [raft.Size]bool
+	// MayStandIn says that it is one of a pair, and so can reseed the shard by itself with no loss.
+	HasRecovered, MayStandIn bool
+	// IsUnmendable says that it has damage which its peers have not supplied.
+	IsUnmendable bool
+	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.
+	IsBusy, IsHalted bool
+	// Report is what it would tell the map, if it has recovered.
+	Report *placer.Report `json:",omitzero"`
+}
+
+// A shardSurvey holds the answer of each seat, or its error.
+type shardSurvey struct {
+	shard   int
+	nodes   [raft.Size]*topology.Node
+	surveys [raft.Size]Survey
+	errs    [raft.Size]error
+}
+
+func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
+	s := &shardSurvey{shard: shard, nodes: cfg.Topology.Replicas(shard)}
+	var calls sync.WaitGroup
+	for seat, node := range s.nodes {
+		calls.Go(func() { s.surveys[seat], s.errs[seat] = call[Survey](ctx, cfg, node, SurveyCall, struct{}{}) })
+	}
+	calls.Wait()
+	return s
+}
+
+// count returns how many of the replicas that have answered pass a test.
+func (s *shardSurvey) count(passes func(Survey) bool) (count int) {
+	for seat, survey := range s.surveys {
+		if s.errs[seat] == nil && passes(survey) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *shardSurvey) isBusy() bool {
+	return s.count(func(v Survey) bool { return v.IsBusy && !v.IsHalted }) > 0
+}
+
+// isRunning reports whether a replica answers this server or a peer.
+func (s *shardSurvey) isRunning(seat int) bool {
+	return wire.IsRunning(s.errs[seat]) || slices.ContainsFunc(s.surveys[:], func(v Survey) bool { return v.Running[seat] })
+}
+
+// awaited returns a peer that runs, if a replica waits because it cannot call that one.
+func (s *shardSurvey) awaited(seat int) *topology.Node {
+	v := s.surveys[seat]
+	for _, peer := range raft.Peers(seat) {
+		if (v.Obstacle == raft.PeerAway || v.Obstacle == raft.PartnerAway) && !v.Running[peer] && s.isRunning(peer) {
+			return s.nodes[peer]
+		}
+	}
+	return nil
+}
+
+// A need is what an override would have to do for a shard.
+type need int
+
+const (
+	nothing need = iota
+	// giveUp goes on without a replica or disks that are gone.
+	giveUp
+	// salvage goes on without the samples that no replica can read.
+	salvage
+)
+
+func (s *shardSurvey) need() need {
+	present := s.count(func(Survey) bool { return true })
+	recovered := s.count(func(v Survey) bool { return v.HasRecovered })
+	unmendable := s.count(func(v Survey) bool { return v.HasRecovered && v.IsUnmendable })
+	alike := s.count(func(v Survey) bool { return v.History == s.surveys[0].History })
+	waitsFor := func(obstacles ...raft.Obstacle) bool {
+		return s.count(func(v Survey) bool { return slices.Contains(obstacles, v.Obstacle) }) > 0
+	}
+	switch {
+	case present < 2, s.count(func(v Survey) bool { return v.IsHalted }) > 0:
+		return nothing
+	case alike == raft.Size && unmendable > 0 && unmendable == recovered:
+		return salvage
+	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:
+		return nothing
+	case present < raft.Size && waitsFor(raft.PeerAway, raft.PartnerAway):
+		return giveUp
+	case recovered < 2 && (waitsFor(raft.TwoLost, raft.MapOlder) || alike < present && waitsFor(raft.PeerAway)):
+		return giveUp
+	default:
+		return nothing
+	}
+}

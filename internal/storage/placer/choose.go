@@ -1,0 +1,108 @@
+package placer
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// maxPlacers can lose a rack of three, and then still outlast an old disk.
+const maxPlacers = 6
+
+// choose returns who should keep the map, in order, given who does and who can be used.
+//
+// No two share a machine. An even number is best: four serve with one away and one old disk, also after a power cut,
+// and five do no more. A cluster with only three machines for storage gets its fourth from a root on another, which has
+// no disk. If there is none, its placers become a pair while one is away, as a shard's voters do.
+func choose(t *topology.Topology, current []string, isUsable func(name string) bool) []string {
+	s := newSpread(t, current)
+	s.add(maxPlacers, func(n *topology.Node) bool { return n.Role == topology.Storage && isUsable(n.Name) })
+	switch len(s.chosen) {
+	case maxPlacers:
+	case 4, 5:
+		s.chosen = s.chosen[:4]
+	case 2, 3:
+		disks := s.chosen
+		isCurrent := func(n *topology.Node) bool { return slices.Contains(current, n.Name) }
+		s.add(len(disks)+1, func(n *topology.Node) bool { return n.Role == topology.Root && isUsable(n.Name) })
+		if len(s.chosen) > 2 { // those may as well go on counting the one that is away
+			s.add(4, func(n *topology.Node) bool {
+				return isCurrent(n) && (n.Role == topology.Storage || len(s.chosen) == len(disks))
+			})
+		}
+		if len(s.chosen) < 4 { // the disks alone must suffice after a power cut
+			s.chosen = disks
+		}
+	default:
+		return current
+	}
+	var names []string
+	for _, n := range t.Nodes {
+		if slices.ContainsFunc(s.chosen, n.Is) {
+			names = append(names, n.Name)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int {
+		return compareTrue(t.Node(a).Role == topology.Storage, t.Node(b).Role == topology.Storage)
+	})
+	return names
+}
+
+// A spread is a choice of nodes that fail apart.
+type spread struct {
+	t       *topology.Topology
+	current []string
+	// isLocal says that all storage is on one host. Its processes then stand for machines, and their seats for racks.
+	isLocal bool
+	chosen  []*topology.Node
+}
+
+func newSpread(t *topology.Topology, current []string) *spread {
+	host := t.Replicas(0)[0].Host()
+	isElsewhere := func(n *topology.Node) bool { return n.Role == topology.Storage && n.Host() != host }
+	return &spread{t: t, current: current, isLocal: !slices.ContainsFunc(t.Nodes, isElsewhere)}
+}
+
+func (s *spread) machine(n *topology.Node) string {
+	if s.isLocal {
+		return n.Name
+	}
+	return n.Host()
+}
+
+func rack(n *topology.Node) string { return cmp.Or(n.Rack, strconv.Itoa(n.Replica)) }
+
+// add chooses among the nodes that are eligible, until there are so many.
+// It spreads them over racks, takes no more than two of a shard if it can, and moves none needlessly.
+func (s *spread) add(total int, isEligible func(*topology.Node) bool) {
+	for len(s.chosen) < total {
+		machines, racks, shards := map[string]bool{}, map[string]int{}, map[int]int{}
+		for _, n := range s.chosen {
+			machines[s.machine(n)] = true
+			racks[rack(n)]++
+			shards[n.Shard]++
+		}
+		left := slices.DeleteFunc(slices.Clone(s.t.Nodes), func(n *topology.Node) bool { return machines[s.machine(n)] || !isEligible(n) })
+		if len(left) == 0 {
+			return
+		}
+		s.chosen = append(slices.Clip(s.chosen), slices.MinFunc(left, func(a, b *topology.Node) int {
+			return cmp.Or(cmp.Compare(racks[rack(a)], racks[rack(b)]), cmp.Compare(shards[a.Shard]/2, shards[b.Shard]/2),
+				compareTrue(slices.Contains(s.current, a.Name), slices.Contains(s.current, b.Name)))
+		}))
+	}
+}
+
+// compareTrue puts true first.
+func compareTrue(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,155 @@
+package placer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	// A node that has a request is pinged every pingEvery, and joined by the next only if it is silent,
+	// since rivals slow each other.
+	pingEvery = 500 * time.Millisecond
+	// requestTimeout bounds a request, however many nodes it asks.
+	requestTimeout = 30 * time.Second
+)
+
+// A Client asks the placers. Any goroutine may use it.
+type Client struct {
+	Topology *topology.Holder
+	Network  wire.Network
+	// OnMove, if set, is called when the placers have changed, so that the next start can be given them by Remember.
+	OnMove func(placers []string)
+
+	mu      sync.Mutex
+	placers []string
+	// standIn is the node that last answered, if that was not the first one asked, and since is when.
+	standIn string
+	since   time.Time
+	// local is this node's Placer, once that is open.
+	local *Placer
+}
+
+// Remember tells the client whom to ask first.
+func (c *Client) Remember(placers []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.placers = placers
+}
+
+// Placers returns those of the last reply.
+func (c *Client) Placers() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.placers
+}
+
+// localNamed returns this node's Placer, if that is open and has the name.
+func (c *Client) localNamed(name string) *Placer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.local == nil || c.local.cfg.Self.Name != name {
+		return nil
+	}
+	return c.local
+}
+
+func (c *Client) ask(ctx context.Context, name string, req Request) (Reply, error) {
+	if local := c.localNamed(name); local != nil {
+		return local.serve(req)
+	}
+	return call[Reply](ctx, c.Network, c.Topology, name, requestCall, req)
+}
+
+// order returns whom to ask. Any node can serve that has ever kept the map, or knows who has.
+// All clients prefer the same, so that they share its rounds.
+func (c *Client) order() (names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.Topology.Snapshot()
+	if c.standIn != "" && time.Since(c.since) < retryAfter {
+		names = append(names, c.standIn)
+	}
+	candidates := slices.Concat(c.placers, founders(t))
+	for _, root := range t.Tier(t.Height()) {
+		candidates = append(candidates, root.Name)
+	}
+	for _, name := range candidates {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Do makes a request. After an error it may have had its effect, or have it later.
+func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names := c.order()
+	first := names[0]
+	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
+	var failure error = fault.New(fault.Unavailable, "no placer answers")
+	for pending := 0; len(names) > 0 || pending > 0; {
+		if len(names) > 0 {
+			go c.watch(ctx, names[0], req, answers, silent)
+			names, pending = names[1:], pending+1
+		}
+		select {
+		case a := <-answers:
+			if pending--; a.err == nil {
+				c.learn(a.from, a.from != first, a.Placers)
+				return a.Reply, nil
+			}
+			if fault.ReasonOf(a.err) == fault.MapWaits {
+				failure = a.err
+			}
+		case <-silent:
+		case <-ctx.Done():
+			return Reply{}, failure
+		}
+	}
+	return Reply{}, failure
+}
+
+type answer struct {
+	Reply
+	from string
+	err  error
+}
+
+// watch asks one node, and tells once if that falls silent before it has answered.
+func (c *Client) watch(ctx context.Context, name string, req Request, answers chan<- answer, silent chan<- struct{}) {
+	pending, answered := context.WithCancel(ctx)
+	defer answered()
+	go func() {
+		for c.localNamed(name) == nil && timing.Sleep(pending, pingEvery) {
+			ctx, cancel := context.WithTimeout(pending, callTimeout)
+			_, err := call[struct{}](ctx, c.Network, c.Topology, name, pingCall, struct{}{})
+			if cancel(); err != nil && pending.Err() == nil {
+				silent <- struct{}{}
+				return
+			}
+		}
+	}()
+	reply, err := c.ask(ctx, name, req)
+	answers <- answer{reply, name, err}
+}
+
+func (c *Client) learn(served string, stoodIn bool, placers []string) {
+	c.mu.Lock()
+	hasMoved := !slices.Equal(placers, c.placers)
+	if c.placers = placers; stoodIn {
+		c.standIn, c.since = served, time.Now()
+	}
+	c.mu.Unlock()
+	if hasMoved && c.OnMove != nil {
+		c.OnMove(placers)
+	}
+}

@@ -1,0 +1,131 @@
+package placer
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// Dir is the folder of a data folder in which a node keeps its copy of the map. It has two files, which are written in
+// turn and in place, so that a crash spares one, and a full disk stops nothing. Each holds a length, that much JSON with
+// a checksum, and zeros.
+const Dir = "map"
+
+const (
+	fileVersion = 1
+	lengthBytes = 4
+	// minFileBytes holds the map of a small cluster. A file that gets too small doubles.
+	minFileBytes = 4 << 10
+)
+
+// A saved is what a file holds. The one with the higher Sequence is current.
+type saved struct {
+	Version  int
+	Cluster  string
+	Sequence uint64
+	State    register.State
+}
+
+// files are a node's two.
+type files struct {
+	fs   vfs.FS
+	dir  string
+	last saved
+	// failingSince is when the save that is under way began, or the first of those that have failed. Otherwise it is nil.
+	failingSince atomic.Pointer[time.Time]
+}
+
+// isFailing reports whether the disk has saved nothing for so long, although it should have.
+func (f *files) isFailing(after time.Duration) bool {
+	since := f.failingSince.Load()
+	return since != nil && time.Since(*since) > after
+}
+
+// load returns the later of the states that can be read, if any can.
+func (f *files) load() (_ register.State, found bool, _ error) {
+	for number := range uint64(2) {
+		s, ok := f.read(number)
+		switch {
+		case !ok:
+		case s.Version > fileVersion:
+			return register.State{}, false, fmt.Errorf("%s was written by a newer version of Sluice", f.dir)
+		case s.Cluster != f.last.Cluster:
+			return register.State{}, false, fmt.Errorf("%s belongs to the cluster %s", f.dir, s.Cluster)
+		case !found || s.Sequence > f.last.Sequence:
+			f.last, found = s, true
+		}
+	}
+	return f.last.State, found, nil
+}
+
+func (f *files) path(sequence uint64) string { return f.fs.PathJoin(f.dir, fmt.Sprint(sequence%2)) }
+
+func (f *files) read(number uint64) (s saved, ok bool) {
+	file, err := f.fs.Open(f.path(number))
+	if err != nil {
+		return s, false
+	}
+	data, err := io.ReadAll(file)
+	if errors.Join(err, file.Close()) != nil || len(data) < lengthBytes {
+		return s, false
+	}
+	length := min(uint64(binary.LittleEndian.Uint32(data)), uint64(len(data)-lengthBytes))
+	text, ok := disk.Unseal(data[lengthBytes:][:length])
+	return s, ok && json.Unmarshal(text, &s) == nil
+}
+
+// save makes a state durable. The first time, it writes both files, so that the second has its room.
+func (f *files) save(state register.State) error {
+	f.failingSince.CompareAndSwap(nil, new(time.Now()))
+	if f.last.Sequence == 0 {
+		if err := disk.MakeDir(f.fs, f.dir); err != nil {
+			return err
+		}
+		if err := f.write(state); err != nil {
+			return err
+		}
+	}
+	return f.write(state)
+}
+
+func (f *files) write(state register.State) error {
+	next := saved{fileVersion, f.last.Cluster, f.last.Sequence + 1, state}
+	text, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	text = disk.Seal(text)
+	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...)
+	path := f.path(next.Sequence)
+	info, err := f.fs.Stat(path)
+	isNew := errors.Is(err, os.ErrNotExist)
+	if isNew || err == nil && info.Size() < int64(len(data)) {
+		data = append(data, make([]byte, max(minFileBytes, 2*len(data))-len(data))...)
+	}
+	file, err := f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return disk.WriteError(err)
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err == nil && isNew {
+		err = disk.SyncDir(f.fs, f.dir)
+	}
+	if err != nil {
+		return disk.WriteError(err)
+	}
+	f.last = next
+	f.failingSince.Store(nil)
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package placer keeps the cluster's map: for each shard its current history, and the last roster that it has reported.
+// No read or write passes through it. A replica needs it only to start beside peers that are starting too or absent,
+// and for a reseed.
+//
+// The map is one value of package register, on up to six nodes that also do other work, the placers.
+// Every node runs a Placer, and can become one.
+package placer
+
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// mapVersion is that of the Map's encoding.
+const mapVersion = 1
+
+// A Map is what the placers keep.
+type Map struct {
+	Version int
+	// IsOpen says that no query server of release fd531f7c was running, so that shards may go on to version 5.
+	IsOpen bool        `json:",omitzero"`
+	Rows   map[int]Row `json:",omitempty"`
+}
+
+// A Row is a shard's.
+type Row struct {
+	raft.Row
+	// Revision rises whenever a reseed that is under way must not be recorded any more.
+	Revision uint64 `json:",omitzero"`
+}
+
+// A Request reads a shard's row, and may change it first. Repeating one is harmless.
+type Request struct {
+	Shard int
+	// Voids raises the row's revision.
+	Voids  bool    `json:",omitzero"`
+	Report *Report `json:",omitzero"`
+	Record *Record `json:",omitzero"`
+}
+
+// A Report tells of a committed roster, from a replica that has recovered.
+type Report struct {
+	History raft.History
+	Roster  raft.Roster
+}
+
+// A Record begins a history, if the row still has the revision.
+type Record struct {
+	Revision uint64
+	Reseed   raft.Reseed
+	// Parent is the seed's history, and Abandons lists any others that the disks which take part have.
+	Parent   raft.HistoryID
+	Abandons []raft.HistoryID `json:",omitempty"`
+}
+
+// A Reply answers a Request.
+type Reply struct {
+	Row     Row
+	IsOpen  bool
+	Placers []string
+}
+
+func (m *Map) apply(req Request) {
+	row := m.Rows[req.Shard]
+	switch {
+	case req.Record != nil && req.Record.Revision == row.Revision:
+		row.record(*req.Record)
+	case req.Report != nil:
+		row.report(*req.Report)
+	case req.Voids:
+		row.Revision++
+	default:
+		return
+	}
+	if m.Rows == nil {
+		m.Rows = map[int]Row{}
+	}
+	m.Rows[req.Shard] = row
+}
+
+func (r *Row) record(rec Record) {
+	current, through := r.Reseed.History.ID, rec.Reseed.Through
+	// What an earlier history shares with the current one, it shares with the next only if that continues the current.
+	if !r.IsCurrent(rec.Parent) {
+		through = 0
+	}
+	ancestors := []raft.Ancestor{{ID: rec.Parent, Through: rec.Reseed.Through}}
+	for _, a := range r.Ancestors {
+		ancestors = addAncestor(ancestors, a.ID, min(a.Through, through))
+	}
+	for _, id := range append(rec.Abandons, current) {
+		ancestors = addAncestor(ancestors, id, 0)
+	}
+	r.Row = raft.Row{Reseed: rec.Reseed, Ancestors: ancestors, Mark: rec.Reseed.Roster}
+	r.Revision++
+}
+
+func addAncestor(ancestors []raft.Ancestor, id raft.HistoryID, through uint64) []raft.Ancestor {
+	if slices.ContainsFunc(ancestors, func(a raft.Ancestor) bool { return a.ID == id }) {
+		return ancestors
+	}
+	return append(ancestors, raft.Ancestor{ID: id, Through: through})
+}
+
+// report raises the mark. A shard that runs in a history of which the map knows nothing shows that the map was
+// rebuilt, or put back to a copy, after that reseed.
+func (r *Row) report(rep Report) {
+	if !r.Mark.Position().Less(rep.Roster.Position()) {
+		return
+	}
+	_, isEarlier := r.Continues(rep.History.ID)
+	switch {
+	case r.IsCurrent(rep.History.ID):
+		r.Mark = rep.Roster
+	case !isEarlier:
+		r.record(Record{Parent: r.Reseed.History.ID, Reseed: raft.Reseed{History: rep.History}})
+		r.Mark = rep.Roster
+	}
+}

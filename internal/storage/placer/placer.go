@@ -1,0 +1,300 @@
+package placer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// The calls.
+const (
+	prepareCall = "map.prepare" // prepareRequest → register.Promise
+	acceptCall  = "map.accept"  // register.Value → nothing
+	pingCall    = "map.ping"    // nothing → nothing
+	nudgeCall   = "map.nudge"   // nothing → nothing, from a placer that wants to be sure
+	requestCall = "map.request" // Request → Reply
+)
+
+type prepareRequest struct{ Ballot, Have register.Ballot }
+
+// Config is what a Placer needs.
+type Config struct {
+	*Client
+	Self *topology.Node
+	Log  *slog.Logger
+	// IsUnused says that the node's disk is sound, and from before its cluster had a map.
+	// Any other disk without a map has lost it.
+	IsUnused bool
+
+	// A simulation sets these. By default they are the real disk and randomness.
+	FS     vfs.FS
+	Random func() uint64
+}
+
+// A Placer is one node's part in keeping the map. Most never keep it.
+type Placer struct {
+	*Client
+	cfg    Config
+	member *register.Member
+	files  *files // nil on a query server
+	// gathering is the batch for the next round, if any request waits.
+	gathering   *batch
+	gatheringMu sync.Mutex
+	// turn is held during a round. It is a channel, so that a wait for it can end.
+	turn     chan struct{}
+	proposer register.Proposer
+	tender   tender
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Open reads the node's copy of the map, if it has a disk, and starts answering.
+func Open(cfg Config) (*Placer, error) {
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	if cfg.Random == nil {
+		cfg.Random = rand.Uint64
+	}
+	p := &Placer{Client: cfg.Client, cfg: cfg, turn: make(chan struct{}, 1)}
+	if err := p.openMember(); err != nil {
+		return nil, err
+	}
+	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random}
+	p.tender = newTender(p)
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
+		return members{p}.prepareHere(req.Ballot, req.Have)
+	})
+	wire.HandleJSON(cfg.Network, acceptCall, func(_ *topology.Node, v register.Value) (struct{}, error) {
+		return struct{}{}, members{p}.acceptHere(v)
+	})
+	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) { return struct{}{}, nil })
+	wire.HandleJSON(cfg.Network, nudgeCall, func(*topology.Node, struct{}) (struct{}, error) {
+		flow.Signal(p.tender.wake)
+		return struct{}{}, nil
+	})
+	wire.HandleJSON(cfg.Network, requestCall, func(from *topology.Node, req Request) (Reply, error) {
+		p.tender.hear(from.Name)
+		return p.serve(req)
+	})
+	p.Client.mu.Lock()
+	p.local = p
+	p.Client.mu.Unlock()
+	p.workers.Go(p.tender.run)
+	return p, nil
+}
+
+func (p *Placer) openMember() error {
+	cfg := &p.cfg
+	name, incarnation := cfg.Self.Name, max(cfg.Random(), 1)
+	if cfg.Self.Role != topology.Storage {
+		p.member = register.NewMember(name, incarnation, register.State{}, nil)
+		return nil
+	}
+	p.files = &files{fs: cfg.FS, dir: cfg.FS.PathJoin(cfg.Self.DataDir, Dir), last: saved{Cluster: cfg.Topology.Snapshot().Cluster}}
+	state, found, err := p.files.load()
+	state.Lost = state.Lost || !found && !cfg.IsUnused
+	p.member = register.NewMember(name, incarnation, state, p.files.save)
+	return err
+}
+
+// founders are the placers of a cluster that has no map yet. Every release's topology file names them.
+func founders(t *topology.Topology) (names []string) {
+	for _, node := range t.Replicas(0) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// Close stops the placer. Call Leave first, so that the map can do without this node if another is absent too.
+func (p *Placer) Close() {
+	p.stop()
+	p.workers.Wait()
+}
+
+// members is the register's network.
+type members struct{ *Placer }
+
+func (m members) Prepare(ctx context.Context, name string, ballot, have register.Ballot) (register.Promise, error) {
+	if name == m.cfg.Self.Name {
+		return m.prepareHere(ballot, have)
+	}
+	return call[register.Promise](ctx, m.cfg.Network, m.cfg.Topology, name, prepareCall, prepareRequest{ballot, have})
+}
+
+func (m members) Accept(ctx context.Context, name string, v register.Value) error {
+	if name == m.cfg.Self.Name {
+		return m.acceptHere(v)
+	}
+	_, err := call[struct{}](ctx, m.cfg.Network, m.cfg.Topology, name, acceptCall, v)
+	return err
+}
+
+// prepareHere also fails a mere question while the disk does, so that the node is replaced like a silent one.
+func (m members) prepareHere(ballot, have register.Ballot) (register.Promise, error) {
+	if ballot == (register.Ballot{}) && m.files != nil && m.files.isFailing(moveAfter) {
+		return register.Promise{}, fault.New(fault.Unavailable, "its disk fails")
+	}
+	return m.member.Prepare(ballot, have)
+}
+
+func (m members) acceptHere(v register.Value) error {
+	if err := m.member.Accept(v); err != nil {
+		return fault.New(fault.Unavailable, "%v", err)
+	}
+	m.tender.noteMembers(v.Everyone())
+	return nil
+}
+
+func call[Reply any](
+	ctx context.Context, network wire.Network, t *topology.Holder, name, method string, request any,
+) (reply Reply, _ error) {
+	node := t.Snapshot().Node(name)
+	if node == nil {
+		return reply, fault.New(fault.Unavailable, "%s is not in the topology", name)
+	}
+	return wire.CallJSON[Reply](ctx, network, node, method, request)
+}
+
+// A batch is the requests that share a round. Thousands of replicas ask at once when a cluster starts.
+type batch struct {
+	requests []Request
+	done     chan struct{}
+	outcome  outcome
+	err      error
+}
+
+// An outcome is the map as a round has left it.
+type outcome struct {
+	Map
+	placers []string
+}
+
+func (p *Placer) serve(req Request) (Reply, error) {
+	p.gatheringMu.Lock()
+	b, isFirst := p.gathering, p.gathering == nil
+	if isFirst {
+		b = &batch{done: make(chan struct{})}
+		p.gathering = b
+	}
+	b.requests = append(b.requests, req)
+	p.gatheringMu.Unlock()
+	if isFirst {
+		p.run(b)
+	}
+	if <-b.done; b.err != nil {
+		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
+	}
+	return Reply{Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}, nil
+}
+
+// run takes a batch through a round, with all the requests that have joined it when its turn comes.
+func (p *Placer) run(b *batch) {
+	defer close(b.done)
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	p.gatheringMu.Lock()
+	p.gathering = nil
+	p.gatheringMu.Unlock()
+	b.outcome, b.err = p.changeInTurn(p.ctx, register.Change{}, func(m *Map) {
+		for _, req := range b.requests {
+			m.apply(req)
+		}
+	})
+}
+
+// attempts is how often a change is tried while other rounds overtake it.
+const attempts = 6
+
+// change takes edit, which may be nil, through a round.
+func (p *Placer) change(ctx context.Context, c register.Change, edit func(*Map)) (outcome, error) {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return outcome{}, ctx.Err()
+	}
+	return p.changeInTurn(ctx, c, edit)
+}
+
+func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*Map)) (o outcome, _ error) {
+	c.Data = func(current []byte) ([]byte, error) {
+		if o.Map = (Map{Version: mapVersion}); len(current) > 0 {
+			if err := json.Unmarshal(current, &o.Map); err != nil {
+				return nil, err
+			}
+		}
+		if o.Version > mapVersion {
+			return nil, errors.New("the map was written by a newer version of Sluice")
+		}
+		if edit != nil {
+			edit(&o.Map)
+		}
+		return json.Marshal(o.Map)
+	}
+	for attempt := 0; ; attempt++ {
+		accepted, isSure := p.member.Accepted()
+		if c.Consult = nil; !isSure { // its members may all be retired, or on old disks
+			c.Consult = p.order()
+		}
+		p.proposer.Hint(accepted)
+		began := time.Now()
+		v, err := p.proposer.Run(ctx, c)
+		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
+			return o, err
+		}
+		// The first failure usually only shows the latest ballot. After that, a rival needs time for all of its round.
+		pause := time.Duration(p.cfg.Random() % uint64(time.Since(began)*(1<<attempt-1)*3+1))
+		if !timing.Sleep(ctx, min(pause, 2*time.Second)) {
+			return o, ctx.Err()
+		}
+	}
+}
+
+// Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
+// They keep the latest map that any of them or this node has, with the reports. The others must be gone.
+func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
+	_, err := p.Do(ctx, Request{})
+	if err == nil {
+		return "", nil
+	}
+	ask := p.order()
+	_, err = p.change(ctx, register.Change{Ask: ask}, nil)
+	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
+	if !lacksQuorum {
+		return "", err
+	}
+	for _, name := range lack.Absent {
+		if _, err := p.tender.peek(ctx, name, noValue); wire.IsRunning(err) && err != nil {
+			return "", fmt.Errorf("the map waits for %s, which is running: %w", name, err)
+		}
+	}
+	requests := reports()
+	o, err := p.change(ctx, register.Change{Ask: ask, Force: true}, func(m *Map) {
+		for _, req := range requests {
+			m.apply(req)
+		}
+	})
+	if err != nil {
+		return "", fmt.Errorf("rebuilding the map: %w", err)
+	}
+	p.Remember(o.placers)
+	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
+	return lack.Error(), nil
+}

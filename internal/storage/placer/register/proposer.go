@@ -1,0 +1,258 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// stepTimeout bounds each of a round's three steps.
+	stepTimeout = 10 * time.Second
+	// askTimeout bounds the wait for a node that a Change names, if a quorum can do without it.
+	askTimeout = 2 * time.Second
+	// Once it has a quorum, a step waits grace for the other members, so that they become sure again.
+	// If the quorum rests on disks it waits coldGrace, since a member that is sure would show two bad ones.
+	grace, coldGrace = 20 * time.Millisecond, time.Second
+)
+
+// A Network reaches the members by name.
+type Network interface {
+	Prepare(ctx context.Context, member string, ballot, have Ballot) (Promise, error)
+	Accept(ctx context.Context, member string, v Value) error
+}
+
+// A QuorumError says that too few members have answered, or are believed.
+type QuorumError struct{ Absent []string }
+
+func (e *QuorumError) Error() string {
+	if len(e.Absent) == 0 {
+		return "too many of the map's disks are empty"
+	}
+	return "the map waits for " + strings.Join(e.Absent, " or ")
+}
+
+// A Proposer runs rounds, one at a time. It need not be a member.
+type Proposer struct {
+	Network Network
+	// Founders are the members of a register that nobody has written.
+	Founders []string
+	Random   func() uint64
+
+	// highest is the highest ballot number that it has seen.
+	highest uint64
+	// cached is the latest value that it has seen, and chosen the ballot of the last that it has written.
+	cached Value
+	chosen Ballot
+}
+
+// A Change is what a round is to do.
+type Change struct {
+	// Data returns the next data. It may be called for a round that fails.
+	Data func(current []byte) ([]byte, error)
+	// Members, if not nil, are to keep the register, if From still do. That takes two rounds.
+	From, Members []string
+	// Ask names more nodes to ask and to wait for, such as one that wants to be sure.
+	// Consult names those that may know of later members. They are waited for like any member.
+	Ask, Consult []string
+	// Force goes on with the members that answer, whatever they lack, and makes those with a disk the only ones.
+	// The others must never form a quorum again.
+	Force bool
+}
+
+// forceStep puts a forced round beyond any that absent members can have seen.
+const forceStep = 1 << 32
+
+// Run makes one attempt, and returns the value that it has written.
+// After an error the change may yet take effect, but not behind a later round.
+func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
+	p.highest++
+	if c.Force {
+		p.highest += forceStep
+	}
+	r := &round{Proposer: p, change: c, ballot: Ballot{p.highest, p.Random()}, have: p.cached}
+	first, err := r.prepare(ctx, nil)
+	if err != nil {
+		return Value{}, err
+	}
+	promises, err := r.prepare(ctx, first)
+	if err != nil {
+		return Value{}, err
+	}
+	next, err := r.next(promises)
+	if err == nil {
+		err = r.accept(ctx, next)
+	}
+	if err != nil {
+		return Value{}, err
+	}
+	p.cached, p.chosen = next, next.Ballot
+	return next, nil
+}
+
+// A round is one attempt.
+type round struct {
+	*Proposer
+	change Change
+	ballot Ballot
+	// have is the value that the members need not send.
+	have Value
+}
+
+type answer struct {
+	member string
+	Promise
+	err error
+}
+
+// latest returns the latest value that the round has seen. One that this proposer has seen earlier counts too:
+// a quorum is judged by it as by any other, and so shows every later one that may have been chosen.
+func (r *round) latest() Value {
+	v := r.cached
+	if len(v.Members) == 0 {
+		v.Members = r.Founders
+	}
+	return v
+}
+
+// prepare gathers promises. With earlier ones, it asks only those incarnations, and keeps those that still hold theirs.
+func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[string]Promise, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	answers, isPending, promises := make(chan answer), map[string]bool{}, map[string]Promise{}
+	awaited := union(r.change.Ask, r.change.Members)
+	for began := time.Now(); ctx.Err() == nil; {
+		for _, name := range union(r.latest().Everyone(), awaited, r.change.Consult) {
+			_, wasAsked := isPending[name]
+			if _, hasPromised := earlier[name]; !wasAsked && (earlier == nil || hasPromised) {
+				isPending[name] = true
+				go r.ask(ctx, name, answers)
+			}
+		}
+		if !slices.Contains(slices.Collect(maps.Values(isPending)), true) {
+			break
+		}
+		patience := r.patience(promises, began, slices.ContainsFunc(awaited, func(name string) bool { return isPending[name] }))
+		select {
+		case a := <-answers:
+			isPending[a.member] = false
+			if err := r.note(a); err != nil {
+				return nil, err
+			}
+			if a.err == nil && (earlier == nil || a.Incarnation == earlier[a.member].Incarnation) {
+				promises[a.member] = a.Promise
+			}
+		case <-patience:
+			cancel()
+		case <-ctx.Done():
+		}
+	}
+	if !r.change.Force && !isReadable(r.latest(), promises, false) {
+		return nil, &QuorumError{slices.DeleteFunc(r.latest().Everyone(), func(name string) bool { _, ok := promises[name]; return ok })}
+	}
+	return promises, nil
+}
+
+func (r *round) ask(ctx context.Context, member string, answers chan<- answer) {
+	promise, err := r.Network.Prepare(ctx, member, r.ballot, r.have.Ballot)
+	select {
+	case answers <- answer{member, promise, err}:
+	case <-ctx.Done():
+	}
+}
+
+// patience returns when to stop waiting for more promises, or nil if these do not suffice.
+func (r *round) patience(promises map[string]Promise, began time.Time, awaitsOne bool) <-chan time.Time {
+	switch {
+	case r.change.Force, awaitsOne && isReadable(r.latest(), promises, false):
+		return time.After(max(grace, askTimeout-time.Since(began)))
+	case isReadable(r.latest(), promises, true):
+		return time.After(grace)
+	case isReadable(r.latest(), promises, false):
+		return time.After(max(grace, coldGrace-time.Since(began)))
+	default:
+		return nil
+	}
+}
+
+// note learns from an answer, and fails if the round has been overtaken.
+func (r *round) note(a answer) error {
+	if a.err != nil {
+		return nil //nolint:nilerr // that member is absent
+	}
+	r.highest = max(r.highest, a.Promised.Number)
+	if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {
+		r.cached = a.Accepted
+	}
+	if a.Promised != r.ballot {
+		return ErrOvertaken
+	}
+	return nil
+}
+
+// next returns the value to write.
+func (r *round) next(promises map[string]Promise) (next Value, err error) {
+	latest := r.latest()
+	next = Value{Ballot: r.ballot, Members: latest.Members, Former: latest.Former, Data: latest.Data}
+	switch c := r.change; {
+	case c.Force:
+		next.Members, next.Former = slices.DeleteFunc(latest.Everyone(), func(name string) bool {
+			p, ok := promises[name]
+			return !ok || p.Memory == Volatile
+		}), nil
+		if len(next.Members) == 0 {
+			return Value{}, &QuorumError{latest.Everyone()}
+		}
+	case latest.Former != nil && latest.Ballot == r.chosen: // no round can do without the new members any more
+		next.Former = nil
+	case latest.Former == nil && c.Members != nil && slices.Equal(c.From, latest.Members):
+		next.Members, next.Former = c.Members, latest.Members
+	}
+	next.Incarnations = map[string]uint64{}
+	for _, name := range union(next.Everyone(), latest.Everyone()) { // those that leave should hear of it
+		if p, ok := promises[name]; ok {
+			next.Incarnations[name] = p.Incarnation
+		} else if incarnation, ok := latest.Incarnations[name]; ok {
+			next.Incarnations[name] = incarnation
+		}
+	}
+	if r.change.Data != nil {
+		next.Data, err = r.change.Data(latest.Data)
+	}
+	return next, err
+}
+
+// accept returns nil once a value is chosen. The members that have yet to answer then still get it.
+func (r *round) accept(ctx context.Context, v Value) error {
+	answers := make(chan answer, len(v.Incarnations))
+	for _, member := range slices.Sorted(maps.Keys(v.Incarnations)) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
+			defer cancel()
+			answers <- answer{member: member, err: r.Network.Accept(ctx, member, v)}
+		}()
+	}
+	accepted, failures := map[string]bool{}, error(nil)
+	for range v.Incarnations {
+		select {
+		case a := <-answers:
+			accepted[a.member], failures = a.err == nil, errors.Join(failures, a.err)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if hasMajority(v, func(name string) bool { return accepted[name] }) {
+			return nil
+		}
+	}
+	return errors.Join(ErrOvertaken, failures)
+}
+
+// Hint gives the proposer a value that a member has accepted, so that it knows whom to ask.
+func (p *Proposer) Hint(v Value) {
+	if v.Ballot.Compare(p.cached.Ballot) > 0 {
+		p.cached, p.highest = v, max(p.highest, v.Ballot.Number)
+	}
+}

@@ -1,0 +1,112 @@
+// Package register keeps one small value on a few nodes, and changes it atomically. It is Paxos for a single
+// register, as in CASPaxos, for members that may forget.
+//
+// A member that has just started cannot tell an old copy of its disk from the current one, and one without a disk has
+// forgotten everything. So each value names the incarnations that were there when it was written, and a member is
+// sure only as long as it is that incarnation. Of the members that are not sure and have a disk, all but one are
+// believed: the register assumes one bad disk at a time. A disk is bad until its member has accepted a value again.
+//
+// A round takes promises from a majority, of which enough are believed to meet every majority. It asks for them twice,
+// so that at one moment all of them were held. Without that, a promise could be counted after it had been
+// forgotten, and a lower ballot had passed. journal/a-map-that-outlasts-old-disks.md has the argument.
+package register
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+)
+
+// A Ballot names a round. The random Nonce keeps two rounds from sharing one.
+type Ballot struct{ Number, Nonce uint64 }
+
+// Compare orders ballots.
+func (b Ballot) Compare(other Ballot) int {
+	return cmp.Or(cmp.Compare(b.Number, other.Number), cmp.Compare(b.Nonce, other.Nonce))
+}
+
+// A Value is what a round has written. The zero value is that of a register which nobody has written.
+type Value struct {
+	Ballot Ballot
+	// Members keep the register. While they change, every round also needs a quorum of the Former ones.
+	Members []string `json:",omitempty"`
+	Former  []string `json:",omitempty"`
+	// Incarnations holds the last that each member is known to have had.
+	Incarnations map[string]uint64 `json:",omitempty"`
+	Data         json.RawMessage   `json:",omitempty"`
+}
+
+// groups returns the sets of which a round needs a quorum each.
+func (v Value) groups() [][]string {
+	if len(v.Former) == 0 {
+		return [][]string{v.Members}
+	}
+	return [][]string{v.Members, v.Former}
+}
+
+// Everyone returns the Members and the Former ones.
+func (v Value) Everyone() []string { return union(v.Members, v.Former) }
+
+func union(sets ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
+}
+
+// A Memory says what a member may remember from before its start.
+type Memory int
+
+const (
+	// Kept is a disk that holds a register, if perhaps an old copy.
+	Kept Memory = iota
+	// Lost is a disk that is known to be bad.
+	Lost
+	// Volatile is a member without a disk.
+	Volatile
+)
+
+// A Promise is a member's answer to Prepare.
+type Promise struct {
+	Incarnation uint64
+	Memory      Memory
+	// Promised is the highest ballot that it has seen. It has promised only if that is the one that was asked for.
+	Promised Ballot
+	// Accepted lacks its Data if the asker has said that it has this value, or a later one.
+	Accepted Value
+	// IsSure says that this value names the member's incarnation.
+	IsSure bool
+}
+
+func majority(members int) int { return members/2 + 1 }
+
+// hasMajority reports whether each group has a majority among the names that pass.
+func hasMajority(v Value, passes func(name string) bool) bool {
+	return !slices.ContainsFunc(v.groups(), func(group []string) bool {
+		others := slices.DeleteFunc(slices.Clone(group), passes)
+		return len(group)-len(others) < majority(len(group))
+	})
+}
+
+// isReadable reports whether the promises show every value that may have been chosen since the latest among them.
+// With sureOnly it believes no disk.
+func isReadable(latest Value, promises map[string]Promise, sureOnly bool) bool {
+	for _, group := range latest.groups() {
+		var sure, unsure, lost int
+		for _, name := range group {
+			switch p, ok := promises[name]; {
+			case !ok:
+			case p.Incarnation == latest.Incarnations[name]:
+				sure++
+			case p.Memory == Kept && !sureOnly:
+				unsure++
+			case p.Memory == Lost:
+				lost++
+			}
+		}
+		if unsure > 0 && lost == 0 {
+			unsure-- // the bad disk may be among them
+		}
+		if sure+unsure+majority(len(group)) <= len(group) {
+			return false
+		}
+	}
+	return hasMajority(latest, func(name string) bool { _, ok := promises[name]; return ok })
+}

@@ -1,0 +1,267 @@
+package placer
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+const (
+	// tendEvery is how often the placers call each other. Other nodes have no timer.
+	tendEvery   = time.Second
+	callTimeout = time.Second
+	// A placer is replaced once it has been silent for moveAfter. Of only three it is left out after pairAfter,
+	// about when its shards do that, since until then no other can restart.
+	moveAfter, pairAfter = 10 * time.Second, time.Second
+	settleEvery          = 10 * time.Millisecond
+	leaveTimeout         = 4 * time.Second
+	// retryAfter is how long a node that is no placer, and has not answered, is passed over.
+	retryAfter = 5 * time.Second
+)
+
+// noValue, as the ballot that an asker has, keeps every value out of the answer.
+var noValue = register.Ballot{Number: math.MaxUint64}
+
+// A tender watches the other placers while its node is one. The first that answers makes all of them sure, and chooses them.
+type tender struct {
+	*Placer
+	wake chan struct{}
+
+	mu sync.Mutex
+	// silent holds since when nodes have not answered, and when they were last called.
+	silent map[string]silence
+	// placers are the last that this node has accepted.
+	placers []string
+	// isSettled says that the node has been found to be no placer, or has accepted a value since its start.
+	isSettled bool
+	// isOpen is the map's, once this node has seen that.
+	isOpen bool
+}
+
+type silence struct{ since, called time.Time }
+
+func newTender(p *Placer) tender {
+	return tender{Placer: p, wake: make(chan struct{}, 1), silent: map[string]silence{}}
+}
+
+// hear says that a node runs.
+func (t *tender) hear(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, wasSilent := t.silent[name]; wasSilent {
+		delete(t.silent, name)
+		flow.Signal(t.wake)
+	}
+}
+
+func (t *tender) noteMembers(placers []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isSettled = true
+	if !slices.Equal(placers, t.placers) {
+		t.placers = placers
+		flow.Signal(t.wake)
+	}
+}
+
+func (t *tender) run() {
+	for {
+		var next <-chan time.Time
+		if t.tend(t.ctx, false) {
+			next = time.After(tendEvery)
+		}
+		select {
+		case <-next:
+		case <-t.wake:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+// Settle waits until the node counts for the map, if it is a placer, so that the next may be stopped.
+func (p *Placer) Settle(ctx context.Context) {
+	for !p.IsSettled() && timing.Sleep(ctx, settleEvery) {
+	}
+}
+
+// IsSettled reports whether the node is no placer, or one that is sure.
+func (p *Placer) IsSettled() bool {
+	p.tender.mu.Lock()
+	defer p.tender.mu.Unlock()
+	return p.tender.isSettled
+}
+
+// Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.
+func (p *Placer) Leave() {
+	ctx, cancel := context.WithTimeout(p.ctx, leaveTimeout)
+	defer cancel()
+	p.tender.tend(ctx, true)
+}
+
+// tend makes one round of calls and changes, and reports whether the node is a placer.
+func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
+	self := t.cfg.Self.Name
+	v, _ := t.member.Accepted()
+	if len(v.Members) == 0 {
+		v.Members = t.proposer.Founders
+	}
+	var promises map[string]register.Promise
+	if slices.Contains(v.Everyone(), self) {
+		promises = t.call(ctx, v.Everyone(), v.Ballot)
+	}
+	var unsure []string
+	for _, name := range slices.Sorted(maps.Keys(promises)) {
+		if !promises[name].IsSure {
+			unsure = append(unsure, name)
+		}
+		if later := promises[name].Accepted; later.Ballot.Compare(v.Ballot) > 0 && later.Members != nil {
+			v = later
+		}
+	}
+	if !slices.Contains(v.Everyone(), self) {
+		t.noteMembers(v.Everyone())
+		return false
+	}
+	// Rivals slow each other, so only the first placer that answers runs rounds. It is the one that clients ask.
+	first := slices.IndexFunc(v.Members, func(name string) bool { _, ok := promises[name]; return ok })
+	switch {
+	case first >= 0 && v.Members[first] != self && !isLeaving:
+		if slices.Contains(unsure, self) {
+			t.nudge(ctx, v.Members[first])
+		}
+		return true
+	case len(unsure) > 0 || v.Former != nil:
+		o, err := t.change(ctx, register.Change{Ask: unsure}, nil)
+		if err != nil {
+			return true
+		}
+		v.Members = o.placers
+	}
+	t.move(ctx, v.Members, isLeaving)
+	t.open(ctx)
+	return true
+}
+
+// nudge has another placer tend at once.
+func (t *tender) nudge(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, _ = call[struct{}](ctx, t.Network, t.Topology, name, nudgeCall, struct{}{}) // it tends every second anyway
+}
+
+// call asks nodes how they stand, and returns the answers.
+func (t *tender) call(ctx context.Context, names []string, have register.Ballot) map[string]register.Promise {
+	promises := map[string]register.Promise{}
+	t.each(ctx, names, have, func(name string, began time.Time, p register.Promise, err error) {
+		s, wasSilent := t.silent[name]
+		switch {
+		case err == nil:
+			promises[name] = p
+			delete(t.silent, name)
+		case wasSilent:
+			t.silent[name] = silence{s.since, began}
+		default:
+			t.silent[name] = silence{began, began}
+		}
+	})
+	return promises
+}
+
+// each calls nodes at once, and passes on each answer under the lock.
+func (t *tender) each(ctx context.Context, names []string, have register.Ballot, answered func(string, time.Time, register.Promise, error)) {
+	var calls sync.WaitGroup
+	began := time.Now()
+	for _, name := range names {
+		calls.Go(func() {
+			p, err := t.peek(ctx, name, have)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			answered(name, began, p, err)
+		})
+	}
+	calls.Wait()
+}
+
+// peek asks a node how it stands, and changes nothing there.
+func (t *tender) peek(ctx context.Context, name string, have register.Ballot) (register.Promise, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return members{t.Placer}.Prepare(ctx, name, register.Ballot{}, have)
+}
+
+// move gives the map to the nodes that should keep it, once they have all answered.
+func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
+	patience := moveAfter
+	switch {
+	case len(current) != topology.Replicas:
+	case isLeaving:
+		patience = 0
+	default:
+		patience = pairAfter
+	}
+	chosen := choose(t.cfg.Topology.Snapshot(), current, func(name string) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		s, isSilent := t.silent[name]
+		if slices.Contains(current, name) {
+			return !isSilent || time.Since(s.since) < patience
+		}
+		return !isSilent || time.Since(s.called) > retryAfter
+	})
+	newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
+	if slices.Equal(chosen, current) {
+		return
+	}
+	if len(t.call(ctx, newcomers, noValue)) < len(newcomers) {
+		flow.Signal(t.wake)
+		return
+	}
+	_, err := t.change(ctx, register.Change{From: current, Members: chosen}, nil)
+	if err == nil {
+		_, err = t.change(ctx, register.Change{}, nil)
+	}
+	if err != nil {
+		t.cfg.Log.Info("the map will be moved again", "to", chosen, "error", err)
+		return
+	}
+	t.cfg.Log.Info("the map has moved", "placers", chosen)
+}
+
+// open lets the shards go on to version 5, once no query server of the release before is running.
+// Those do not ask who votes, so replicas refuse them from then on.
+func (t *tender) open(ctx context.Context) {
+	t.mu.Lock()
+	isOpen := t.isOpen
+	t.mu.Unlock()
+	if isOpen {
+		return
+	}
+	var servers []string
+	for _, n := range t.cfg.Topology.Snapshot().Nodes {
+		if n.Role != topology.Storage {
+			servers = append(servers, n.Name)
+		}
+	}
+	hasOld := false
+	t.each(ctx, servers, noValue, func(_ string, _ time.Time, _ register.Promise, err error) {
+		hasOld = hasOld || fault.ReasonOf(err) == fault.Unserved
+	})
+	if hasOld {
+		return
+	}
+	if _, err := t.change(ctx, register.Change{}, func(m *Map) { m.IsOpen = true }); err == nil {
+		t.mu.Lock()
+		t.isOpen = true
+		t.mu.Unlock()
+	}
+}

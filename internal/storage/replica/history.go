@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+)
+
+// The ends of a session whose history has changed.
+var (
+	errRestart = errors.New("a reseed has ended")
+	// After errGivenUp, the disk is set aside.
+	errGivenUp = errors.New("after an override, the shard has gone on without what this disk holds")
+)
+
+// The log and the store each name their history, since either may go back to a copy alone.
+var (
+	errOlderStore = errors.New("the store is of an earlier history than the log")
+	errOtherLog   = errors.New("the log is not of the store's history")
+)
+
+// matchHistories makes the log and the store name the same history, or fails if they are of different ones.
+func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
+	stored, isNamed, err := datadir.ReadHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir))
+	if err != nil {
+		return err
+	}
+	state, opened := &contents.State, s.store.Load()
+	own := cmp.Or(state.History.ID, raft.FoundingHistory(raft.Era(state.Override.Term)))
+	switch reach, former := max(opened.Applied(), opened.Mended()), state.Former; {
+	case reach == 0, own.Admits(stored, state.Version):
+	case own == 0 && state.Lost && contents.Log.Last().Index == 0:
+		own = stored
+	case former != nil && former.ID.Admits(stored, 0) && reach <= former.Through: // a crash has come between the two
+	case stored == 0 && state.History.LostAt == 0 && state.Override.Term == 0: // every later history has continued it
+	case !isNamed && state.History.ID == 0 && stored < own && stored >= raft.FoundingHistory(log.StoreEra()):
+		// An earlier release names an era in the store only once it has committed an entry in it.
+	case stored.IsFounding() && stored < own:
+		return errOlderStore
+	default:
+		return errOtherLog
+	}
+	state.History.ID, state.Former = own, nil
+	return s.nameStore(own)
+}
+
+func (s *session) nameStore(id raft.HistoryID) error {
+	return datadir.NameHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir), id)
+}
+
+// followLog gives the store the history that the log has just saved, before anything of it is applied.
+func (s *session) followLog() error {
+	state := s.node.State()
+	if state.Former == nil {
+		return nil
+	}
+	err := s.nameStore(state.History.ID)
+	if err == nil {
+		s.node.Stamped()
+	}
+	return err
+}
+
+// checkOutcome ends the session if the node's changes must not be saved.
+func (s *session) checkOutcome() {
+	switch s.node.Outcome() {
+	case raft.GoesOn, raft.Restart:
+	case raft.Contradicted:
+		s.end(errContradicted)
+	case raft.GivenUp:
+		s.frozenFor = s.node.State().Frozen
+		s.end(errGivenUp)
+	}
+}

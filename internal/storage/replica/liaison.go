@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// Placers keep the cluster's map.
+type Placers interface {
+	Do(ctx context.Context, req placer.Request) (placer.Reply, error)
+}
+
+const (
+	// A replica that waits asks the map every pollEvery, and one that is frozen every frozenPollEvery.
+	pollEvery, frozenPollEvery = 2 * time.Second, 200 * time.Millisecond
+	// freezeTimeout is how long a replica stays frozen for a reseed that is not recorded.
+	freezeTimeout = 10 * time.Second
+)
+
+// A liaison asks the map what the Raft node needs to know, and reports the shard's rosters. It belongs to the loop.
+type liaison struct {
+	loop    *loop
+	node    *raft.Node
+	placers Placers
+	shard   int
+	// wantsUpgrade reports whether to ask if the shard may go on to version 5.
+	wantsUpgrade func() bool
+	// stopBorrowing is called before the node hears of another history.
+	stopBorrowing func()
+
+	isAsking bool
+	// answered is when the last request ended, and failure why it has failed, if it has.
+	answered time.Time
+	failure  error
+	pause    time.Duration
+	// mark is the last roster that the map is known to have.
+	mark uint64
+	// thawAt is when a replica that is frozen gives its reseed up. After a start that is at once.
+	thawAt time.Time
+}
+
+// step sends the next request, if it is time.
+func (l *liaison) step() {
+	if l.isAsking {
+		return
+	}
+	status := l.node.Status()
+	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
+	req := placer.Request{Shard: l.shard, Voids: q.Voids}
+	if status.Role == raft.Leader && status.Roster.Term > 0 && status.Roster.Index > l.mark {
+		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
+	}
+	wait := l.pause
+	switch {
+	case req.Voids, req.Report != nil:
+	case status.Frozen:
+		wait = max(wait, frozenPollEvery)
+	case hasQuestion && l.node.MeetsStranger():
+		wait = max(wait, pollEvery/4)
+	case hasQuestion, l.wantsUpgrade():
+		wait = pollEvery
+	default:
+		return
+	}
+	if !l.loop.due(l.answered.Add(wait)) {
+		return
+	}
+	l.isAsking = true
+	l.loop.workers.Go(func() {
+		reply, err := l.placers.Do(l.loop.ctx, req)
+		l.loop.tell(func() { l.hear(q, req, reply, err) })
+	})
+}
+
+func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, err error) {
+	l.isAsking, l.answered, l.failure = false, l.loop.now, err
+	if err != nil {
+		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
+		return
+	}
+	l.pause = 0
+	if req.Report != nil {
+		l.mark = req.Report.Roster.Index
+	}
+	if reply.Row.IsCurrent(l.node.Status().History.ID) {
+		l.mark = max(l.mark, reply.Row.Mark.Index)
+	} else {
+		l.stopBorrowing()
+	}
+	if reply.IsOpen {
+		l.node.MayUpgrade()
+	}
+	l.node.Placed(q, reply.Row.Row)
+}
+
+// noteFreeze follows a freeze of the node.
+func (l *liaison) noteFreeze() { l.thawAt = l.loop.now.Add(freezeTimeout) }

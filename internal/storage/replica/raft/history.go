@@ -1,0 +1,181 @@
+package raft
+
+import "math"
+
+// A history is one line of a shard's committed entries. A reseed ends it, and begins the next from one replica.
+// Every message, log and store names its history. Replicas of different ones do not hear each other, and only the
+// cluster's map says which is current.
+
+// A HistoryID is compared only for equality. That of a reseed is random. A shard begins with 0.
+type HistoryID uint64
+
+const drawn HistoryID = 1 << 63
+
+// NewHistoryID makes an id of a random number.
+func NewHistoryID(random uint64) HistoryID { return HistoryID(random) | drawn }
+
+// IsFounding reports whether no reseed has begun the history. See version4.go for those other than 0.
+func (id HistoryID) IsFounding() bool { return id&drawn == 0 }
+
+// A History is what a replica knows of its own.
+type History struct {
+	ID HistoryID `json:",omitzero"`
+	// LostAt is when the shard last gave up what it may have saved, in milliseconds, or 0 if it never has.
+	LostAt int64 `json:",omitzero"`
+}
+
+// An Ancestor is an earlier history. The current one continues its entries through an index.
+type Ancestor struct {
+	ID      HistoryID
+	Through uint64
+}
+
+// Everything is the Through of a history that is continued whole.
+const Everything = math.MaxUint64
+
+// A Row is what the map records of a shard.
+type Row struct {
+	// Reseed began the current history. It is zero while the shard has its founding one.
+	Reseed Reseed `json:",omitzero"`
+	// Ancestors begins with the seed's history.
+	Ancestors []Ancestor `json:",omitempty"`
+	// Mark is the last committed roster that the shard has reported. No replica recovers with a log that ends before it.
+	Mark Roster `json:",omitzero"`
+}
+
+// IsCurrent reports whether the shard is in a history.
+func (r Row) IsCurrent(id HistoryID) bool {
+	return id == r.Reseed.History.ID || id.IsFounding() && r.Reseed.History.ID.IsFounding()
+}
+
+// Continues returns the index through which the current history continues an earlier one.
+// It knows no history that began after this copy of the map was made.
+func (r Row) Continues(id HistoryID) (through uint64, known bool) {
+	for _, a := range r.Ancestors {
+		if a.ID == id {
+			return a.Through, true
+		}
+	}
+	return 0, id.IsFounding()
+}
+
+// A Question is what a replica asks the map. The answer is the shard's Row.
+type Question struct {
+	// Voids says that no reseed which is under way may be recorded afterwards.
+	Voids bool
+	// thaws is the reseed for which the replica was frozen when it asked, if it gives that up.
+	thaws HistoryID
+}
+
+// Question returns what the replica has to ask now, if anything.
+// One that is frozen asks for the outcome, and with giveUp makes sure that there will be none.
+func (n *Node) Question(giveUp bool) (_ Question, ok bool) {
+	switch {
+	case n.state.Frozen != 0 && giveUp:
+		return Question{Voids: true, thaws: n.state.Frozen}, true
+	case n.state.Frozen != 0:
+		return Question{}, true
+	case n.role == Recovering && !n.recovery.asked:
+		return Question{Voids: true}, true
+	default:
+		return Question{}, n.MeetsStranger() || n.Obstacle() != NoObstacle
+	}
+}
+
+// Placed takes the map's answer to a Question. The caller asks one at a time.
+func (n *Node) Placed(q Question, row Row) {
+	through, known := row.Continues(n.state.History.ID)
+	n.mapIsOlder = false
+	switch isCurrent := row.IsCurrent(n.state.History.ID); {
+	case isCurrent && n.state.Frozen == 0:
+		n.state.History.LostAt = max(n.state.History.LostAt, row.Reseed.History.LostAt)
+		for seat := range n.peers {
+			n.peers[seat].isStranger = false // it is for them to ask
+		}
+		n.begin(row.Reseed)
+		n.learnRoster(row.Mark)
+		n.recovery.asked = n.recovery.asked || q.Voids
+		if mark := row.Mark.Position(); n.recovery.mark.Less(mark) {
+			n.recovery.mark = mark
+		}
+		n.reseat()
+		n.plan()
+		n.recover()
+	case isCurrent, !known:
+		n.mapIsOlder = !isCurrent
+		if q.thaws != 0 && q.thaws == n.state.Frozen {
+			n.thaw()
+		}
+	case n.reach() <= through || n.isSeedOf(row.Reseed):
+		n.join(row.Reseed)
+	case row.Reseed.Lossless && row.Ancestors[0].ID == n.state.History.ID: // the seed should have had all that it has
+		n.outcome = Contradicted
+	default:
+		n.outcome = GivenUp
+	}
+}
+
+// reach returns the last entry that this disk takes for committed.
+func (n *Node) reach() uint64 { return max(n.commit, n.stored, n.mended) }
+
+// isBlank reports whether the disk holds nothing of any history.
+func (n *Node) isBlank() bool {
+	return n.state.Lost && n.log.last.Index == 0 && n.reach() == 0 && n.state.Frozen == 0
+}
+
+// enter makes the disk one of another history. The caller then gives the store its name, and calls Stamped.
+func (n *Node) enter(h History) {
+	n.state.Former, n.state.History = &Ancestor{n.state.History.ID, n.reach()}, h
+	if !h.ID.IsFounding() {
+		n.state.Joined = [Size]uint64{} // nobody has recovered in it yet
+	}
+}
+
+// Stamped says that the store names the log's history.
+func (n *Node) Stamped() { n.state.Former = nil }
+
+// sharesHistory reports whether a message may have any effect. A blank disk takes the sender's history.
+func (n *Node) sharesHistory(m Message) bool {
+	own := &n.state.History
+	if n.isBlank() && own.ID.IsFounding() && own.ID < m.History.ID {
+		n.enter(m.History)
+		n.recovery.heard, n.recovery.planned = [Size]bool{}, false
+	}
+	shares := own.ID == m.History.ID || own.ID.IsFounding() && m.History.ID.IsFounding() && n.sharesFounding(m)
+	if p := &n.peers[m.From]; m.Node == p.node {
+		p.history, p.isStranger = m.History.ID, !shares
+	}
+	if shares {
+		own.LostAt = max(own.LostAt, m.History.LostAt)
+		n.learnOldOverride(m)
+	}
+	return shares
+}
+
+// MeetsStranger reports whether either peer IsStranger.
+func (n *Node) MeetsStranger() bool {
+	peers := Peers(n.self)
+	return n.peers[peers[0]].isStranger || n.peers[peers[1]].isStranger
+}
+
+// IsStranger reports whether a peer's last message was of another history.
+func (n *Node) IsStranger(peer int) bool { return n.peers[peer].isStranger }
+
+// An Outcome is why a Node must not be used any more.
+type Outcome int
+
+const (
+	// GoesOn is the usual case.
+	GoesOn Outcome = iota
+	// Restart means that the caller must save the Update, and then start the replica again.
+	Restart
+	// GivenUp means that the shard has gone on without entries that this disk holds. The caller must not save
+	// the Update. It may start the replica again with a blank disk.
+	GivenUp
+	// Contradicted means that two disks of one history have committed different entries. Each may lack what
+	// the other has saved. The caller must not save the Update.
+	Contradicted
+)
+
+// Outcome returns the first that the Node has met.
+func (n *Node) Outcome() Outcome { return n.outcome }

@@ -1,0 +1,246 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A shard that cannot commit goes on by a reseed:
+//
+//  1. Someone notes the revision of the shard's row in the map.
+//  2. The replicas that take part freeze, on disk. They no longer vote, take entries or answer reads.
+//  3. The map records the new history, if the revision is unchanged. A replica that thaws or starts raises it.
+//  4. Every replica that hears of the record joins the new history, or is given up.
+//
+// One of a committed pair holds every committed entry, and nothing is committed without it. So it can be the seed
+// all alone, beside a learner, and nothing is lost. In any other case an operator must accept a loss.
+
+// eraTerms separates the terms after a loss from any that an absent replica can have reached.
+const eraTerms = 1 << 32
+
+// Era returns how many times the shard had given up entries before a term.
+func Era(term uint64) uint64 { return term / eraTerms }
+
+// IsAdopted reports whether p is the end of a store that was ahead of every log when it became a seed.
+// Nobody knows that entry's term. It gets the last one before an era, which no leader reaches.
+func (p Position) IsAdopted() bool { return p.Term%eraTerms == eraTerms-1 }
+
+// A Reseed is the start of a history.
+type Reseed struct {
+	History History
+	// Seed is the replica whose entries the history takes over, through After.
+	Seed  NodeID
+	After Position
+	// Roster is the entry that follows. The record commits it.
+	Roster Roster
+	// Through is the last index that a disk from before may have taken for committed, and still be kept.
+	Through uint64
+	// Lossless says that the history has all that the one before had committed.
+	Lossless bool `json:",omitzero"`
+	// Salvages says that the seed's store gives up damaged samples. The others copy that store.
+	Salvages bool `json:",omitzero"`
+}
+
+// A Disk is what a frozen replica holds.
+type Disk struct {
+	Status
+	// Terms holds the base of its log, and then the first position of each term.
+	Terms []Position
+	// Store and Mended are as given to Stored and Mended. Saved is the last entry of which writers were told.
+	Store, Mended uint64
+	Saved         Position
+}
+
+// Freeze stops the replica for the reseed that would begin a history.
+func (n *Node) Freeze(id HistoryID) Disk {
+	n.thawsRecovered = n.role != Recovering || n.state.Frozen != 0 && n.thawsRecovered
+	n.state.Frozen, n.role, n.leader, n.recovery.planned = id, Recovering, None, false
+	terms := slices.Concat([]Position{n.log.base.Position}, n.log.terms)
+	return Disk{Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.saved}
+}
+
+// thaw follows a reseed that will never be recorded. A replica that had recovered has forgotten nothing since.
+// Were it to recover again, a seed would wait for the very partner that it has set out to do without.
+func (n *Node) thaw() {
+	if n.state.Frozen = 0; !n.thawsRecovered {
+		n.outcome = Restart
+		return
+	}
+	n.role = Follower
+	for _, peer := range Peers(n.self) {
+		n.Greet(peer)
+	}
+}
+
+// StandIn returns the seat whose learner could take the place of this replica's partner with no loss, or None.
+func (n *Node) StandIn() int {
+	seat := n.vouches()
+	if seat == None || !n.lastRoster().isNamed() { // the partner may still vouch for the pair, as version 4 does
+		return None
+	}
+	if s, heard := n.candidate(seat); !heard || s.Refills || s.Commit.Index < n.commit || n.Needed() > 0 {
+		return None
+	}
+	return seat
+}
+
+// FreezeAsSeed freezes a replica that has a StandIn, and returns the reseed that pairs the two.
+func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
+	seat := n.StandIn()
+	if seat == None {
+		return Reseed{}, false
+	}
+	learner, _ := n.candidate(seat)
+	last := n.log.last
+	roster := Roster{Term: leap(n.state.Term, uint64(id)), Index: last.Index + 1, Seat: n.partner(), Nodes: n.lastRoster().Nodes}
+	roster.Nodes[seat] = learner.Node
+	n.Freeze(id)
+	n.Greet(seat)
+	return Reseed{
+		History: History{id, n.state.History.LostAt}, Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
+	}, true
+}
+
+// IsCopied reports whether the learner of a seat has the frozen seed's log, so that the history begins on two disks.
+func (n *Node) IsCopied(seat int) bool {
+	s, heard := n.candidate(seat)
+	return heard && !s.Last.Less(n.log.last)
+}
+
+// Override returns the reseed that keeps the most of some frozen disks, and gives up whatever they lack.
+// disks holds two or three by seat, and is zero for one that is absent. nodes names all three.
+func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages bool) (r Reseed, parent HistoryID) {
+	r = Reseed{History: h, Roster: Roster{Seat: None, Full: true, Nodes: nodes}, Salvages: salvages}
+	latest := max(row.Reseed.Roster.Term, row.Mark.Term)
+	var present []Disk
+	for seat, d := range disks {
+		if d.Node == 0 {
+			r.Roster.Seat, r.Roster.Full = seat, false
+			continue
+		}
+		latest, present = max(latest, d.Term, d.Saved.Term, d.History.ID.firstTerm()), append(present, d)
+	}
+	parent = slices.MaxFunc(present, func(a, b Disk) int { return a.compareHistory(b, row) }).History.ID
+	present = slices.DeleteFunc(present, func(d Disk) bool { return !d.History.ID.isBranchOf(parent) })
+
+	first := (Era(latest) + 1) * eraTerms
+	seed, through := bestLog(present)
+	r.Seed, r.After, r.Through = seed.Node, seed.Last, through
+	if ahead := slices.MaxFunc(present, func(a, b Disk) int { return cmp.Compare(a.Store, b.Store) }); ahead.Store > seed.Last.Index {
+		seed = ahead
+		// No log has that entry, so a disk that is just as far could not show that it has the same.
+		r.Seed, r.After, r.Through = seed.Node, Position{first - 1, seed.Store}, seed.Store-1
+	}
+	r.Salvages = r.Salvages || seed.Mended > max(r.Through, seed.Store)
+	r.Roster.Term, r.Roster.Index = leap(first, uint64(h.ID)), r.After.Index+1
+	return r, parent
+}
+
+// compareHistory orders disks by how late their histories are. Only one that the map does not know is later than its own.
+func (d Disk) compareHistory(other Disk, row Row) int {
+	rank := func(d Disk) int {
+		switch _, known := row.Continues(d.History.ID); {
+		case d.Last.Index == 0 && d.Store == 0:
+			return 0
+		case row.IsCurrent(d.History.ID):
+			return 2
+		case known:
+			return 1
+		default:
+			return 3
+		}
+	}
+	return cmp.Or(cmp.Compare(rank(d), rank(other)),
+		cmp.Compare(max(d.Last.Term, d.History.ID.firstTerm()), max(other.Last.Term, other.History.ID.firstTerm())))
+}
+
+// bestLog returns the best of the logs that hold the last entry which any disk knows to be committed, and that entry's index.
+func bestLog(disks []Disk) (best Disk, committed uint64) {
+	best = slices.MaxFunc(disks, func(a, b Disk) int { return cmp.Compare(a.committed().Index, b.committed().Index) })
+	known := best.committed()
+	for _, d := range disks {
+		if best.Last.Less(d.Last) && known.Index <= d.Last.Index && (known.Index == 0 || d.at(known.Index) == known) {
+			best = d
+		}
+	}
+	return best, known.Index
+}
+
+// committed returns the last entry of the log that is known to be. A power cut may have left only the store to show that.
+func (d Disk) committed() Position {
+	if d.Commit.Index < d.Store && d.Store <= d.Last.Index {
+		return d.at(d.Store)
+	}
+	return d.Commit
+}
+
+// at returns the position of an index up to the end of the log, or zero if that is before the base.
+func (d Disk) at(index uint64) Position {
+	for _, first := range slices.Backward(d.Terms) {
+		if first.Index <= index {
+			return Position{first.Term, index}
+		}
+	}
+	return Position{}
+}
+
+func (n *Node) isSeedOf(r Reseed) bool { return r.Seed == n.id && n.state.Frozen == r.History.ID }
+
+// join makes the disk one of the current history. Its uncommitted entries stay, and give way as a deposed leader's do.
+func (n *Node) join(r Reseed) {
+	if n.state.Frozen == r.History.ID && !r.Lossless {
+		n.state.Lost = false // it has promised nothing in this history
+	}
+	n.state.Seeds = n.isSeedOf(r) && (r.Salvages || r.After.IsAdopted())
+	n.enter(r.History)
+	n.state.Frozen, n.state.Version = 0, max(n.state.Version, NamesNodes)
+	n.state.Salvages = n.state.Seeds && r.Salvages
+	n.outcome = Restart
+}
+
+// begin adds a history's first entry to a log that ends before it, and commits that.
+// If the seed's store is not what the entries make, only the seed does.
+func (n *Node) begin(r Reseed) {
+	first := r.Roster.Position()
+	if first.Index <= n.commit || n.role != Recovering || !n.state.Seeds && (r.Salvages || r.After.IsAdopted()) {
+		return
+	}
+	if r.After.IsAdopted() && n.stored == r.After.Index && n.log.base.Position != r.After {
+		n.reset(Base{Position: r.After})
+		n.outcome = Restart // an Update has no room for the entry too
+		return
+	}
+	if !n.log.Holds(r.After) || n.commit > r.After.Index {
+		return
+	}
+	if first.Term > n.state.Term {
+		n.enterTerm(first.Term)
+	}
+	if !n.log.Holds(first) {
+		n.add(r.Roster.entry())
+	}
+	n.commitTo(first.Index)
+	n.state.Seeds = false
+}
+
+// IsSeeding reports whether the store has yet to become the one that its peers must copy.
+// Until then the replica hands out no entries, since they would make another store than its own.
+func (n *Node) IsSeeding() bool { return n.state.Seeds || n.state.Salvages }
+
+// Salvaging returns the index of the entry at which the store is to give up its damaged samples, or 0.
+func (n *Node) Salvaging() uint64 {
+	if !n.state.Salvages || n.state.Seeds || n.state.Frozen != 0 {
+		return 0
+	}
+	return n.commit
+}
+
+// Salvaged says that the store durably holds that entry, and has no damage. The log then begins after it.
+func (n *Node) Salvaged() {
+	if index := n.Salvaging(); index > 0 && n.stored >= index {
+		n.Trim(index)
+		n.state.Salvages = false
+		n.plan()
+		n.recover()
+	}
+}

@@ -1,0 +1,271 @@
+package raft
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// A roster names the node in each seat, and at most one seat that is out. The others are the voters. A roster changes
+// by one node at a time, and only once the last change is committed:
+//
+//	{A,B,C} -> {A,B} -> {A,B,D}
+//
+// So there are never four voters, any two are a quorum, and every change takes two voters of the roster before it.
+// Until a replica knows that its last roster is committed, its voters are the smaller of the last two. The removal
+// of C, the addition of D and every election between them therefore need both A and B.
+//
+// A node that is no voter is a learner. It fetches entries, and counts for nothing.
+//
+// A pair lets a shard survive a restart while one machine is away. When A restarts, its disk may have lost an entry
+// that it committed with C, so A must hear from C. But if C was out, B has taken part in everything.
+
+// A NodeID names a node. It is never 0.
+type NodeID uint64
+
+// A Roster is what an entry has made of the seats. The zero value is the one with which a shard begins.
+type Roster struct {
+	// Term and Index are those of the entry. Version 4 keeps no Term.
+	Term  uint64 `json:",omitzero"`
+	Index uint64
+	// Seat is the one that the entry has taken out, or with Full has filled. It is None if no seat has changed so.
+	Seat int  `json:"Replica"`
+	Full bool `json:"Lifts"`
+	// Nodes is zero until version 5 has named them. They are the Founders until then.
+	Nodes [Size]NodeID `json:",omitzero"`
+}
+
+// Position returns that of the roster's entry.
+func (r Roster) Position() Position { return Position{r.Term, r.Index} }
+
+// Out returns the seat that is out, or None.
+func (r Roster) Out() int {
+	if r.Index == 0 || r.Full {
+		return None
+	}
+	return r.Seat
+}
+
+func (r Roster) isNamed() bool { return r.Nodes != [Size]NodeID{} }
+
+// entry returns the one that makes r the roster.
+func (r Roster) entry() Entry {
+	e := Entry{Position: r.Position(), Kind: Fence, Replica: r.Seat}
+	switch {
+	case r.isNamed():
+		e.Kind, e.Replica, e.Data = Seats, 0, []byte{byte(r.Seat - None), 0}
+		if r.Full {
+			e.Data[1] = 1
+		}
+		for _, node := range r.Nodes {
+			e.Data = binary.LittleEndian.AppendUint64(e.Data, uint64(node))
+		}
+	case r.Full:
+		e.Kind = Lift
+	}
+	return e
+}
+
+var errBadRoster = errors.New("raft: malformed roster")
+
+// Roster returns the one that e makes. Its Index is 0 if e is of another kind.
+func (e Entry) Roster() (Roster, error) {
+	r := Roster{Term: e.Term, Index: e.Index, Seat: e.Replica, Full: e.Kind == Lift}
+	switch e.Kind {
+	case Noop, Command:
+		return Roster{}, nil
+	case Fence, Lift:
+		r.Term = 0
+	case Seats:
+		if len(e.Data) != 2+8*Size {
+			return Roster{}, errBadRoster
+		}
+		r.Seat, r.Full = int(e.Data[0])+None, e.Data[1] == 1
+		for seat := range r.Nodes {
+			r.Nodes[seat] = NodeID(binary.LittleEndian.Uint64(e.Data[2+8*seat:]))
+		}
+	}
+	if r.Seat >= Size || r.Seat == None && !r.Full {
+		return Roster{}, errBadRoster
+	}
+	return r, nil
+}
+
+func (n *Node) lastRoster() Roster { return n.log.rosterAt(n.log.last.Index) }
+
+// Roster returns the last one of this log that is known to be committed.
+func (n *Node) Roster() Roster { return n.log.rosterAt(n.commit) }
+
+func (n *Node) nodesOf(r Roster) [Size]NodeID {
+	if r.isNamed() {
+		return r.Nodes
+	}
+	return n.founders
+}
+
+// has reports whether r makes a node the voter of a seat.
+func (n *Node) has(r Roster, seat int, node NodeID) bool {
+	return seat != r.Out() && n.nodesOf(r)[seat] == node
+}
+
+// Excluded returns the seat that counts in no quorum, or None. To a learner that is its own.
+func (n *Node) Excluded() int {
+	switch last := n.lastRoster(); {
+	case n.nodesOf(last)[n.self] != n.id:
+		return n.self
+	case last.Full && last.Index > n.commit:
+		return last.Seat
+	default:
+		return last.Out()
+	}
+}
+
+// Voters returns the node in each seat, and 0 for the one that is Excluded.
+func (n *Node) Voters() [Size]NodeID {
+	voters := n.nodesOf(n.lastRoster())
+	if seat := n.Excluded(); seat != None {
+		voters[seat] = 0
+	}
+	return voters
+}
+
+// partner returns the other voter if the last roster is a committed pair with this replica, and otherwise None.
+// A replica that is recovering has none, since its disk may be a copy from before the pair ended.
+func (n *Node) partner() int {
+	last := n.lastRoster()
+	if last.Out() == None || last.Index > n.commit || n.role == Recovering || n.Excluded() == n.self {
+		return None
+	}
+	return Third(n.self, last.Out())
+}
+
+func (n *Node) vouches() int {
+	if partner := n.partner(); partner != None {
+		return Third(n.self, partner)
+	}
+	return None
+}
+
+// change makes a leader append a roster, unless the last one has yet to be committed.
+func (n *Node) change(seat int, full bool, nodes [Size]NodeID) bool {
+	if n.role != Leader || n.lastRoster().Index > n.commit {
+		return false
+	}
+	r := Roster{Seat: seat, Full: full}
+	if n.state.Version >= NamesNodes {
+		r.Nodes = nodes
+	}
+	n.append(r.entry())
+	return true
+}
+
+// Fence makes a leader take a peer out, if the third replica is there to commit that.
+// The caller decides when a peer is away.
+func (n *Node) Fence(peer int) {
+	last := n.lastRoster()
+	if last.Out() == None && n.follows(Third(n.self, peer)) && n.change(peer, false, n.nodesOf(last)) {
+		n.peers[peer].answered = false
+	}
+}
+
+// Prefer names the node that should fill a seat once that is out. By default it is the one that last had the seat.
+func (n *Node) Prefer(seat int, node NodeID) {
+	if l := &n.learners[seat]; l.node != node {
+		*l = learner{node: node}
+	}
+}
+
+// A learner is a node that is to take a seat from another, as far as its requests show.
+type learner struct {
+	node   NodeID
+	status Status
+}
+
+// candidate returns the last status of the node that would fill a seat, unless that has not been heard.
+func (n *Node) candidate(seat int) (_ Status, heard bool) {
+	if l := n.learners[seat]; l.node != 0 && l.node != n.peers[seat].node {
+		return l.status, l.status.Node != 0
+	}
+	p := &n.peers[seat]
+	return p.status, p.answered
+}
+
+// hasCaughtUp reports whether a learner could count at once. Until then a pair is worth more than a third voter.
+func (n *Node) hasCaughtUp(s Status) bool { return !s.Refills && s.Commit.Index >= n.goal }
+
+// tend makes a leader fill the seat that is out, and name the nodes once the shard's version allows that.
+//
+// If the partner is away, the addition could not be committed, and would only end the pair.
+func (n *Node) tend() {
+	last, seat := n.lastRoster(), n.vouches()
+	switch {
+	case n.role != Leader:
+	case seat != None:
+		s, heard := n.candidate(seat)
+		if partner := n.partner(); heard && n.hasCaughtUp(s) && n.peers[partner].answered && n.follows(partner) {
+			nodes := n.nodesOf(last)
+			nodes[seat] = s.Node
+			n.change(seat, true, nodes)
+		}
+	case last.Out() == None && !last.isNamed() && n.state.Version >= NamesNodes:
+		n.change(None, true, n.founders)
+	}
+}
+
+// noteReturn sets the goal for the candidate of a seat that is out, which is heard again.
+// A leader also asks whether its partner is still there.
+func (n *Node) noteReturn() {
+	n.goal = n.commit
+	if partner := &n.peers[n.partner()]; n.role == Leader {
+		partner.answered, partner.hello = false, true
+	}
+}
+
+// follows reports whether a peer takes this leader's entries, as far as is known.
+func (n *Node) follows(peer int) bool {
+	p := &n.peers[peer]
+	return p.reachable && p.matched && p.next > n.commit
+}
+
+// Occupant returns the node that this replica calls for a seat.
+func (n *Node) Occupant(seat int) NodeID { return n.peers[seat].node }
+
+// learnRoster takes one that is committed.
+func (n *Node) learnRoster(r Roster) {
+	if r.Index > n.newest.Index {
+		n.newest = r
+	}
+	// Whoever committed it may have lost its disk since, and without this nobody could lead.
+	if n.newest.isNamed() && n.log.Holds(n.newest.Position()) {
+		n.commitTo(n.newest.Index)
+	}
+}
+
+// outlook returns the newest roster that is known to be committed, and the last one of the best log that is known.
+// If that log lacks the first, its own last roster can never be committed, and is left out.
+func (n *Node) outlook() (committed, last Roster) {
+	n.learnRoster(n.Roster())
+	end, base, last := n.log.last, n.Roster(), n.lastRoster()
+	for _, peer := range Peers(n.self) {
+		reply := n.recovery.replies[peer]
+		if n.role == Recovering && n.recovery.heard[peer] && peer != n.newest.Out() && end.Less(reply.Last) {
+			end, base, last = reply.Last, reply.Roster, reply.LastRoster
+		}
+	}
+	if base.Index != n.newest.Index {
+		last = n.newest
+	}
+	return n.newest, last
+}
+
+// reseat forgets all about a peer whose seat has gone to another node.
+func (n *Node) reseat() {
+	_, last := n.outlook()
+	for _, seat := range Peers(n.self) {
+		if node := n.nodesOf(last)[seat]; node != n.peers[seat].node {
+			n.peers[seat], n.recovery.heard[seat] = peer{node: node, next: n.commit + 1}, false
+			if n.state.Vote == seat {
+				n.state.Vote = n.self // it is spent, and not for the newcomer
+			}
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A pair commits nothing without both, not even the addition of the third replica. So if one of them is gone when the
+// third is back, the other reseeds the shard with that one. Nothing is lost, and the absent one keeps its disk.
+const (
+	// standInAfter is how long a pair must be unable to commit beside a learner that has caught up.
+	standInAfter = 2 * time.Second
+	// pairGreetEvery is how often a pair's follower looks whether that is so.
+	pairGreetEvery = time.Second
+	// copyTimeout is how long the learner gets to fetch the end of the seed's log.
+	copyTimeout, copyPollEvery = 4 * time.Second, 10 * time.Millisecond
+)
+
+// A standIn watches a pair, and makes that reseed. It belongs to the loop.
+type standIn struct {
+	loop     *loop
+	node     *raft.Node
+	self     int
+	contacts *[raft.Size]contact
+	liaison  *liaison
+	random   func() uint64
+
+	job     job
+	greeted time.Time
+	// stuck is since when the pair has been unable to get past commit, or zero.
+	stuck  time.Time
+	commit uint64
+}
+
+func (s *standIn) step() {
+	status := s.node.Status()
+	if status.Vouches == raft.None || status.Version < raft.NamesNodes {
+		s.stuck = time.Time{}
+		return
+	}
+	learner, partner := status.Vouches, raft.Third(s.self, status.Vouches)
+	if _, isBack := s.node.Peer(learner); isBack && s.loop.due(s.greeted.Add(pairGreetEvery)) {
+		s.greeted = s.loop.now
+		s.node.Greet(learner)
+		s.node.Greet(partner)
+		s.loop.due(s.greeted.Add(pairGreetEvery))
+	}
+	isStuck := s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
+	switch {
+	case !isStuck || s.node.StandIn() == raft.None:
+		s.stuck = time.Time{}
+		return
+	case s.stuck.IsZero() || s.commit != status.Commit.Index:
+		s.stuck, s.commit = s.loop.now, status.Commit.Index
+	}
+	if s.loop.due(s.stuck.Add(standInAfter)) {
+		s.loop.start(&s.job, "a reseed", func() error { return s.reseed(s.loop.ctx, learner) })
+	}
+}
+
+// reseed runs beside the loop. The liaison then learns the outcome, or thaws the replica.
+func (s *standIn) reseed(ctx context.Context, learner int) error {
+	l := s.liaison
+	noted, err := l.placers.Do(ctx, placer.Request{Shard: l.shard})
+	if err != nil {
+		return err
+	}
+	record, err := ask(ctx, s.loop, func() func() *placer.Record {
+		record := s.freeze(noted.Row)
+		return func() *placer.Record { return record }
+	})
+	if err != nil || record == nil {
+		return err
+	}
+	defer s.loop.tell(func() { l.thawAt = time.Time{} })
+	if err := s.awaitCopy(ctx, learner); err != nil {
+		return err
+	}
+	_, err = l.placers.Do(ctx, placer.Request{Shard: l.shard, Record: record})
+	return err
+}
+
+// freeze returns nil if the pair has got on meanwhile.
+func (s *standIn) freeze(row placer.Row) *placer.Record {
+	parent := s.node.Status().History.ID
+	if s.stuck.IsZero() || !row.IsCurrent(parent) {
+		return nil
+	}
+	reseed, ok := s.node.FreezeAsSeed(raft.NewHistoryID(s.random()))
+	if !ok {
+		return nil
+	}
+	s.liaison.noteFreeze()
+	s.loop.logger.Warn("the pair cannot commit, so the replica that is back takes the absent one's place")
+	return &placer.Record{Revision: row.Revision, Reseed: reseed, Parent: parent}
+}
+
+func (s *standIn) awaitCopy(ctx context.Context, learner int) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	for {
+		isCopied, err := ask(ctx, s.loop, func() func() bool {
+			s.node.Greet(learner)
+			s.contacts[learner].endPause()
+			return func() bool { return s.node.IsCopied(learner) }
+		})
+		if isCopied {
+			return nil
+		}
+		if err != nil || !timing.Sleep(ctx, copyPollEvery) {
+			return errors.New("the learner has not fetched the end of the log")
+		}
+	}
+}

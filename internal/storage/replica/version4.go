@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// This file is for the peers and the disks of release fd531f7c. raft/version4.go has the rule for versions.
+
+const (
+	// version4 is the oldest that a peer may know. An older disk is of that version once this release has opened it.
+	version4      = 4
+	newestVersion = wal.NewestVersion
+)
+
+// HasRoster reports whether the shard uses version 5, so that a reader must ask who votes.
+func (r *Replica) HasRoster() bool { return r.session.Load().view.Load().Version >= raft.NamesNodes }
+
+// checkVersion refuses a peer that has gone back to a release which could not read this replica's entries.
+func (s *session) checkVersion(peer envelope) error {
+	if version := s.view.Load().Version; peer.Knows < version {
+		return fault.New(fault.Unavailable, "%s knows only version %d, and its shard uses %d; upgrade it",
+			s.name(peer.From), peer.Knows, version)
+	}
+	return nil
+}
+
+// mayUpgrade reports whether only the map's consent keeps the shard from version 5.
+func (s *session) mayUpgrade() bool {
+	for _, peer := range raft.Peers(s.self) {
+		if status, reachable := s.node.Peer(peer); !reachable || status.Knows < raft.NamesNodes {
+			return false
+		}
+	}
+	return s.node.Leader() == s.self && s.node.Status().Version < min(s.cfg.knows, raft.NamesNodes)
+}
+
+// hasMissedLoss reports whether an entry records that the other stores have each given up damaged samples, as
+// version 4 did. A store that took part has a note of it. Any other still holds the samples, and must be refilled.
+func (s *session) hasMissedLoss(e raft.Entry) bool {
+	return e.Kind == raft.Command && store.IsLoss(e.Data) &&
+		datadir.ReadNote[store.Losses](s.dir, datadir.StoreDir+"/LOSS").Count <= s.store.Load().Losses().Count
+}
