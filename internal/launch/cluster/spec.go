@@ -71,7 +71,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.StringVar(&s.ShardBy, "shard-by", s.ShardBy,
 		"series with the same value of this `label` share a shard; fixed for the cluster's life")
 	f.Var((*model.Duration)(&s.Lookback), lookbackFlag,
-		"how long a sample counts in queries that set no look-back; a little above the slowest meter's interval (default 5m)")
+		"how long a sample counts in queries that set no look-back; a little above the slowest meter's interval")
+	f.Lookup(lookbackFlag).DefValue = "5m" // which zero stands for
 	f.StringArrayVar(&s.Colocate, colocateFlag, s.Colocate,
 		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
