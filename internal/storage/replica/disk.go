@@ -130,12 +130,17 @@ func (r *Replica) IsUnused() bool { return r.wasUnused }
 
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {
-	if errors.Is(cause, errGivenUp) {
+	var givenUp []string
+	switch {
+	case errors.Is(cause, errGivenUp):
 		r.dir.Discard(datadir.RefillDir) // it may be a copy of what was given up
 		// The log goes last, since it shows the divergence again after a crash.
-		if err := r.dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
-			return err
-		}
+		givenUp = []string{datadir.StoreDir, datadir.LogDir}
+	case errors.Is(cause, errLogGivenUp):
+		givenUp = []string{datadir.LogDir}
+	}
+	if err := r.dir.SetAside(datadir.OverriddenDir, givenUp...); err != nil {
+		return err
 	}
 	return r.mount(ctx)
 }

@@ -156,6 +156,7 @@ func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node, newestVersion) }
 		s.wipe(A, B, C)
+		s.restartRoots() // as if the cluster had never run
 		s.start(A, B, C)
 		s.await("told to run init", func() bool { return strings.Contains(s.status(A).Waiting, "sluice init") })
 		for i := range s.machines {

@@ -12,8 +12,9 @@ import (
 // The ends of a session whose history has changed.
 var (
 	errRestart = errors.New("a reseed has ended")
-	// After errGivenUp, the disk is set aside.
-	errGivenUp = errors.New("after an override, the shard has gone on without what this disk holds")
+	// After errGivenUp the disk is set aside, and after errLogGivenUp only the log.
+	errGivenUp    = errors.New("after an override, the shard has gone on without what this disk holds")
+	errLogGivenUp = errors.New("after an override, the shard has gone on without the end of this log")
 )
 
 // The log and the store each name their history, since either may go back to a copy alone.
@@ -70,6 +71,8 @@ func (s *session) checkOutcome() {
 	case raft.GoesOn, raft.Restart:
 	case raft.Contradicted:
 		s.end(errContradicted)
+	case raft.LogGivenUp:
+		s.end(errLogGivenUp)
 	case raft.GivenUp:
 		s.frozenFor = s.node.State().Frozen
 		s.end(errGivenUp)

@@ -29,6 +29,7 @@ func TestAReplacedMachineThatBootsIsRefused(t *testing.T) {
 			s.wipe(moved)
 			s.start(moved)
 			s.awaitReady(moved)
+			s.await("in one term", func() bool { return s.status(other).Term == s.status(moved).Term })
 			term := s.status(other).Term
 
 			old := s.startTwin(moved, oldDisk)

@@ -216,6 +216,7 @@ func TestADiskThatIsFullAndSlowKeepsNoFenceUp(t *testing.T) {
 			s.machines[sick].leaveFree(0)
 			s.await("full", func() bool { return s.live(sick).session.Load().isFull() })
 			s.machines[sick].faults.slowSync.Store(int64(1200 * time.Millisecond))
+			s.cutMap() // a reseed would do without that disk
 			s.start(away)
 			s.awaitReady(away)
 			s.await("written to", func() bool {

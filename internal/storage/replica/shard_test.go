@@ -112,13 +112,25 @@ func newShard(t *testing.T, o options) *shard {
 		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger()}
 		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
+	}
+	s.restartRoots()
+	return s
+}
+
+// restartRoots has the roots forget the map.
+func (s *shard) restartRoots() {
+	for _, root := range s.roots {
+		s.dying.Go(root.Close)
+	}
+	s.roots = nil
+	for _, node := range s.topology.Tier(1) {
 		root, err := placer.Open(placer.Config{
-			Client: &placer.Client{Topology: topology.Hold(s.topology), Network: e}, Self: node, Log: cfg.Log, Random: seeded(o.seed + node.ID()),
+			Client: &placer.Client{Topology: topology.Hold(s.topology), Network: s.process(node)}, Self: node,
+			Log: slog.New(traceHandler{&s.trace, node.Name}), Random: seeded(s.options.seed + node.ID() + uint64(time.Now().UnixNano())),
 		})
 		s.must(err)
 		s.roots = append(s.roots, root)
 	}
-	return s
 }
 
 func (s *shard) newLedger() *flow.Ledger {
@@ -182,6 +194,11 @@ func (s *shard) mustOverride() {
 	if !s.override() {
 		s.t.Fatalf("the override is not taken:\n%s", s.describe())
 	}
+}
+
+// cutMap loses all the messages of the placers.
+func (s *shard) cutMap() (heal func()) {
+	return s.impose(false, func(r route) bool { return strings.HasPrefix(r.method, "map.") })
 }
 
 // isolate loses all messages to and from a replica.

@@ -137,7 +137,7 @@ func (s *session) logChanges(old, v *view) {
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
 	}
-	if v.Version > old.Version {
+	if v.Version > old.Version && !old.Lost {
 		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)
 	}
 	if v.leader != old.leader && v.leader != raft.None {

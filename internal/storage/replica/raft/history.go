@@ -106,6 +106,8 @@ func (n *Node) Placed(q Question, row Row) {
 		if q.thaws != 0 && q.thaws == n.state.Frozen {
 			n.thaw()
 		}
+	case n.reach() <= through && n.mayHoldLostTail(row.Reseed, through):
+		n.outcome = LogGivenUp
 	case n.reach() <= through || n.isSeedOf(row.Reseed):
 		n.join(row.Reseed)
 	case row.Reseed.Lossless && row.Ancestors[0].ID == n.state.History.ID: // the seed should have had all that it has
@@ -117,6 +119,14 @@ func (n *Node) Placed(q Question, row Row) {
 
 // reach returns the last entry that this disk takes for committed.
 func (n *Node) reach() uint64 { return max(n.commit, n.stored, n.mended) }
+
+// mayHoldLostTail reports whether the log ends in entries that an override has given up, and that may have been saved.
+// A power cut can make a replica forget that they were committed.
+func (n *Node) mayHoldLostTail(r Reseed, through uint64) bool {
+	last := n.log.last
+	isKept := last.Index <= through || last.Term == r.After.Term && last.Index <= r.After.Index
+	return !isKept && r.History.LostAt != n.state.History.LostAt && n.state.Frozen != r.History.ID
+}
 
 // isBlank reports whether the disk holds nothing of any history.
 func (n *Node) isBlank() bool {
@@ -172,6 +182,8 @@ const (
 	// GivenUp means that the shard has gone on without entries that this disk holds. The caller must not save
 	// the Update. It may start the replica again with a blank disk.
 	GivenUp
+	// LogGivenUp is GivenUp for the log alone. The store holds nothing of those entries, and stays.
+	LogGivenUp
 	// Contradicted means that two disks of one history have committed different entries. Each may lack what
 	// the other has saved. The caller must not save the Update.
 	Contradicted

@@ -264,7 +264,7 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 	}
 	rewrite(t, opts.FS, "/log/state", func(data []byte) {
 		le.PutUint32(data, NewestVersion+1)
-		disk.Seal(data[:slotBytes-disk.ChecksumBytes])
+		disk.Seal(data[:smallSlotBytes-disk.ChecksumBytes])
 	})
 	if _, _, err := Open(opts); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("a newer log: %v", err)
