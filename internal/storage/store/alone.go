@@ -13,7 +13,7 @@ import (
 // It compares each time by itself. So it drops every value for a time or none, and saves none that was refused.
 func (s *Store) ApplyComparable(ctx context.Context, index uint64, cmd []byte) error {
 	dropped := incomparable{times: noTimes}
-	_, err := s.applyEntry(ctx, index, cmd, nil, &dropped)
+	_, err := s.applyEntry(ctx, index, cmd, &dropped)
 	if err == nil && dropped.samples > 0 {
 		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
 			"index", index, "samples", dropped.samples, "from", formatTime(dropped.times.Start), "to", formatTime(dropped.times.End))

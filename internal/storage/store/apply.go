@@ -29,13 +29,10 @@ type machine struct {
 // A Result is the outcome of a command. It is the same on every replica.
 type Result struct {
 	Refusals []batch.Refusal // in order of item
-	// Conflicts are the samples that were refused for another value, or nil.
-	Conflicts *Refused
 	// Stale says that the command had no effect, because a Sweep dropped series after it
 	// was prepared. Prepare the batch again. A stale replacement still counts as an edit.
 	Stale bool
-	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples,
-	// or some were known beforehand.
+	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples.
 	Unsure bool
 }
 
@@ -44,16 +41,10 @@ type Result struct {
 // while the memtables are full, or too many deletions wait to be purged. After an error, the same entry must be
 // applied again before any other. A part of it may show meanwhile, which changes neither its effect nor its Result.
 func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (Result, error) {
-	return s.ApplyWithout(ctx, index, cmd, nil)
+	return s.applyEntry(ctx, index, cmd, nil)
 }
 
-// ApplyWithout is Apply for a store that may have given up the samples which a write conflicts with.
-// It leaves out those that are known to have been refused.
-func (s *Store) ApplyWithout(ctx context.Context, index uint64, cmd []byte, refused *Refused) (Result, error) {
-	return s.applyEntry(ctx, index, cmd, refused, nil)
-}
-
-func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, refused *Refused, dropped *incomparable) (result Result, err error) {
+func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, dropped *incomparable) (result Result, err error) {
 	if err := s.awaitTombstoneRoom(ctx, cmd); err != nil {
 		return Result{}, fmt.Errorf("entry %d: %w", index, err)
 	}
@@ -69,11 +60,8 @@ func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, refuse
 	case command.None:
 		s.advance(index)
 	case command.Write, command.Replace:
-		if !refused.meetsEntry(index) {
-			refused = nil
-		}
-		result, err = s.applySamples(ctx, index, cmd, refused, dropped)
-		result.Unsure = kind == command.Write && (index <= s.Mended() || refused != nil)
+		result, err = s.applySamples(ctx, index, cmd, dropped)
+		result.Unsure = kind == command.Write && index <= s.Mended()
 	default:
 		err = s.applyDecision(index, cmd)
 	}
@@ -111,7 +99,7 @@ func (s *Store) touch() {
 	}
 }
 
-func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refused *Refused, dropped *incomparable) (Result, error) {
+func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, dropped *incomparable) (Result, error) {
 	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
 		return Result{}, err
 	}
@@ -120,7 +108,7 @@ func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refu
 		return Result{}, err
 	}
 	defer w.close()
-	w.leftOut, w.dropped = refused, dropped
+	w.dropped = dropped
 	result, err := w.apply(index, cmd)
 	if err == nil {
 		s.advance(index)
@@ -207,7 +195,7 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 	case command.Loss:
 		return s.noteLoss(cmd)
 
-	case command.Refused:
+	case command.Refused: // which only the logs of fd531f7c have
 		return nil
 
 	default:

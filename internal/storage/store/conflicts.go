@@ -21,7 +21,6 @@ type lookup struct {
 	time    int64
 	value   float64
 	item    int32
-	sample  uint32 // its position among all of the command's
 	refused bool
 }
 
@@ -32,11 +31,9 @@ func (l lookup) sharesDay(other lookup) bool {
 // maxLookups bounds the memory of those that wait.
 const maxLookups = 8 << 10
 
-// lookUp has a sample of the current item compared, unless it is known to have been refused.
-func (w *writer) lookUp(number uint64, t int64, v float64, sample uint32) {
-	if w.leftOut == nil || !w.leftOut.places.Contains(firstPlace(w.index)+uint64(sample)) {
-		w.lookups = append(w.lookups, lookup{number: number, time: t, value: v, item: int32(w.item), sample: sample})
-	}
+// lookUp has a sample of the current item compared.
+func (w *writer) lookUp(number uint64, t int64, v float64) {
+	w.lookups = append(w.lookups, lookup{number: number, time: t, value: v, item: int32(w.item)})
 }
 
 // resolve adds the samples of the lookups whose times are free, and refuses
@@ -69,12 +66,8 @@ func (w *writer) resolve() error {
 	}
 	refused := slices.DeleteFunc(w.lookups, func(l lookup) bool { return !l.refused })
 	slices.SortStableFunc(refused, func(a, b lookup) int { return cmp.Compare(a.item, b.item) })
-	if len(refused) > 0 && w.result.Conflicts == nil {
-		w.result.Conflicts = new(Refused)
-	}
 	for _, l := range refused {
 		w.refuse(int(l.item), batch.Conflict, l.time, 1)
-		w.result.Conflicts.places.Add(firstPlace(w.index) + uint64(l.sample))
 	}
 	w.lookups = w.lookups[:0]
 	return nil
@@ -210,11 +203,8 @@ func (w *writer) focus(number uint64, span piece.Range) (err error) {
 }
 
 // mayHold is false only if the series has no sample in span, and no lookup there that a new
-// sample could overtake, nor had one that is given up. It reads no file.
+// sample could overtake. It reads no file.
 func (w *writer) mayHold(number uint64, span piece.Range) bool {
-	if w.leftOut != nil {
-		return true
-	}
 	for _, f := range w.view.frozen {
 		if f.samples.Times.Overlaps(span) && f.samples.MayHold(number, span.Start) {
 			return true

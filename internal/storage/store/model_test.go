@@ -203,7 +203,7 @@ func (h *history) catchUp(r *replica) {
 	for index := r.Applied() + 1; index <= uint64(len(h.log)); index++ {
 		got, want := h.apply(r, index), h.log[index-1].result
 		if index <= r.inexact {
-			got.Refusals, got.Conflicts = want.Refusals, want.Conflicts
+			got.Refusals = want.Refusals
 		}
 		if !reflect.DeepEqual(got, want) {
 			h.t.Fatalf("entry %d ends with %+v, and before with %+v", index, got, want)

@@ -36,9 +36,6 @@ type writer struct {
 	replace bool
 	item    int
 	result  Result
-	// samples counts those of the items so far, and leftOut, if set, has some of the command's.
-	samples uint32
-	leftOut *Refused
 	// dropped is set for ApplyComparable, which reads nothing but what each sample needs.
 	dropped *incomparable
 
@@ -193,7 +190,6 @@ func (w *writer) addItem(item *command.Item) error {
 		return w.addRunItem(item.Number, item.Run)
 	}
 	w.active.replayCost++
-	w.samples++
 	switch {
 	case item.Time < state.Cutoff:
 		w.refuse(w.item, batch.Expired, item.Time, 1)
@@ -202,7 +198,7 @@ func (w *writer) addItem(item *command.Item) error {
 		return w.active.samples.Add(item.Number, item.Time, item.Value, &w.head)
 	default:
 		v, _ := value.Read(item.Value)
-		w.lookUp(item.Number, item.Time, v, w.samples-1)
+		w.lookUp(item.Number, item.Time, v)
 		if len(w.lookups) >= maxLookups {
 			return w.resolve()
 		}
@@ -216,7 +212,6 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 		return err
 	}
 	w.active.replayCost += runCost + int64(all.Len())/samplesPerCost
-	w.samples += uint32(all.Len())
 	samples := all.Between(w.store.machine.state.Cutoff, series.MaxTime)
 	expired := all.Len() - samples.Len()
 	if expired > 0 {
@@ -227,7 +222,7 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 		return nil
 	case !w.replace && w.mayHold(number, piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}):
 		for i, t := range samples.Times {
-			w.lookUp(number, t, samples.Values[i], w.samples-uint32(samples.Len()-i))
+			w.lookUp(number, t, samples.Values[i])
 		}
 		return w.resolve()
 	case run.Encoded && expired == 0:
