@@ -129,6 +129,9 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 		if c.stats {
 			fmt.Fprintf(stderr, "%s\n", meter.statistics())
 		}
+		if err == nil && c.job.Client.HasMetLoss() {
+			meter.print("exports of that time exit with 3 until an operator runs sluice override --acknowledge")
+		}
 		if err == nil && (!c.quiet || trailer.Partial()) {
 			fmt.Fprintf(stderr, "%s", trailer.Line())
 		}
@@ -139,7 +142,7 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 		failure.Message = strings.TrimPrefix(err.Error(), failure.Node+": ")
 		fmt.Fprintf(stderr, "%s", result.ErrorLine(&failure))
 		return exitFailed
-	case trailer.Partial():
+	case trailer.Partial(), c.job.Client.HasMetLoss() && !c.estimate:
 		return exitPartial
 	}
 	return nil

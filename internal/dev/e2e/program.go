@@ -166,6 +166,14 @@ func (o Outcome) Succeeded() Outcome {
 	return o.Exited(0)
 }
 
+// DespiteLoss returns o with the status 0, if it is that of an export which has all shards, and has only met an override's loss.
+func (o Outcome) DespiteLoss() Outcome {
+	if o.Status == 3 && strings.Contains(o.Stderr, "an override has accepted a loss") && !strings.Contains(o.Stderr, `"status":"partial"`) {
+		o.Status = 0
+	}
+	return o
+}
+
 // Exited ends the test unless the command had the exit status, and said all the phrases on standard error.
 func (o Outcome) Exited(status int, phrases ...string) Outcome {
 	o.t.Helper()

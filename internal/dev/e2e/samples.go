@@ -109,11 +109,11 @@ func (c *Cluster) Save(samples Samples) {
 	}
 }
 
-// ExportFrom exports all written series from a time on, as ndjson.
+// ExportFrom exports all written series from a time on, as ndjson. A loss does not count against it.
 func (c *Cluster) ExportFrom(start int64) Outcome {
 	c.t.Helper()
 	return c.Sluice("export", "--match", `{__name__=~".+"}`, "--format", "ndjson",
-		"--start", time.UnixMilli(start).UTC().Format(time.RFC3339Nano), "--end", "9999-01-01T00:00:00Z")
+		"--start", time.UnixMilli(start).UTC().Format(time.RFC3339Nano), "--end", "9999-01-01T00:00:00Z").DespiteLoss()
 }
 
 // ParseSamples reads an export in ndjson.

@@ -15,13 +15,18 @@ const (
 	beforeTime   = "], so the result may lack writes and deletions that were saved there before "
 )
 
-// WithOverrides returns warnings with one for the overrides, if there are any. They are no failure:
-// an operator has accepted the loss, and no later query could do better.
+// WithOverrides returns warnings with one for the overrides, if there are any. They are no failure, since no later query could do better.
 func WithOverrides(warnings []string, o stream.Overrides) []string {
 	if len(o.Shards) == 0 {
 		return warnings
 	}
 	return WithWarnings(warnings, overrideWarning(o))
+}
+
+// NamesLoss reports whether a warning is one of WithOverrides.
+func NamesLoss(warning string) bool {
+	_, ok := parseOverrides(warning)
+	return ok
 }
 
 func overrideWarning(o stream.Overrides) string {

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
@@ -37,7 +38,9 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		err := s.list(w, r, l)
 		s.conclude(w, r, endpoint, statusOf(err), err)
 
-		ending, _ := json.Marshal(outcomeOf(err, l.truncated)) // it holds only text and numbers
+		outcome := outcomeOf(err, l.truncated)
+		outcome.Warnings = result.WithOverrides(outcome.Warnings, l.overrides.All())
+		ending, _ := json.Marshal(outcome) // it holds only text and numbers
 		switch {
 		case l.out.HasBegun():
 			l.out.End(append([]byte("],"), ending[1:]...), err != nil)
@@ -72,15 +75,15 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err := form.RefuseMisplaced(); err != nil || req.Start > req.End {
 		return err
 	}
-	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()}
-	result, err := s.open(ctx, req, who)
+	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
+	source, err := s.open(ctx, req, who)
 	if err != nil {
 		return err
 	}
-	defer result.Close()
-	defer l.out.Interrupt(result.Context())()
+	defer source.Close()
+	defer l.out.Interrupt(source.Context())()
 	form.Release()
-	if err = l.copy(ctx, result); err != nil && ctx.Err() != nil {
+	if err = l.copy(ctx, source); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
@@ -165,14 +168,15 @@ type list struct {
 	text      []byte // not sent yet
 	count     int
 	truncated bool
+	overrides stream.OverrideSet
 }
 
-func (l *list) copy(ctx context.Context, result backend.Source) error {
+func (l *list) copy(ctx context.Context, source backend.Source) error {
 	buffer := flow.NewBuffer(listBytes)
 	defer buffer.Release()
 	l.text = buffer.Bytes
 	l.text = append(l.text, listOpening...)
-	for record, err := range backend.Records(ctx, result) {
+	for record, err := range backend.Records(ctx, source) {
 		if err == nil && record.Kind() == stream.Name {
 			err = l.add(record.Key())
 		}

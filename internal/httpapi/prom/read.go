@@ -8,9 +8,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/readproto"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -105,14 +107,18 @@ func (s *server) answer(
 	}
 	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
 	who := query.Client{Address: client.address, Purpose: "remote read", Overhead: jobBytes + sortedWithoutBytes}
-	result, err := s.open.Retained(ctx, s.topology, req, who)
+	who.Overrides = new(stream.OverrideSet)
+	source, err := s.open.Retained(ctx, s.topology, req, who)
 	if err != nil {
 		return err
 	}
-	defer result.Close()
-	defer out.Interrupt(result.Context())()
-	if names := client.mayRemove(q.Selector); names != nil {
-		result = &sortedWithout{Source: result, names: names}
+	defer source.Close()
+	for _, warning := range result.WithOverrides(nil, who.Overrides.All()) { // every shard has opened by now
+		out.Warn(warning)
 	}
-	return transcode(ctx, result, response, s.ledger)
+	defer out.Interrupt(source.Context())()
+	if names := client.mayRemove(q.Selector); names != nil {
+		source = &sortedWithout{Source: source, names: names}
+	}
+	return transcode(ctx, source, response, s.ledger)
 }

@@ -48,6 +48,7 @@ type Client struct {
 	now       func() time.Time // by which a response is found to be fast
 	preferred atomic.Int64     // the server that answered last
 	answered  atomic.Bool      // some server has
+	metLoss   atomic.Bool      // a server has said that a result reads time before a loss
 	cutoff    atomic.Int64     // the retention cutoff that the user was last told of
 	epoch     atomic.Uint64    // that a server has last asked attempts to name
 }

@@ -73,6 +73,17 @@ func (c *Client) Warn(warnings []string) {
 	}
 }
 
+// heed is Warn for what a server has just said.
+func (c *Client) heed(warnings []string) {
+	if slices.ContainsFunc(warnings, result.NamesLoss) {
+		c.metLoss.Store(true)
+	}
+	c.Warn(warnings)
+}
+
+// HasMetLoss reports whether any export has read a shard from before a loss that no operator has acknowledged.
+func (c *Client) HasMetLoss() bool { return c.metLoss.Load() }
+
 // Next returns the next frame, or io.EOF once the result is whole. Calls must
 // not overlap, and ctx must be the same in all.
 func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
@@ -221,6 +232,6 @@ func (s *Stream) finish(ending []byte) error {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
 	}
 	s.warnings = result.WithWarnings(s.warnings, sent.Warnings...)
-	s.attempts.client.Warn(s.warnings)
+	s.attempts.client.heed(s.warnings)
 	return io.EOF
 }

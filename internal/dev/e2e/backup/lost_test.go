@@ -18,7 +18,7 @@ func replicasOf(shard int) (names []string) {
 // requireAsks makes a backup after a loss, and requires that a restore of all backups stops, and can then give want.
 func (o operator) requireAsks(want e2e.Samples) {
 	o.t.Helper()
-	o.run(full, o.old).Succeeded()
+	o.run(full, o.old).DespiteLoss().Succeeded()
 	restored := up(o.t)
 	o.shell("sluice import --server $NEW backup/*.native", restored).Exited(1, "sluice init or an override", "--lost restore")
 	restored.RequireHolds(0, nil)

@@ -24,7 +24,7 @@ func TestEveryKindOfExportNamesAnOverride(t *testing.T) {
 	}
 	e2e.Eventually(t, func() error { // each shard takes it once its replicas have met
 		r.Sluice("override", "--all", "--accept-data-loss")
-		if o := r.run("export", "--match", "a", "--all-time", "--min-series", "0", "--min-samples", "0", "--shard-wait", "1s", "--retry-for", "1s"); o.Status != 0 {
+		if o := r.run("export", "--match", "a", "--all-time", "--min-series", "0", "--min-samples", "0", "--shard-wait", "1s", "--retry-for", "1s"); o.Status != 3 {
 			return errors.New(o.Stderr)
 		}
 		return nil
@@ -42,7 +42,7 @@ func TestEveryKindOfExportNamesAnOverride(t *testing.T) {
 			{"--out", r.url(match + "-cluster"), "--in-cluster"},
 		} {
 			args := []string{"export", "--match", match, "--day", "2020-01-03", "--min-series", "0", "--min-samples", "0"}
-			if said := r.run(slices.Concat(args, flags)...).Succeeded().Stderr; strings.Count(said, named) != 1 {
+			if said := r.run(slices.Concat(args, flags)...).Exited(3).Stderr; strings.Count(said, named) != 1 {
 				t.Errorf("an export of %s with %q says %s", match, flags, said)
 			}
 		}

@@ -193,7 +193,7 @@ func gridReference(minutes int) trailer {
 
 func requireExport(tb testing.TB, c *e2e.Cluster, want trailer, args ...string) {
 	tb.Helper()
-	line := c.Sluice("export", args...).Succeeded().LastLine()
+	line := c.Sluice("export", args...).DespiteLoss().Succeeded().LastLine()
 	var got struct{ Trailer trailer }
 	if err := json.Unmarshal([]byte(line), &got); err != nil || got.Trailer != want {
 		tb.Fatalf("export %q ends with %s; want %+v", args, line, want)

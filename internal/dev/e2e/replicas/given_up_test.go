@@ -47,7 +47,7 @@ func TestAnExportNamesWhatAnOverrideGaveUp(t *testing.T) {
 		t.Errorf("an export to a pipe says %s", said)
 	}
 	out := filepath.Join(t.TempDir(), "backup.csv")
-	c.Sluice("export", "--match", `{__name__=~".+"}`, "--all-time", "--out", out).Succeeded()
+	c.Sluice("export", "--match", `{__name__=~".+"}`, "--all-time", "--out", out).Exited(3, named)
 	manifest, err := os.ReadFile(out + ".manifest.json")
 	if err != nil || !strings.Contains(string(manifest), named) {
 		t.Errorf("the manifest is %s, %v", manifest, err)

@@ -3,9 +3,13 @@ package replicas_test
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
@@ -17,6 +21,39 @@ func requireWarning(t *testing.T, c *e2e.Cluster, start time.Time, want bool) {
 	reply := e2e.Post(t, url, nil, nil)
 	if reply.Status != http.StatusOK || strings.Contains(reply.Text, "an override has accepted a loss on shards [0]") != want {
 		t.Errorf("an export from %v on should warn: %v; it gets %d %s", start, want, reply.Status, reply.Text)
+	}
+}
+
+func TestEveryRouteSaysThatItReadsTimeBeforeALoss(t *testing.T) {
+	t.Parallel()
+	const loss = "an override has accepted a loss on shards [0]"
+	c := upOneShard(t)
+	c.Save(early)
+	before := time.Now().Add(-time.Hour)
+	giveUpAll(t, c)
+	for start, status := range map[time.Time]int{before: 3, time.Now().Add(2 * time.Hour): 0} {
+		from, to := fmt.Sprint(start.Unix()), fmt.Sprint(start.Unix()+60)
+		file := filepath.Join(t.TempDir(), "out.ndjson")
+		said := map[string]string{
+			"the command": c.Sluice("export", "--match", "m", "--start", from, "--end", to, "--out", file, "--quiet").Exited(status).Stderr,
+		}
+		e2e.Run(t, "verify", file).Succeeded()
+		for _, path := range []string{"export?match[]=m", "series?match[]=m", "labels?", "label/__name__/values?", "query_range?query=m&step=60"} {
+			said[path] = e2e.Post(t, c.URL+"/api/v1/"+path+"&start="+from+"&end="+to, nil, nil).Text
+		}
+		for _, kind := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+			read, err := (&prompb.ReadRequest{AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}, Queries: []*prompb.Query{{
+				StartTimestampMs: start.UnixMilli(), EndTimestampMs: start.UnixMilli() + 1,
+				Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "m"}},
+			}}}).Marshal()
+			must(t, err)
+			said[kind.String()] = e2e.Post(t, c.URL+"/api/v1/read", nil, snappy.Encode(nil, read)).Header.Get("Sluice-Warning")
+		}
+		for route, text := range said {
+			if strings.Contains(text, loss) != (status == 3) {
+				t.Errorf("from %v, %s says %q", start, route, text)
+			}
+		}
 	}
 }
 
