@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -191,12 +192,13 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 		reply []byte
 		err   error
 	}
-	out, back := route{e.node, to, method, len(request)}, route{to, e.node, "reply to " + method, 0}
+	name := strings.TrimSuffix(method, inHistory) // a test means both forms of a call
+	out, back := route{e.node, to, name, len(request)}, route{to, e.node, "reply to " + name, 0}
 	there, home := e.delays(out, request)
 	done := make(chan outcome, 1)
 	if e.process(e.node) == e {
 		e.mu.Lock()
-		e.calls[method]++
+		e.calls[name]++
 		e.mu.Unlock()
 		e.messages.Go(func() {
 			if !e.travel(out, there) {
