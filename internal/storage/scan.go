@@ -44,26 +44,31 @@ type scan struct {
 	begun            bool // it has yielded a record
 }
 
-// open is the scan's feed.Opener. A stream that has used up a time slice is not
-// a small query, so it queues as Background, where it does not hold up new streams.
+// open is the scan's feed.Opener. A stream that has used up a time slice is not a small query.
 func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
-	if s.held < feed.MinSlice || s.await(flow.Background, backgroundWait) != nil {
-		err = s.await(flow.Work, scanWait)
-	}
+	s.memory, err = s.server.awaitScan(s.ctx, s.held >= feed.MinSlice)
 	s.req, s.opened = rest, time.Now()
 	return s, err
 }
 
-func (s *scan) await(class flow.Class, limit time.Duration) (err error) {
-	ledger, bytes := s.server.cfg.Ledger, s.server.cfg.ScanBytes+synthetic.ScanBytes
-	if memory, ok := ledger.TryAwait(s.ctx, class, bytes); ok { // which needs no timer
-		s.memory = memory
-		return nil
+// awaitScan reserves the memory of one scan. A long one queues as Background, where it does not hold up new streams.
+func (s *Server) awaitScan(ctx context.Context, isLong bool) (*flow.Reservation, error) {
+	if isLong {
+		if memory, err := s.await(ctx, flow.Background, backgroundWait); err == nil {
+			return memory, nil
+		}
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, limit)
+	return s.await(ctx, flow.Work, scanWait)
+}
+
+func (s *Server) await(ctx context.Context, class flow.Class, limit time.Duration) (*flow.Reservation, error) {
+	ledger, bytes := s.cfg.Ledger, s.cfg.ScanBytes+synthetic.ScanBytes
+	if memory, ok := ledger.TryAwait(ctx, class, bytes); ok { // which needs no timer
+		return memory, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	s.memory, err = ledger.Await(ctx, class, bytes)
-	return err
+	return ledger.Await(ctx, class, bytes)
 }
 
 // Next implements stream.Source. It thins a listing, if the request asks for that.
@@ -75,7 +80,7 @@ func (s *scan) Next() (stream.Record, error) {
 		}
 		s.source, s.written = source, source
 		s.noteOverride()
-		if cfg.Generator != nil && s.req.Tally == nil {
+		if cfg.Generator != nil {
 			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
 		}
 	}

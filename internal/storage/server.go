@@ -8,9 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/base/memo"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -51,7 +52,7 @@ type Config struct {
 type Server struct {
 	*feed.Server
 	cfg           Config
-	tallies       memo.Map[rememberedTally]
+	tallies       tallies
 	samples       atomic.Int64
 	lastSmallScan atomic.Int64 // in Unix nanoseconds
 }
@@ -59,6 +60,7 @@ type Server struct {
 // NewServer starts serving streams on cfg.Network.
 func NewServer(cfg Config) *Server {
 	s := &Server{cfg: cfg}
+	s.tallies.cores = semaphore.NewWeighted(int64(tallyCores()))
 	s.Server = feed.NewServer(cfg.Network, s.serve)
 	return s
 }
@@ -90,12 +92,13 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 			return err
 		}
 	}
+	if req.Tally != nil {
+		t := &tallySource{ctx: ctx, server: s, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
+		return t.pump.Run(req.Request, t.open)
+	}
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger})
-	if req.Tally != nil {
-		return sc.pump.Run(req.Request, (&tallyScan{scan: sc}).open)
-	}
 	err = sc.pump.Run(req.Request, sc.open)
 	// A range of keys is a part of a larger job, and so is its survey. That must not yield to itself.
 	isPart := !req.After.IsZero() || len(req.Through) > 0 || req.Thin > 1

@@ -1,16 +1,46 @@
 package storage
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/memo"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// recordsPerReport is a millisecond's work or less, for which a tally neither reports to its leaf nor yields.
-const recordsPerReport = 256
+const (
+	// A tally is summed up in stretches of keys, each with a scan of its own. So it uses
+	// several cores, and takes turns for their memory. A stretch is about ten milliseconds of work.
+	stretchSeriesDays, minStretchSeries = 4096, 64
+	// stretchesAtOnce bounds the borders that are held.
+	stretchesAtOnce = 32
+	// workReport is how often a leaf hears that the node's tallies advance.
+	workReport = 20 * time.Millisecond
+)
+
+// tallyCores is how many stretches a node reads at once, for all its tallies.
+func tallyCores() int { return min(runtime.GOMAXPROCS(0), 8) }
+
+// tallies is what those of a node share.
+type tallies struct {
+	remembered memo.Map[rememberedTally]
+	cores      *semaphore.Weighted
+	work       atomic.Int64 // rises while any advances
+}
 
 // A rememberedTally spares a scan for as long as nothing has changed its days.
 type rememberedTally struct {
@@ -18,93 +48,184 @@ type rememberedTally struct {
 	isUnchanged func() bool
 }
 
-// A tallyScan answers a request with a Tally by summing up a scan's digests. A sum has no cursor at which the
-// pump could park it, so the tallyScan keeps its own, and itself takes turns with those that wait for memory.
-type tallyScan struct {
-	scan        *scan
-	rest        stream.Request
-	isOpen      bool
-	isAnswered  bool
-	isUnchanged func() bool
-	question    []byte // nil if the tally is not to be remembered
+// A tallySource answers a request with a Tally: with the replica's Edit record, if it has one to send, and one Tallied.
+type tallySource struct {
+	ctx    context.Context
+	server *Server
+	filter selector.Filter
+	pump   *feed.Pump
+
+	req                  stream.Request
+	hasBegun, isAnswered bool
 }
 
 // open is the feed.Opener.
-func (t *tallyScan) open(req stream.Request) (stream.Source, error) {
-	t.isAnswered = req.After.Covers(stream.TalliedAt(t.scan.server.cfg.Shard))
-	t.rest, t.isUnchanged = req, t.scan.server.cfg.Watch(req.Start, req.End)
-	t.rest.Content, t.rest.After, t.rest.Through = stream.Digests, req.Tally.After.Clone(), req.Tally.Through
-	if t.rest.After.IsZero() && len(t.rest.Through) == 0 { // a stale night's many ranges would crowd out the quiet nights
-		t.question = (&feed.OpenRequest{Request: stream.Request{Selectors: req.Selectors, Start: req.Start, End: req.End}}).Encode()
-	}
+func (t *tallySource) open(req stream.Request) (stream.Source, error) {
+	t.req, t.isAnswered = req, t.isAnswered || req.After.Covers(stream.TalliedAt(t.server.cfg.Shard))
 	return t, nil
 }
 
+// Close implements stream.Source. Nothing is held between two calls of Next.
+func (*tallySource) Close() {}
+
 // Next implements stream.Source.
-func (t *tallyScan) Next() (stream.Record, error) {
+func (t *tallySource) Next() (stream.Record, error) {
 	if t.isAnswered {
 		return nil, io.EOF
 	}
-	// The scan opens even for a tally that is remembered, since it waits for the log, and refuses expired time.
-	record, err := t.nextOfScan()
-	switch {
-	case err == nil && record.Kind() == stream.Edit:
-		return record, nil
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, err
-	}
-	tallies := &t.scan.server.tallies
-	known, isKnown := tallies.Get(t.question)
-	if !isKnown || !known.isUnchanged() {
-		known = rememberedTally{isUnchanged: t.isUnchanged}
-		if known.Tally, err = t.sumUp(record, err); err != nil {
-			return nil, err
-		}
-		if t.question != nil {
-			tallies.Put(t.question, known)
+	if !t.hasBegun {
+		t.hasBegun = true
+		if edit, err := t.begin(); edit != nil || err != nil {
+			return edit, err
 		}
 	}
+	tally, err := t.tally()
 	t.isAnswered = true
-	return stream.AppendTallied(nil, t.scan.server.cfg.Shard, stream.ShardTally{Tally: known.Tally}), nil
+	return stream.AppendTallied(nil, t.server.cfg.Shard, stream.ShardTally{Tally: tally}), err
 }
 
-// sumUp reads the scan to its end, given the outcome of its last call.
-func (t *tallyScan) sumUp(record stream.Record, err error) (tally stream.Tally, _ error) {
-	for n := 1; err == nil; n++ {
-		if record.Kind() == stream.Digest {
-			tally.Add(record.Key(), record.Summary())
+// begin opens a scan of no series. A tally that is remembered needs that too, since it waits for the log, and refuses expired time.
+func (t *tallySource) begin() (edit stream.Record, err error) {
+	err = t.read(t.ctx, t.request(stream.Digests, stream.Bounds{Through: series.Key{0}}), false, func(record stream.Record) bool {
+		if record.Kind() == stream.Edit {
+			edit = bytes.Clone(record)
 		}
-		if record.Kind() == stream.Progress || n%recordsPerReport == 0 {
-			if err := t.scan.pump.Working(); err != nil {
-				return tally, err
-			}
-			if t.scan.server.cfg.Ledger.IsCrowded() && time.Since(t.scan.opened) >= feed.MinSlice && len(record.Key()) > 0 {
-				t.rest.After = record.Position().Clone()
-				t.Close()
+		return false
+	})
+	return edit, err
+}
+
+func (t *tallySource) tally() (_ stream.Tally, err error) {
+	req, remembered := t.req, &t.server.tallies.remembered
+	if !req.Tally.After.IsZero() || len(req.Tally.Through) > 0 { // a stale night's many ranges would crowd out the quiet nights
+		return t.sumUpAndReport()
+	}
+	question := (&feed.OpenRequest{Request: stream.Request{Selectors: req.Selectors, Start: req.Start, End: req.End}}).Encode()
+	if known, found := remembered.Get(question); found && known.isUnchanged() {
+		return known.Tally, nil
+	}
+	now := rememberedTally{isUnchanged: t.server.cfg.Watch(req.Start, req.End)}
+	if now.Tally, err = t.sumUpAndReport(); err == nil {
+		remembered.Put(question, now)
+	}
+	return now.Tally, err
+}
+
+// sumUpAndReport is sumUp. Meanwhile it tells the leaf of any work, which only the pump's goroutine may do.
+func (t *tallySource) sumUpAndReport() (tally stream.Tally, _ error) {
+	done := make(chan error)
+	go func() {
+		done <- fault.Contain(func() (err error) {
+			tally, err = t.sumUp()
+			return err
+		})
+	}()
+	ticker := time.NewTicker(workReport)
+	defer ticker.Stop()
+	for reported := t.server.tallies.work.Load(); ; {
+		select {
+		case err := <-done:
+			return tally, err
+		case <-ticker.C:
+			if work := t.server.tallies.work.Load(); work != reported {
+				reported, _ = work, t.pump.Working() // it fails only when t.ctx has ended
 			}
 		}
-		record, err = t.nextOfScan()
 	}
-	if errors.Is(err, io.EOF) {
-		return tally, nil
+}
+
+func (t *tallySource) sumUp() (tally stream.Tally, _ error) {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(t.ctx)
+	group.SetLimit(tallyCores())
+	for rest, isLast := *t.req.Tally, false; !isLast; {
+		var stretches []stream.Bounds
+		var err error
+		if stretches, isLast, err = t.nextStretches(ctx, &rest); err != nil {
+			group.Go(func() error { return err }) // unless a stretch's failure has caused it
+			break
+		}
+		for _, stretch := range stretches {
+			group.Go(func() error {
+				part, err := t.sumUpStretch(ctx, stretch)
+				mu.Lock()
+				defer mu.Unlock()
+				tally = tally.Plus(part)
+				return err
+			})
+		}
 	}
+	err := group.Wait()
 	return tally, err
 }
 
-func (t *tallyScan) nextOfScan() (stream.Record, error) {
-	if !t.isOpen {
-		if _, err := t.scan.open(t.rest); err != nil {
-			return nil, err
+// nextStretches cuts some off the front of rest, at the few series that a thinned listing has.
+func (t *tallySource) nextStretches(ctx context.Context, rest *stream.Bounds) (stretches []stream.Bounds, isLast bool, err error) {
+	req, began := t.request(stream.Keys, *rest), time.Now()
+	req.Thin = int(max(stretchSeriesDays/(max(req.End-req.Start, 0)/calendar.Day+1), minStretchSeries))
+	isLast = true
+	err = t.read(ctx, req, true, func(record stream.Record) bool {
+		isLate := time.Since(began) >= feed.MinSlice
+		if record.Kind() == stream.Name || record.Kind() == stream.Progress && isLate {
+			through := bytes.Clone(record.Key())
+			stretches, rest.After = append(stretches, stream.Bounds{After: rest.After, Through: through}), series.After(through, nil)
+			isLast = !isLate && len(stretches) < stretchesAtOnce
 		}
-		t.isOpen = true
+		return isLast
+	})
+	if isLast {
+		stretches = append(stretches, *rest)
 	}
-	return t.scan.Next()
+	return stretches, isLast, err
 }
 
-// Close implements stream.Source.
-func (t *tallyScan) Close() {
-	if t.isOpen {
-		t.scan.Close()
+func (t *tallySource) sumUpStretch(ctx context.Context, stretch stream.Bounds) (tally stream.Tally, err error) {
+	if err := t.server.tallies.cores.Acquire(ctx, 1); err != nil {
+		return tally, err
 	}
-	t.isOpen = false
+	defer t.server.tallies.cores.Release(1)
+	err = t.read(ctx, t.request(stream.Digests, stretch), true, func(record stream.Record) bool {
+		if record.Kind() == stream.Digest {
+			tally.Add(record.Key(), record.Summary())
+		}
+		return true
+	})
+	t.server.samples.Add(tally.Samples)
+	return tally, err
+}
+
+func (t *tallySource) request(content stream.Content, keys stream.Bounds) stream.Request {
+	req := t.req
+	req.Content, req.After, req.Through, req.Tally = content, keys.After, keys.Through, nil
+	return req
+}
+
+// read shows visit the written series' records for req, for as long as it returns true.
+func (t *tallySource) read(ctx context.Context, req stream.Request, isLong bool, visit func(stream.Record) bool) error {
+	memory, err := t.server.awaitScan(ctx, isLong)
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	worked := func() { t.server.tallies.work.Add(1) }
+	return fault.Contain(func() error {
+		source, err := t.server.cfg.Scan(ctx, req, t.filter.WithContext(ctx, worked))
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		for n := 0; ; n++ {
+			record, err := source.Next()
+			switch {
+			case ctx.Err() != nil:
+				return context.Cause(ctx) // the filter may have passed over series
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil || !visit(record):
+				return err
+			case n%64 == 0 || record.Kind() == stream.Progress:
+				worked()
+			}
+		}
+	})
 }
