@@ -52,7 +52,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: r.IsUnused()})
+	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: r.IsUnused})
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

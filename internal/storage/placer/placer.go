@@ -37,9 +37,9 @@ type Config struct {
 	*Client
 	Self *topology.Node
 	Log  *slog.Logger
-	// IsUnused says that the node's disk is sound, and from before its cluster had a map.
+	// IsUnused reports whether a storage node's disk is sound, and from before its shard had a map.
 	// Any other disk without a map has lost it.
-	IsUnused bool
+	IsUnused func() bool
 
 	// A simulation sets these. By default they are the real disk and randomness.
 	FS     vfs.FS
@@ -109,7 +109,7 @@ func (p *Placer) openMember() error {
 	}
 	p.files = &files{fs: cfg.FS, dir: cfg.FS.PathJoin(cfg.Self.DataDir, Dir), last: saved{Cluster: cfg.Topology.Snapshot().Cluster}}
 	state, found, err := p.files.load()
-	state.Lost = state.Lost || !found && !cfg.IsUnused
+	state.Lost = state.Lost || !found && !cfg.IsUnused()
 	p.member = register.NewMember(name, incarnation, state, p.files.save)
 	return err
 }
@@ -151,7 +151,11 @@ func (m members) prepareHere(ballot, have register.Ballot) (register.Promise, er
 	if ballot == (register.Ballot{}) && m.files != nil && m.files.isFailing(moveAfter) {
 		return register.Promise{}, fault.New(fault.Unavailable, "its disk fails")
 	}
-	return m.member.Prepare(ballot, have)
+	p, err := m.member.Prepare(ballot, have)
+	if p.Memory == register.Lost && p.Accepted.Ballot == (register.Ballot{}) && m.cfg.IsUnused() { // it was refilled in an upgrade
+		p.Memory = register.Kept
+	}
+	return p, err
 }
 
 func (m members) acceptHere(v register.Value) error {

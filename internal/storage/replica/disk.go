@@ -125,8 +125,11 @@ func (r *Replica) mountWithout(ctx context.Context, mismatch error) error {
 	return r.mount(ctx)
 }
 
-// IsUnused reports whether the disk was sound at the start, and from before its cluster had a map.
-func (r *Replica) IsUnused() bool { return r.wasUnused }
+// IsUnused reports whether the disk is sound, and from before its shard had a map.
+func (r *Replica) IsUnused() bool {
+	v := r.session.Load().view.Load()
+	return r.wasUnused || v.Version < raft.NamesNodes && v.Role != raft.Recovering
+}
 
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {

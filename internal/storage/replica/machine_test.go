@@ -136,7 +136,7 @@ func (s *shard) boot(m *machine) error {
 	m.replica, m.placer = r, nil
 	if m.knows == 0 {
 		m.placer, err = placer.Open(placer.Config{
-			Client: placers, Self: e.claims, Log: log, IsUnused: r.IsUnused(), FS: fs, Random: seeded(draws.Load() + 1<<20),
+			Client: placers, Self: e.claims, Log: log, IsUnused: r.IsUnused, FS: fs, Random: seeded(draws.Load() + 1<<20),
 		})
 		s.must(err)
 	}
