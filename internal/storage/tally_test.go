@@ -43,8 +43,8 @@ func TestATallyIsThatOfTheSamples(t *testing.T) {
 			for _, bounds := range []stream.Bounds{{}, inside, {}} {
 				req := stream.Request{Selectors: must(selector.Parse(match)), Start: 1, End: end, After: bounds.After, Through: bounds.Through}
 				var want stream.Tally
-				for piece := range stream.All(answer(req)) {
-					want.Add(piece.Key(), must(piece.Samples(new(chunk.Decoder))).Summarize())
+				for piece, err := range stream.All(answer(req)) {
+					want.Add(must(piece, err).Key(), must(piece.Samples(new(chunk.Decoder))).Summarize())
 				}
 				req.After, req.Through, req.Tally = series.Cursor{}, nil, &bounds
 				if got := stream.Record(answer(req)).Tallied().Tally; got != want || (want.Samples == 0) != (match == "none") {
