@@ -241,6 +241,7 @@ func TestTheManualsTable(t *testing.T) {
 	job := strings.Replace(e2e.Recipe(t, "docs/lake.md", "--table"), "yesterday", "2027-01-03", 1)
 	for _, lake := range []string{"LAKE=" + r.url("lake"), "LAKE=" + t.TempDir()} {
 		e2e.Shell(t, t.TempDir(), job, append(r.environment, lake)...).Succeeded()
+		r.run("verify", strings.TrimPrefix(lake, "LAKE=")).Succeeded()
 		recipe := r.icebergPython("-c", e2e.Snippets(t, "docs/lake.md", "python")[0].Text)
 		recipe.Env = append(recipe.Env, lake)
 		const want = "2 [(datetime.date(2027, 1, 2), 3.0), (datetime.date(2027, 1, 3), 5.0)]\n"
