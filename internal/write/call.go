@@ -41,7 +41,7 @@ type call struct {
 
 	// pinned says that lastEdit stays as an attempt had it that got no reply.
 	pinned   bool
-	lastEdit uint64
+	lastEdit wire.Edit
 
 	attempts int
 	// payloadAt is where the items begin in the last attempt's message.
@@ -142,7 +142,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	defer recycle(room)
 	switch reply.Outcome {
 	case wire.Saved:
-		if c.pinned && wire.MayFollow(reply.LastEdit, c.lastEdit) && slices.ContainsFunc(reply.Refusals, isConflict) {
+		if c.pinned && reply.LastEdit.MayFollow(c.lastEdit) && slices.ContainsFunc(reply.Refusals, isConflict) {
 			return false, c.overtaken() // the value in its way may have replaced that of its own first copy
 		}
 		if c.queue.kind == wire.Replace {

@@ -35,9 +35,10 @@ type fakeCluster struct {
 }
 
 type fakeShard struct {
-	leader         int
-	term, lastEdit uint64
-	cutoff         int64
+	leader   int
+	term     uint64
+	lastEdit wire.Edit
+	cutoff   int64
 	// A replica that is frozen does not answer this server. One that is cut off does not answer its peers either.
 	frozen, cutOff [topology.Replicas]bool
 	// putsOffDeletions answers them with Busy.
@@ -123,7 +124,7 @@ func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteReques
 		return wire.WriteReply{Outcome: wire.NotLeader}
 	case request.Kind == wire.Locate:
 		return wire.WriteReply{Outcome: wire.Leading}
-	case request.LastEdit < s.lastEdit:
+	case s.lastEdit.MayFollow(request.LastEdit):
 		return wire.WriteReply{Outcome: wire.EditSince}
 	case request.Kind == wire.Delete && s.putsOffDeletions:
 		return wire.WriteReply{Outcome: wire.Busy}
@@ -137,7 +138,7 @@ func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteReques
 	}
 	s.entries++
 	if request.Kind == wire.Replace {
-		s.lastEdit++
+		s.lastEdit.Index++
 	}
 	reply := wire.WriteReply{Outcome: wire.Saved}
 	for i, item := range items {
@@ -191,7 +192,7 @@ func (s *fakeShard) apply(item int, id series.ID, samples chunk.Samples, kind wi
 }
 
 func (s *fakeShard) deleteAll() {
-	s.lastEdit++
+	s.lastEdit.Index++
 	clear(s.values)
 }
 

@@ -25,7 +25,7 @@ func TestTheRestOfACutRetryDoesNotUndoADeletion(t *testing.T) {
 			case 2: // both requests, while they wait behind the first call
 				return nil, fault.New(fault.Unavailable, "the link broke")
 			case 4: // with the keys
-				defer f.change(0, func(s *fakeShard) { s.lastEdit++ })
+				defer f.change(0, func(s *fakeShard) { s.lastEdit.Index++ })
 			}
 			return answer(), nil
 		}

@@ -49,7 +49,7 @@ type shard struct {
 type route struct {
 	replica  int // the one to call, or wire.NoLeader
 	term     uint64
-	lastEdit uint64
+	lastEdit wire.Edit
 	// relayUntil is set if the replica is a follower that passes calls on.
 	relayUntil time.Time
 }
@@ -126,10 +126,10 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 }
 
 // hasMissedEdit reports whether the shard has had an edit that the attempt in flight does not name.
-func (c *call) hasMissedEdit(named uint64) bool {
+func (c *call) hasMissedEdit(named wire.Edit) bool {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	return wire.MayFollow(c.shard.route.lastEdit, named)
+	return c.shard.route.lastEdit.MayFollow(named)
 }
 
 // search probes the replicas until it has set a better route than old, or ctx ends.

@@ -39,10 +39,10 @@ func watchOf(ctx context.Context) *timing.Watch {
 // An editHistory is what a server has heard of a shard's edits, and when.
 type editHistory struct {
 	// latest is the last edit that any replica has named, and latestAt when one first did.
-	latest   uint64
+	latest   wire.Edit
 	latestAt time.Time
 	// known is the last edit that this server has made, or has found to be another's. othersAt is when it heard of that one.
-	known    uint64
+	known    wire.Edit
 	othersAt time.Time
 	// replyAt is the time of the last reply, and silenceEnded that of the last which followed a long silence.
 	replyAt, silenceEnded time.Time
@@ -55,7 +55,7 @@ func (c *call) hear(kind wire.Kind, reply wire.WriteReply) {
 		h.silenceEnded = now
 	}
 	h.replyAt = now
-	if wire.MayFollow(reply.LastEdit, h.latest) || reply.Outcome == wire.EditSince {
+	if reply.LastEdit.MayFollow(h.latest) || reply.Outcome == wire.EditSince {
 		h.latest, h.latestAt = reply.LastEdit, now
 	}
 	if kind.IsEdit() && reply.Outcome == wire.Saved {

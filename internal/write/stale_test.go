@@ -22,7 +22,7 @@ func (f *fakeCluster) replaceAfter(ctx context.Context, unread time.Duration, va
 	return err
 }
 
-func editElsewhere(s *fakeShard) { s.lastEdit++ }
+func editElsewhere(s *fakeShard) { s.lastEdit.Index++ }
 
 func TestAnEditThatLayUnreadIsRefusedIfItCouldUndoAChange(t *testing.T) {
 	const short, long = 2 * shortPause, 2 * longPause
@@ -90,7 +90,7 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 			ctx := f.t.Context()
 			f.mustSave(one(keyOf(0), 1, 1))
 			f.change(0, func(s *fakeShard) {
-				s.lastEdit++
+				s.lastEdit.Index++
 				s.frozen, s.cutOff = [topology.Replicas]bool{isCutOff, isCutOff, isCutOff}, [topology.Replicas]bool{true}
 			})
 			time.AfterFunc(2*longSilence, func() {
@@ -104,13 +104,13 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 	}
 }
 
-// The name falls when the replicas forget an override's leap.
+// An override gives indexes out again.
 func TestAnEditIsStaleAfterOneWithALowerName(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
-		f.change(0, func(s *fakeShard) { s.lastEdit = wire.EditName(1, 7, 5) })
+		f.change(0, func(s *fakeShard) { s.lastEdit = wire.Edit{History: 1 << 63, Index: 5} })
 		f.mustSave(one(keyOf(0), 1, 1))
 		time.Sleep(time.Minute)
-		f.change(0, func(s *fakeShard) { s.lastEdit = wire.EditName(1, 0, 6) })
+		f.change(0, func(s *fakeShard) { s.lastEdit = wire.Edit{History: 1<<63 + 1, Index: 4} })
 		f.mustSave(one(keyOf(0), 2, 1))
 		err := f.Delete(WatchForPauses(f.t.Context(), 2*shortPause), wire.Deletion{Selectors: []selector.Selector{{}}})
 		if _, isHeld := f.held(keyOf(0), 1); !isHeld || err == nil {

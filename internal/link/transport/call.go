@@ -17,6 +17,11 @@ const exchangeBytes = 8 << 10
 // caller gives up or the link breaks.
 type CallHandler func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error)
 
+type oldCallerKey struct{}
+
+// IsOldCaller reports whether a handler's context is that of a call from release fd531f7c.
+func IsOldCaller(ctx context.Context) bool { return ctx.Value(oldCallerKey{}) != nil }
+
 // Handle registers the handler of a method. Each call runs on its own goroutine.
 func (n *Network) Handle(method string, h CallHandler) {
 	n.mu.Lock()
@@ -143,6 +148,9 @@ func (l *link) acceptCall(h header, r *reader) error {
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
+	if l.version < Version4 {
+		ctx = context.WithValue(ctx, oldCallerKey{}, true)
+	}
 	l.add(h.id, servedCall(cancel))
 	go func() {
 		defer cancel(nil)

@@ -84,7 +84,7 @@ type WriteRequest struct {
 	// holds a later edit appends nothing, nor any edit after an override. So an attempt that was delayed,
 	// or is repeated inside the cluster, cannot undo an edit that followed its first copy.
 	// Samples cannot undo a replacement, so for them only a later deletion need count.
-	LastEdit uint64
+	LastEdit Edit
 	// Relay asks a follower to pass the request on to its leader, which the sender cannot
 	// reach, and to return the leader's reply. The follower sends it on without Relay.
 	Relay bool
@@ -108,21 +108,26 @@ const (
 const (
 	flagRelay = 1 << iota
 	flagAttempts
-	allFlags = flagRelay | flagAttempts
+	flagLongEdit
+	allFlags = flagRelay | flagAttempts | flagLongEdit
 )
 
 // HeaderBytes returns what the encoded request holds before its payload.
 func (r WriteRequest) HeaderBytes() int {
-	if !r.NamesAttempts {
-		return fixedHeaderBytes
+	bytes := fixedHeaderBytes
+	if r.LastEdit.IsLong() {
+		bytes += historyBytes
 	}
-	return fixedHeaderBytes + countBytes + len(r.Attempts)*withdrawal.AttemptBytes
+	if r.NamesAttempts {
+		bytes += countBytes + len(r.Attempts)*withdrawal.AttemptBytes
+	}
+	return bytes
 }
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
 	dst = append(dst, byte(r.Kind))
-	dst = le.AppendUint64(dst, r.LastEdit)
+	dst = le.AppendUint64(dst, r.LastEdit.number())
 	var flags byte
 	if r.Relay {
 		flags |= flagRelay
@@ -130,7 +135,10 @@ func (r WriteRequest) Append(dst []byte) []byte {
 	if r.NamesAttempts {
 		flags |= flagAttempts
 	}
-	dst = append(dst, flags, byte(min(r.Linger.Milliseconds(), math.MaxUint8)))
+	if r.LastEdit.IsLong() {
+		flags |= flagLongEdit
+	}
+	dst = r.LastEdit.appendHistory(append(dst, flags, byte(min(r.Linger.Milliseconds(), math.MaxUint8))))
 	if r.NamesAttempts {
 		dst = withdrawal.Append(le.AppendUint32(dst, uint32(len(r.Attempts))), r.Attempts...)
 	}
@@ -142,11 +150,15 @@ func ParseWriteRequest(src []byte) (r WriteRequest, err error) {
 	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[9] > allFlags {
 		return WriteRequest{}, malformed("write")
 	}
+	lastEdit, rest, ok := parseEdit(le.Uint64(src[1:]), src[9]&flagLongEdit != 0, src[fixedHeaderBytes:])
+	if !ok {
+		return WriteRequest{}, malformed("write")
+	}
 	r = WriteRequest{
-		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9]&flagRelay != 0,
+		Kind: Kind(src[0]), LastEdit: lastEdit, Relay: src[9]&flagRelay != 0,
 		NamesAttempts: src[9]&flagAttempts != 0, Linger: time.Duration(src[10]) * time.Millisecond,
 	}
-	if rest := src[fixedHeaderBytes:]; r.NamesAttempts {
+	if r.NamesAttempts {
 		if len(rest) < countBytes || int64(le.Uint32(rest))*withdrawal.AttemptBytes > int64(len(rest)-countBytes) {
 			return WriteRequest{}, malformed("list of attempts")
 		}
@@ -193,10 +205,10 @@ type WriteReply struct {
 	// Leader is the number of the replica that leads in Term, as far as this one knows, or NoLeader.
 	Leader int
 	Term   uint64
-	// LastEdit names the latest edit that this replica knows to be saved: by its index, and in the high bits
-	// by the last override. It is never an unsaved one, since another leader could put a later edit at a lower index.
+	// LastEdit names the latest edit that this replica knows to be saved.
+	// It is never an unsaved one, since another leader could put a later edit at a lower index.
 	// While an edit is in its log but not yet saved, a leader makes requests wait, or answers Busy.
-	LastEdit uint64
+	LastEdit Edit
 
 	// Unknown lists the indexes of items in rising order, for KeysNeeded.
 	Unknown []int
@@ -221,18 +233,24 @@ const (
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
 	positionBytes    = 8 + 8 + 4 // with Load
+	// longEdit is added to the outcome of a reply whose header is followed by the history of its edit.
+	longEdit = 128
 )
 
 // Append appends the encoded reply to dst.
 func (r WriteReply) Append(dst []byte) []byte {
-	dst = append(dst, byte(r.Outcome), byte(int8(r.Leader)))
+	outcome := byte(r.Outcome)
+	if r.LastEdit.IsLong() {
+		outcome += longEdit
+	}
+	dst = append(dst, outcome, byte(int8(r.Leader)))
 	dst = le.AppendUint64(dst, r.Term)
-	dst = le.AppendUint64(dst, r.LastEdit)
+	dst = le.AppendUint64(dst, r.LastEdit.number())
 	dst = le.AppendUint64(dst, uint64(r.Cutoff))
 	if r.Position == (Position{}) {
-		dst = le.AppendUint32(dst, uint32(len(r.Unknown)))
+		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, uint32(len(r.Unknown))))
 	} else {
-		dst = le.AppendUint32(dst, positionBytes/unknownBytes)
+		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, positionBytes/unknownBytes))
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
 		dst = le.AppendUint32(dst, uint32(min(r.Load.Microseconds(), math.MaxUint32)))
 	}
@@ -256,15 +274,16 @@ func ParseWriteReply(src []byte) (WriteReply, error) {
 	if len(src) < replyHeaderBytes {
 		return WriteReply{}, malformed("reply to a write")
 	}
+	lastEdit, lists, isSound := parseEdit(le.Uint64(src[10:]), src[0] >= longEdit, src[replyHeaderBytes:])
 	r := WriteReply{
-		Outcome:  Outcome(src[0]),
+		Outcome:  Outcome(src[0] % longEdit),
 		Leader:   int(int8(src[1])),
 		Term:     le.Uint64(src[2:]),
-		LastEdit: le.Uint64(src[10:]),
+		LastEdit: lastEdit,
 		Cutoff:   int64(le.Uint64(src[18:])),
 	}
-	isSound := r.Outcome >= Saved && r.Outcome <= Withdrawn && r.Leader >= NoLeader && r.Leader < topology.Replicas
-	if !isSound || !r.readLists(int64(le.Uint32(src[26:])), src[replyHeaderBytes:]) {
+	isSound = isSound && r.Outcome >= Saved && r.Outcome <= Withdrawn && r.Leader >= NoLeader && r.Leader < topology.Replicas
+	if !isSound || !r.readLists(int64(le.Uint32(src[26:])), lists) {
 		return WriteReply{}, malformed("reply to a write")
 	}
 	return r, nil

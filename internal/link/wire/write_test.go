@@ -12,9 +12,18 @@ import (
 
 var attempts = []withdrawal.Attempt{{Epoch: 1, Hash: 2}, {Hash: 3}}
 
+var long = Edit{History: 1<<63 + 5, Index: 6}
+
+func TestAnEditAfterAnOldOverrideTravelsAsItsReleaseReadsIt(t *testing.T) {
+	encoded := WriteRequest{Kind: Samples, LastEdit: Edit{OldHistory(3, 4095+6), 5}}.Append(nil)
+	if want := []byte{1, 5, 0, 0, 0, 0, 0x70, 0, 3, 0, 0}; !bytes.Equal(encoded, want) {
+		t.Errorf("got %x, want %x", encoded, want)
+	}
+}
+
 func FuzzWriteRequest(f *testing.F) {
-	f.Add(WriteRequest{Kind: Replace, LastEdit: 7, Payload: []byte("batch")}.Append(nil))
-	named := WriteRequest{Kind: Delete, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
+	f.Add(WriteRequest{Kind: Replace, LastEdit: Edit{Index: 7}, Payload: []byte("batch")}.Append(nil))
+	named := WriteRequest{Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
 	if got, err := ParseWriteRequest(named.Append(nil)); err != nil || !reflect.DeepEqual(got, named) {
 		f.Fatalf("%+v came back as %+v: %v", named, got, err)
 	}
@@ -30,13 +39,13 @@ func FuzzWriteRequest(f *testing.F) {
 
 func FuzzWriteReply(f *testing.F) {
 	for _, want := range []WriteReply{{
-		Outcome: Saved, Leader: NoLeader, Term: 2, LastEdit: 3, Cutoff: -4, Unknown: []int{5, 6},
+		Outcome: Saved, Leader: NoLeader, Term: 2, LastEdit: Edit{OldHistory(2, 9), 3}, Cutoff: -4, Unknown: []int{5, 6},
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired, Count: 1536, Time: -9}},
 	}, {
-		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, Load: time.Second,
+		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, Load: time.Second, LastEdit: long,
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired}},
 	}, {
-		Outcome: Withdrawn, Refused: attempts, Epoch: 4,
+		Outcome: Withdrawn, Refused: attempts, Epoch: 4, LastEdit: long,
 	}} {
 		if got, err := ParseWriteReply(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
 			f.Fatalf("%+v came back as %+v: %v", want, got, err)

@@ -31,22 +31,22 @@ func (s *session) hasHadLoss() bool {
 // countLosses returns how often the store has given up damaged samples.
 func (s *session) countLosses() uint64 { return s.store.Load().Losses().Count }
 
-// editName returns the number by which query servers know an edit of the committed log.
-func (v *view) editName(index uint64) uint64 {
-	era, hash := raft.Era(v.Commit.Term), uint64(0)
-	if began := cmp.Or(uint64(v.History.LostAt), v.EraBegan); began > 0 {
-		hash = 1 + series.Mix(began)%(wire.LeapHashes-1)
+// edit names one of the committed log. A reseed that loses nothing changes no name.
+func (v *view) edit(index uint64) wire.Edit {
+	var hash uint64
+	if v.EraBegan > 0 {
+		hash = series.Mix(v.EraBegan)
 	}
-	return wire.EditName(era, hash, index)
+	return wire.Edit{History: cmp.Or(uint64(v.History.LostBy), wire.OldHistory(raft.Era(v.Commit.Term), hash)), Index: index}
 }
 
 // knownEdits returns the index through which a call's sender has known of this log's edits, and whether the call is
 // from after the last override.
-func (v *view) knownEdits(req *wire.WriteRequest) (through uint64, isOfThisEra bool) {
-	if !wire.IsSameEra(req.LastEdit, v.editName(0)) {
+func (v *view) knownEdits(req *wire.WriteRequest) (through uint64, isCurrent bool) {
+	if req.LastEdit.History != v.edit(0).History {
 		return 0, false
 	}
-	return wire.EditIndex(req.LastEdit), true
+	return req.LastEdit.Index, true
 }
 
 // withdrawals returns the attempts that this replica refuses while it leads. Clients share one epoch among all shards,

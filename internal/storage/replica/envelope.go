@@ -100,6 +100,7 @@ func (e *envelope) extension(outer *codec) {
 	if e.Knows >= raft.NamesNodes {
 		codeNumber(&c, &e.History.ID, math.MaxUint64)
 		codeNumber(&c, &e.History.LostAt, math.MaxInt64)
+		codeNumber(&c, &e.History.LostBy, math.MaxUint64)
 		c.flags(&e.Refills, &e.Frozen, &e.Guest)
 		c.roster(&e.Roster)
 		c.rosterUnless(&e.LastRoster, e.Roster)

@@ -254,6 +254,11 @@ func (s *session) miss(peer int, began time.Time, err error) {
 func (s *session) hear(e *envelope) {
 	c := &s.contacts[e.From]
 	before, reachable := s.node.Peer(e.From)
+	// A peer of another history is as good as away, however often it calls.
+	if own := s.node.Status(); !own.History.ID.Admits(e.History.ID, max(own.Version, e.Version)) {
+		e.Entries = nil
+		return
+	}
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
 		before.Vouches != e.Vouches || c.notes.differ(&e.notes) {
 		c.endPause() // the peer has changed, so a request that had no effect may have one now

@@ -253,7 +253,7 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 			return refusal, true
 		}
 		// The store has every saved edit by now. So this one was lost, and would shield any late copy.
-		if known, isOfThisEra := s.view.Load().knownEdits(p.request); isOfThisEra && known > s.store.Load().LastEdit() {
+		if known, isCurrent := s.view.Load().knownEdits(p.request); isCurrent && known > s.store.Load().LastEdit() {
 			return result{outcome: wire.EditSince}, true
 		}
 	}

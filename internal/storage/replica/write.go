@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -31,6 +32,8 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 	switch v := s.view.Load(); {
 	case v.Role == raft.Recovering:
 		return nil, refusal(s.notReady())
+	case v.edit(0).IsLong() && transport.IsOldCaller(ctx):
+		return nil, fault.New(fault.ShardUnavailable, "the shard has had an override, and needs this query server to be upgraded")
 	case v.alone:
 		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
@@ -46,7 +49,7 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 		s.pinger.checkLeader()
 	}
 	v := s.view.Load()
-	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.editName(s.store.Load().LastEdit())
+	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.edit(s.store.Load().LastEdit())
 	return reply.Append(nil), nil
 }
 
@@ -93,13 +96,13 @@ func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
 
 // couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
 func (s *session) couldUndo(req *wire.WriteRequest) bool {
-	switch knownEdit, isOfThisEra := s.view.Load().knownEdits(req); req.Kind {
+	switch knownEdit, isCurrent := s.view.Load().knownEdits(req); req.Kind {
 	case wire.Withdraw:
 		return false
 	case wire.Samples: // they never change a saved value, and so undo no replacement
 		return s.store.Load().LastDeletion() > knownEdit
 	default: // an override may have given up the first copy, which would keep this one from undoing later writes
-		return s.store.Load().LastEdit() > knownEdit || !isOfThisEra
+		return s.store.Load().LastEdit() > knownEdit || !isCurrent
 	}
 }
 

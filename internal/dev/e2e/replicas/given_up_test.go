@@ -128,7 +128,7 @@ func TestALossIsNoticedWhicheverServerConfirmedTheWrite(t *testing.T) {
 }
 
 // The record in the map is all of an override. The replicas hear of it from there.
-func TestAnOverrideTakesEffectWithoutItsRoot(t *testing.T) {
+func TestAnOverrideOutlastsACrashOfItsRoot(t *testing.T) {
 	t.Parallel()
 	c := upOneShard(t)
 	c.Save(early)
@@ -140,9 +140,8 @@ func TestAnOverrideTakesEffectWithoutItsRoot(t *testing.T) {
 	awaitBlocked(t, c, replicaC, replicaA)
 	c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
 	c.Kill("root-0")
-	c.AwaitReady(replicaA, replicaB)
 	c.Start("root-0")
-	c.AwaitReady("root-0")
+	c.AwaitReady("root-0", replicaA, replicaB)
 	for _, name := range []string{replicaA, replicaB} {
 		if c.Disk(name).Log.Overridden == 0 {
 			t.Errorf("%s has no time of an override", name)

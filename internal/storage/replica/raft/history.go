@@ -20,8 +20,20 @@ func (id HistoryID) IsFounding() bool { return id&drawn == 0 }
 // A History is what a replica knows of its own.
 type History struct {
 	ID HistoryID `json:",omitzero"`
-	// LostAt is when the shard last gave up what it may have saved, in milliseconds, or 0 if it never has.
-	LostAt int64 `json:",omitzero"`
+	// LostAt is when the shard last gave up what it may have saved, in milliseconds, and LostBy the history which
+	// that began. Both are 0 if it never has.
+	LostAt int64     `json:",omitzero"`
+	LostBy HistoryID `json:",omitzero"`
+}
+
+// named returns a history that continues h with no loss.
+func (h History) named(id HistoryID) History { return History{id, h.LostAt, h.LostBy} }
+
+// learn completes h, which a disk without its log knows only by id.
+func (h *History) learn(same History) {
+	if same.LostAt > h.LostAt {
+		*h = same.named(h.ID)
+	}
 }
 
 // An Ancestor is an earlier history. The current one continues its entries through an index.
@@ -88,7 +100,7 @@ func (n *Node) Placed(q Question, row Row) {
 	n.mapIsOlder = false
 	switch isCurrent := row.IsCurrent(n.state.History.ID); {
 	case isCurrent && n.state.Frozen == 0:
-		n.state.History.LostAt = max(n.state.History.LostAt, row.Reseed.History.LostAt)
+		n.state.History.learn(row.Reseed.History)
 		for seat := range n.peers {
 			n.peers[seat].isStranger = false // it is for them to ask
 		}
@@ -156,7 +168,7 @@ func (n *Node) sharesHistory(m Message) bool {
 		p.history, p.isStranger = m.History.ID, !shares
 	}
 	if shares {
-		own.LostAt = max(own.LostAt, m.History.LostAt)
+		own.learn(m.History)
 		n.learnOldOverride(m)
 	}
 	return shares

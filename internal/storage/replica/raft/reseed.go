@@ -97,7 +97,7 @@ func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
 	n.Freeze(id)
 	n.Greet(seat)
 	return Reseed{
-		History: History{id, n.state.History.LostAt}, Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
+		History: n.state.History.named(id), Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
 	}, true
 }
 
@@ -110,6 +110,7 @@ func (n *Node) IsCopied(seat int) bool {
 // Override returns the reseed that keeps the most of some frozen disks, and gives up whatever they lack.
 // disks holds two or three by seat, and is zero for one that is absent. nodes names all three.
 func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages bool) (r Reseed, parent HistoryID) {
+	h.LostBy = h.ID
 	r = Reseed{History: h, Roster: Roster{Seat: None, Full: true, Nodes: nodes}, Salvages: salvages}
 	latest := max(row.Reseed.Roster.Term, row.Mark.Term)
 	var present []Disk

@@ -47,7 +47,7 @@ func (id HistoryID) isVetted() bool { return id == 0 || id&vetted != 0 || !id.Is
 // vet follows a recovery.
 func (n *Node) vet() {
 	if h := n.state.History; !h.ID.isVetted() && n.role != Recovering {
-		n.enter(History{h.ID | vetted, h.LostAt})
+		n.enter(h.named(h.ID | vetted))
 	}
 }
 
