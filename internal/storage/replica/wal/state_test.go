@@ -33,7 +33,7 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 		Raft: raft.State{
 			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},
 			Override: raft.OldOverride{Term: n, Absent: raft.None}, Version: NewestVersion, EraBegan: n,
-			History: raft.History{ID: math.MaxUint64, LostAt: 10 * n}, Former: &raft.Ancestor{ID: math.MaxUint64, Through: n},
+			History: raft.History{ID: math.MaxUint64, LostAt: 10 * n, LostBy: math.MaxUint64}, Former: &raft.Ancestor{ID: math.MaxUint64, Through: n},
 			Frozen: math.MaxUint64, Seeds: true, Salvages: true,
 		},
 	}

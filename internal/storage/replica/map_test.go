@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+func TestAShardGoesOnWhileTheMapIsDown(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.cutMap()
+		for i := range raft.Size {
+			s.crash(i)
+			s.start(i)
+			s.write("after a restart of "+letter(i), 2, A, B, C)
+
+			s.isolate(i)
+			s.awaitFence(i)
+			peers := raft.Peers(i)
+			s.write("without "+letter(i), 2, peers[:]...)
+			s.healAll()
+			s.cutMap()
+			s.settle(A, B, C)
+		}
+	})
+}
+
+func TestAColdStartWaitsForTheMap(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		heal := s.cutMap()
+		s.crash(A, B, C)
+		s.start(A, B, C)
+		if time.Sleep(time.Minute); !s.status(A).Blocked || s.read(A, 0) != nil {
+			s.t.Errorf("A does not wait: %+v", s.status(A))
+		}
+		heal()
+		s.finish(raft.None)
+	})
+}
+
+// replaceMaps cuts the power, and gives every copy of the map the place of that on another disk, or of none.
+func (s *story) replaceMaps(disks [raft.Size]*vfs.MemFS) {
+	s.crash(A, B, C)
+	s.restartRoots()
+	for i, disk := range disks {
+		s.replaceFolder(i, placer.Dir, disk)
+	}
+}
+
+func TestAnOverrideRebuildsALostMap(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.replaceMaps([raft.Size]*vfs.MemFS{})
+		s.start(A, B, C)
+		if time.Sleep(time.Minute); !s.status(A).Blocked {
+			s.t.Errorf("A does not wait: %+v", s.status(A))
+		}
+		s.override()
+		if s.finish(raft.None); s.live(A).LastLoss() > 0 {
+			s.t.Error("the shard tells of a loss")
+		}
+		s.standIn() // which needs the map
+	})
+}
+
+// A and C have a history that the map does not know, and B one that it takes for current.
+func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
+	for name, copies := range map[string]func(*story) [raft.Size]*vfs.MemFS{
+		"put back": func(s *story) [raft.Size]*vfs.MemFS { return s.first },
+		"lost":     func(*story) (none [raft.Size]*vfs.MemFS) { return none },
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEach(t, map[string]func(*story){
+				"a replica has stood in": (*story).standIn,
+				"an override":            func(s *story) { s.giveUpB(s.crashB); s.write("new", 3, A, C) },
+			}, func(s *story, reseed func(*story)) {
+				reseed(s)
+				s.replaceMaps(copies(s))
+				s.start(A, B, C)
+				if time.Sleep(time.Minute); s.read(B, 0) != nil {
+					s.t.Error("the disk from before answers")
+				}
+				s.override()
+				s.finish(B)
+			})
+		})
+	}
+}
