@@ -32,11 +32,13 @@ func (s *story) send(kind wire.Kind, lastEdit wire.Edit) wire.WriteReply {
 
 func (s *story) lastEdit() wire.Edit { return s.send(wire.Locate, wire.Edit{}).LastEdit }
 
-// editThrough deletes what nobody has written, until the last edit has the given index.
+// editThrough deletes y, and then replaces x by itself until the last edit has the given index.
 func (s *story) editThrough(index uint64) wire.Edit {
 	s.t.Helper()
-	for s.lastEdit().Index < index {
-		s.must(s.writers[1].Delete(s.t.Context(), deletion("y", 0, 5000)))
+	s.must(s.writers[1].Delete(s.t.Context(), deletion("y", 0, 5000)))
+	for time.Sleep(noticeTime); s.lastEdit().Index < index; {
+		_, err := s.writers[1].Replace(s.t.Context(), []write.Series{x.with(1)})
+		s.must(err)
 	}
 	if s.lastEdit().Index != index {
 		s.t.Fatalf("the last edit is %v, and not at %d", s.lastEdit(), index)

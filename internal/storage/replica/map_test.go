@@ -80,8 +80,12 @@ func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
 				reseed(s)
 				s.replaceMaps(copies(s))
 				s.start(A, B, C)
+				before := s.count("map.prepare")
 				if time.Sleep(time.Minute); s.read(B, 0) != nil {
 					s.t.Error("the disk from before answers")
+				}
+				if calls := s.count("map.prepare") - before; calls > 5000 {
+					s.t.Errorf("the wait has cost the map %d calls in a minute", calls)
 				}
 				s.override()
 				s.finish(B)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -165,7 +164,6 @@ func TestACallFromAnOverrideOfAnEarlierReleaseThatWasGivenUpIsRefused(t *testing
 		if s.awaitReady(A, B, C); s.live(C).Era() != 1 || edit.History != wire.OldHistory(1, 0) {
 			s.t.Fatalf("%v is not of era %d", edit, s.live(C).Era())
 		}
-		time.Sleep(noticeTime) // for the entry that names the nodes
 		s.requireRefused(edit)
 	})
 }

@@ -87,7 +87,7 @@ func (n *Node) Question(giveUp bool) (_ Question, ok bool) {
 		return Question{Voids: true, thaws: n.state.Frozen}, true
 	case n.state.Frozen != 0:
 		return Question{}, true
-	case n.role == Recovering && !n.recovery.asked:
+	case n.role == Recovering && !n.recovery.asked && !n.mapIsOlder:
 		return Question{Voids: true}, true
 	default:
 		return Question{}, n.MeetsStranger() || n.Obstacle() != NoObstacle
