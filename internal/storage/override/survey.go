@@ -23,6 +23,8 @@ type Survey struct {
 	HasRecovered, MayStandIn bool
 	// IsUnmendable says that it has damage which its peers have not supplied.
 	IsUnmendable bool
+	// NeedsRefill says that its store is too old for the log. It takes no damaged copy, so it may never catch up.
+	NeedsRefill bool
 	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.
 	IsBusy, IsHalted bool
 	// Report is what it would tell the map, if it has recovered.
@@ -91,7 +93,8 @@ const (
 func (s *shardSurvey) need() need {
 	present := s.count(func(Survey) bool { return true })
 	recovered := s.count(func(v Survey) bool { return v.HasRecovered })
-	unmendable := s.count(func(v Survey) bool { return v.HasRecovered && v.IsUnmendable })
+	unmendable := s.count(func(v Survey) bool { return v.HasRecovered && v.IsUnmendable && !v.NeedsRefill })
+	mayHaveAll := s.count(func(v Survey) bool { return v.HasRecovered && !v.IsUnmendable && !v.NeedsRefill })
 	alike := s.count(func(v Survey) bool { return v.History == s.surveys[0].History })
 	waitsFor := func(obstacles ...raft.Obstacle) bool {
 		return s.count(func(v Survey) bool { return slices.Contains(obstacles, v.Obstacle) }) > 0
@@ -99,7 +102,7 @@ func (s *shardSurvey) need() need {
 	switch {
 	case present < 2, s.count(func(v Survey) bool { return v.IsHalted }) > 0:
 		return nothing
-	case alike == raft.Size && unmendable > 0 && unmendable == recovered:
+	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0:
 		return salvage
 	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:
 		return nothing

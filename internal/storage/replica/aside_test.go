@@ -40,6 +40,9 @@ func TestAStoreThatWasSetAsideBeforeAnOverrideOfDamageMakesNoRoomForARefill(t *t
 		s.fill("last", 30)
 		s.flush(A, B, C)
 		s.crash(A)
+		s.start(A) // a power cut brings back trimmed files of the log, and the next start frees their room
+		s.awaitReady(A)
+		s.crash(A)
 		s.must(s.machines[A].disk.Remove("/data/store/MANIFEST"))
 		s.machines[A].leaveFree(300 << 10)
 		s.start(A)

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -35,12 +36,18 @@ func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
 func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		want, _ := s.loseEverywhere()
-		heal := s.impose(false, func(r route) bool { return r.from == s.machines[C].node && r.method == wire.Supply })
+		release := s.impose(true, func(r route) bool { return r.method == wire.Supply })
 		s.mustOverride()
-		s.awaitWhole(want, A, B)
+		seed := s.awaitSeed()
+		follower, late := raft.Peers(seed)[0], raft.Peers(seed)[1]
+		heal := s.impose(false, func(r route) bool {
+			return r.from == s.machines[late].node && (r.method == wire.Supply || r.method == wire.Snapshot)
+		})
+		release()
+		s.awaitWhole(want, seed, follower)
 		time.Sleep(10 * scrub.MinRest)
-		if s.status(C).DamagedFiles == 0 {
-			s.t.Fatal("C has mended its store, so this tests nothing")
+		if s.status(late).DamagedFiles == 0 {
+			s.t.Fatal("it has mended its store, so this tests nothing")
 		}
 		for i := range s.machines {
 			if differences := s.status(i).Differences; len(differences) > 0 {
@@ -48,6 +55,6 @@ func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 			}
 		}
 		heal()
-		s.awaitWhole(want, C)
+		s.awaitWhole(want, late)
 	})
 }

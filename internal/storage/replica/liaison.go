@@ -36,6 +36,8 @@ type liaison struct {
 	answered time.Time
 	failure  error
 	pause    time.Duration
+	// reseed is the last that the map has named.
+	reseed raft.Reseed
 	// mark is the last roster that the map is known to have.
 	mark uint64
 	// thawAt is when a replica that is frozen gives its reseed up. After a start that is at once.
@@ -81,7 +83,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
 		return
 	}
-	l.pause = 0
+	l.pause, l.reseed = 0, reply.Row.Reseed
 	if req.Report != nil {
 		l.mark = req.Report.Roster.Index
 	}

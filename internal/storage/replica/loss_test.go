@@ -1,15 +1,16 @@
 package replica
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
@@ -141,25 +142,30 @@ func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
 
 func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		s.loseEverywhere()
-		s.impose(false, func(r route) bool { return r.to == s.machines[C].node && r.method == wire.Supply })
+		want, _ := s.loseEverywhere()
+		heal := s.impose(false, func(r route) bool { // whichever of them is the seed
+			return r.method == wire.Supply && r.to.Replica == (r.from.Replica+1)%raft.Size
+		})
 		s.mustOverride()
-		time.Sleep(2 * time.Minute)
-		if s.status(A).DamagedFiles == 0 {
-			s.t.Error("A has given up samples without an answer from C")
+		time.Sleep(10 * time.Minute)
+		for i := range s.machines {
+			if s.status(i).DamagedFiles == 0 {
+				s.t.Errorf("%s has given up samples without an answer from a peer", letter(i))
+			}
 		}
+		heal()
+		s.awaitWhole(want, A, B, C)
 	})
 }
 
-// The others drop the samples as they mend from it.
-func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
+func TestALossOutlastsAnyOneDisk(t *testing.T) {
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {
 				want, day := s.loseEverywhere()
-				taker, follower, _ := s.leader()
+				lost, follower, _ := s.leader()
 				if role == "follower" {
-					taker = follower
+					lost = follower
 				}
 				s.mustOverride()
 				s.awaitWhole(want, A, B, C)
@@ -167,7 +173,7 @@ func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
 				s.save(estimate.with(-1))
 				want[estimate] = -1
 				s.crash(A, B, C)
-				s.wipe(taker)
+				s.wipe(lost)
 				s.start(A, B, C)
 				s.awaitWhole(want, A, B, C)
 			})
@@ -175,7 +181,6 @@ func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
 	}
 }
 
-// Only one replica takes the override. The others must not go by their own old values where it supplies none.
 func TestAnOverrideOfDamageBringsBackNoReplacedValue(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		want, day := s.loseEverywhere() // so no purge of the day can end
@@ -278,35 +283,54 @@ func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
 	})
 }
 
-// overrideLostKeys damages the same keys and their postings on all replicas, and reports whether A then takes an override.
-func (s *shard) overrideLostKeys() (isTaken bool) {
-	s.sealDay(newMeterDay(daysAgo(10), 20, 5), A, B, C)
-	time.Sleep(time.Hour)
-	for i := range s.machines {
-		s.damage(i, s.files(i, "store/*.table")[0], 10, 500)
-	}
-	s.await("said that it cannot be mended", func() bool {
-		return strings.Contains(s.status(A).Waiting, "no peer can supply the keys")
-	})
-	isTaken = s.override()
-	time.Sleep(10 * time.Minute)
-	return isTaken
-}
-
-func TestAnOverrideOfLostKeysIsNotTakenInVain(t *testing.T) {
-	inShard(t, options{limits: tinyLimits}, func(s *shard) {
-		if s.overrideLostKeys() && s.status(A).DamagedFiles > 0 {
-			s.t.Error("the override is taken, and does nothing")
-		}
-	})
-}
-
 func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
-	knownbug.Expect(t, "the damage stays", func(t *testing.T) {
-		inShard(t, options{limits: tinyLimits}, func(s *shard) {
-			if s.overrideLostKeys(); s.status(A).DamagedFiles > 0 {
-				s.t.Error("the damage stays")
-			}
-		})
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		day := newMeterDay(daysAgo(10), 20, 5)
+		s.sealDay(day, A, B, C)
+		time.Sleep(time.Hour)
+		for i := range s.machines {
+			s.damage(i, s.files(i, "store/*.table")[0], 10, 500) // the keys and their postings
+		}
+		for i := range s.machines {
+			s.await("said that it cannot be mended", func() bool { return strings.Contains(s.status(i).Waiting, "no peer can supply the keys") })
+		}
+		s.mustOverride()
+		s.awaitWhole(values{}, A, B, C)
+		want := values{x: 1}
+		day[1:].addTo(want)
+		s.save(append(day[1:], x.with(1))...)
+		s.awaitWhole(want, A, B, C)
 	})
+}
+
+// B takes only a sound copy, and its peers have none.
+func TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill(t *testing.T) {
+	for _, third := range []int{A, B, C} {
+		t.Run("the old disk is "+letter(third), func(t *testing.T) {
+			inShard(t, options{limits: tinyLimits}, func(s *shard) {
+				want, day, peers := values{x: 1}, newMeterDay(daysAgo(10), 20, 50), raft.Peers(third)
+				s.save(x.with(1))
+				s.expect(want, A, B, C)
+				s.flush(A, B, C)
+				s.stop(third)
+				old := s.backup(third)
+				s.start(third)
+				s.awaitReady(A, B, C)
+				paths := s.sealDay(day, A, B, C)
+				day[1:].addTo(want)
+				maps.Copy(want, s.fill("later", 60)) // so that no log holds the day
+				s.flush(A, B, C)
+				s.crash(third)
+				s.restore(third, old)
+				for _, i := range peers {
+					s.damage(i, paths[i], 10, 1)
+				}
+				time.Sleep(2 * scrub.MinRest)
+				s.start(third)
+				time.Sleep(2 * scrub.MinRest)
+				s.mustOverride()
+				s.awaitWhole(want, A, B, C)
+			})
+		})
+	}
 }

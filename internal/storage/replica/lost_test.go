@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -208,15 +209,31 @@ func TestAnOverrideOfDamageAsksForManySeriesAtOnce(t *testing.T) {
 	})
 }
 
+// awaitSeed returns the replica that says that it is giving up samples.
+func (s *shard) awaitSeed() (seed int) {
+	s.t.Helper()
+	s.await("giving up samples", func() bool {
+		seed = slices.IndexFunc([]int{A, B, C}, func(i int) bool { return strings.Contains(s.status(i).Waiting, "giving up") })
+		return seed >= 0
+	})
+	return seed
+}
+
 func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.loseEverywhere()
 		s.impose(true, func(r route) bool { return r.method == wire.Supply })
 		s.mustOverride()
 		time.Sleep(mend.SupplyTimeout / 2)
-		if waiting := s.status(A).Waiting; s.override() || !strings.Contains(waiting, "giving up") {
-			s.t.Errorf("A says %q, or takes a second override", waiting)
+		seed := s.awaitSeed()
+		if s.override() {
+			s.t.Fatal("a second override is taken")
 		}
-		s.await("said that the attempt has failed", func() bool { return strings.Contains(s.status(A).Waiting, "cannot mend") })
+		for _, i := range raft.Peers(seed) {
+			if status := s.status(i); status.Blocked || !strings.Contains(status.Waiting, s.machines[seed].node.Name) {
+				s.t.Errorf("%s says %q", letter(i), status.Waiting)
+			}
+		}
+		s.await("said that the attempt has failed", func() bool { return strings.Contains(s.status(seed).Waiting, "has failed") })
 	})
 }

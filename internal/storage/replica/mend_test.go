@@ -235,9 +235,11 @@ func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 		day[1:].addTo(want)
 		s.awaitUnmendable()
 		s.mustOverride()
-		day[:1].addTo(want) // the write was in the log
+		s.awaitWhole(want, A, B, C) // the repeat was in the log, but nothing shows that it was one
+		s.save(day[0], y.with(1))
+		day[:1].addTo(want)
+		want[y] = 1
 		s.awaitWhole(want, A, B, C)
-		s.save(y.with(1))
 	})
 }
 

@@ -28,7 +28,7 @@ func (s *schedule) chooseMoves() []func() {
 		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
 		"editBehindARetry": s.editBehindARetry, "returnUnderAFence": s.returnUnderAFence,
 		"endureASlowDisk": s.endureASlowDisk, "fillBesideAnAbsence": s.fillBesideAnAbsence,
-		"replaceDisksInTurn": s.replaceDisksInTurn, "rollBackTwo": s.rollBackTwo, "fork": s.fork,
+		"replaceDisksInTurn": s.replaceDisksInTurn, "rollBackTwo": s.rollBackTwo, "fork": s.fork, "loseASample": s.loseASample,
 		"overrideAfterARefill": s.overrideAfterARefill, "standIn": s.standIn,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {

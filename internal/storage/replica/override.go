@@ -38,9 +38,13 @@ func (r *Replica) answerSurvey(*topology.Node, struct{}) (override.Survey, error
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && v.Roster.Term > 0
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
+	survey.NeedsRefill = s.store.Load().Applied() < v.needed
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway
 	if v.blocked {
 		survey.Obstacle = v.obstacle
+	}
+	if v.salvages && survey.NeedsRefill {
+		survey.Obstacle = raft.TwoLost
 	}
 	if survey.HasRecovered && v.Roster.Term > 0 {
 		survey.Report = &placer.Report{History: v.History, Roster: v.Roster}
@@ -64,21 +68,16 @@ func (r *Replica) answerFreeze(from *topology.Node, id raft.HistoryID) (raft.Dis
 // salvage returns once a seed's store has given up what no replica can read, if it is to, or the session ends.
 // Until then nothing else may change that store.
 func (s *session) salvage() {
-	for s.await(s.ctx, func() bool { v := s.view.Load(); return !v.salvages || v.salvaging > 0 }) == nil {
+	isDecided := func() bool {
 		v := s.view.Load()
-		if !v.salvages {
+		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
+	}
+	for s.await(s.ctx, isDecided) == nil {
+		v := s.view.Load()
+		if !v.salvages || s.ctx.Err() != nil {
 			return
 		}
-		cfg := salvage.Config{
-			Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
-			Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
-		}
-		for _, peer := range raft.Peers(s.self) {
-			if peer != v.excluded {
-				cfg.Peers = append(cfg.Peers, s.mendSource(peer))
-			}
-		}
-		err := salvage.Run(s.ctx, cfg)
+		err := s.trySalvage(v)
 		if s.salvageFailure.Store(&err); err == nil {
 			_, _ = ask(s.ctx, s.loop, func() func() bool { s.node.Salvaged(); return func() bool { return true } })
 			continue
@@ -86,6 +85,25 @@ func (s *session) salvage() {
 		s.cfg.Log.Info("giving up the damaged samples will be tried again", "error", err)
 		timing.Sleep(s.ctx, maxPause)
 	}
+}
+
+func (s *session) trySalvage(v *view) error {
+	if s.store.Load().Applied() < v.needed { // it would give up all that the peers have in between
+		return errors.New("its store is older than its log; run the override again")
+	}
+	cfg := salvage.Config{
+		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
+		Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
+	}
+	if !v.reseed.After.IsAdopted() {
+		cfg.Committed = v.reseed.Through
+	}
+	for _, peer := range raft.Peers(s.self) {
+		if peer != v.excluded {
+			cfg.Peers = append(cfg.Peers, s.mendSource(peer))
+		}
+	}
+	return salvage.Run(s.ctx, cfg)
 }
 
 func (s *session) readEntries(ctx context.Context, first, last uint64) ([]raft.Entry, error) {
@@ -96,6 +114,19 @@ func (s *session) readEntries(ctx context.Context, first, last uint64) ([]raft.E
 		}
 		return func() []raft.Entry { return entries }
 	})
+}
+
+// salvagingPeer returns the seed that answers, and that the replica has yet to follow into a salvage's history, or raft.None.
+func (s *session) salvagingPeer(v *view) int {
+	r := v.reseed
+	for _, peer := range raft.Peers(s.self) {
+		status, reachable := s.node.Peer(peer)
+		isSeed := reachable && status.Node == r.Seed && status.Role == raft.Recovering && status.Last == r.Roster.Position()
+		if r.Salvages && r.History.ID == v.History.ID && isSeed && v.Commit.Index < r.Roster.Index {
+			return peer
+		}
+	}
+	return raft.None
 }
 
 // explainSalvage says what a seed is doing about its damage.

@@ -154,6 +154,9 @@ func Open(cfg Config) (*Replica, error) {
 		return s.lender.Answer(ctx, from, request)
 	})
 	r.handleStore(wire.Supply, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
+		if s.view.Load().salvages { // a peer that was mended from it would be too far ahead to supply it in turn
+			return nil, s.notReady()
+		}
 		return s.supplier.Answer(ctx, request)
 	})
 	r.handleStore(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {

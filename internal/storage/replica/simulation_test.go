@@ -67,7 +67,7 @@ func TestSimulation(t *testing.T) {
 	for _, event := range []string{
 		"saved", "refused", "expired", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
 		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
-		"live damage", "damage two", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
+		"live damage", "damage two", "lose a sample", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
 		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
 		"all disks are full", "edit behind a retry", "return under a fence",
 		"outlasts an absence on tight disks", "refill has copied damage",

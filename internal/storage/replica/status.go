@@ -129,6 +129,8 @@ func (s *session) waiting() string {
 		return s.explainSalvage()
 	case v.blocked:
 		return s.explain(v)
+	case v.awaitedSeed != raft.None:
+		return "waits for " + s.name(v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
 	case s.mender.Unmendable() != "":

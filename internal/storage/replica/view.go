@@ -31,6 +31,10 @@ type view struct {
 	// These are those of the Raft node.
 	isSeeding, salvages bool
 	salvaging           uint64
+	// reseed is the last that the map has named.
+	reseed raft.Reseed
+	// awaitedSeed is a peer whose salvage the replica waits for, or raft.None.
+	awaitedSeed int
 	// mapFailure is why the map has not answered, if the replica waits for that.
 	mapFailure error
 	// blocked says that obstacle ends only when a peer returns, or by an override.
@@ -70,7 +74,7 @@ func (s *session) publish() {
 		lacksRoom: raft.None, full: s.room.isFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
 		voters: s.node.Voters(), confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
-		salvages: s.node.State().Salvages,
+		salvages: s.node.State().Salvages, reseed: s.liaison.reseed,
 	}
 	old := s.view.Load()
 	if old != nil {
@@ -101,6 +105,9 @@ func (s *session) publish() {
 		if peer == v.leader {
 			v.leaderHeard = s.contacts[peer].heard
 		}
+	}
+	if v.awaitedSeed = s.salvagingPeer(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
+		v.obstacle, v.blocked = raft.NoObstacle, false
 	}
 	switch v.obstacle {
 	case raft.PeerAway, raft.PartnerAway:
