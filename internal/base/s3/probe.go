@@ -2,7 +2,6 @@ package s3
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"hash/crc32"
 	"time"
@@ -53,14 +52,15 @@ func (b *Bucket) refusesOnlyDamage(ctx context.Context, u Upload) bool {
 	return answered && r.isDamage()
 }
 
-// ProbeSuffix and a random text follow the key that WantsAllParts is given, in the key of its upload.
-const ProbeSuffix = ".sluice-probe-"
+// ProbeSuffix follows the key that WantsAllParts is given, in the key of its upload.
+// It is fixed, so that a later run finds that upload also on a store that lists only by whole keys.
+const ProbeSuffix = ".sluice-probe"
 
 // WantsAllParts reports whether the store refuses to complete an upload from only some of its parts, as Ceph does.
 //
 // It lists two tiny parts of three. Ceph counts them first, and other stores find them too small, so neither makes an object.
 func (b *Bucket) WantsAllParts(ctx context.Context, key string) (wants bool, err error) {
-	err = b.probe(ctx, key+ProbeSuffix+rand.Text(), func(u Upload) error {
+	err = b.probe(ctx, key+ProbeSuffix, func(u Upload) error {
 		parts := NewWriter(ctx, b.link, b.Signer(u), NewBuffers(3, 1), 1)
 		defer parts.Discard()
 		if _, err := parts.Write(make([]byte, 3)); err != nil {

@@ -162,6 +162,22 @@ func TestWorkThatIsDroppedIsAbortedOnAStoreThatListsNoUploads(t *testing.T) {
 	})
 }
 
+func TestTheProbeOfAKilledRunIsAbortedOnAStoreThatListsNoUploads(t *testing.T) {
+	simulate(t, 1, small, func(w *world) {
+		w.bucket.ListsUploadsByKey = true
+		w.dieAt(singleFile, hasWork)
+		w.start(singleFile, 20, func(r *run) {
+			w.spoilAll("CompleteMultipartUpload", func(http.ResponseWriter, *http.Request, http.Handler) { r.kill() })
+		}).mustFail("")
+		w.calmDown()
+		if open := w.bucket.UploadIDs(); len(open) != 2 {
+			w.t.Fatalf("the open uploads are %v, and not the file's and the probe's", open)
+		}
+		w.requireHolds(w.start(singleFile, 20, nil).mustSucceed().want)
+		w.requireNoUploads()
+	})
+}
+
 func TestWorkGrowsNoYoungerByRunsThatFail(t *testing.T) {
 	simulate(t, 1, small, func(w *world) {
 		w.dieAt(inCluster, hasWork)

@@ -61,10 +61,19 @@ func (p *Place) remember(uploads ...s3.Upload) {
 // listUploads returns uploads of any run to the place that have not ended. One that it lacks may well be there:
 // MinIO lists only those whose whole key is the prefix.
 func (p *Place) listUploads(ctx context.Context) ([]s3.Upload, error) {
-	prefix, isOurs := p.config.At.Key, func(rest string) bool { return rest == "" || strings.HasPrefix(rest, s3.ProbeSuffix) }
 	if p.config.Folder {
-		prefix, isOurs = p.config.At.Child(""), uploadName.MatchString
+		return p.listBelow(ctx, p.config.At.Child(""), uploadName.MatchString)
 	}
+	isWhole := func(rest string) bool { return rest == "" }
+	uploads, err := p.listBelow(ctx, p.config.At.Key, isWhole)
+	if err != nil {
+		return nil, err
+	}
+	probes, err := p.listBelow(ctx, p.config.At.Key+s3.ProbeSuffix, isWhole)
+	return append(uploads, probes...), err
+}
+
+func (p *Place) listBelow(ctx context.Context, prefix string, isOurs func(rest string) bool) ([]s3.Upload, error) {
 	uploads, err := p.config.Store.Uploads(ctx, prefix)
 	return slices.DeleteFunc(uploads, func(u s3.Upload) bool { return !isOurs(strings.TrimPrefix(u.Key, prefix)) }), err
 }
