@@ -15,7 +15,7 @@ other readers, so the trailer travels in the metadata of a last, empty batch, an
 ## Over HTTP
 
 Python needed the binary for Arrow, or else `ndjson`. With `format=arrow`, pyarrow reads 28.8 million rows from a root in 0.35 to 0.8 s, where `ndjson` takes 3.9 s to parse (a busy machine, loopback).
-One goroutine makes batches of 16,384 rows, and reserves about 3.5 MB for them.
+One goroutine makes batches of 16,384 rows, and reserves about 3.3 MB for them.
 
 Few readers look for the trailer, and a cut must not pass. With whole batches sent, a server that failed after 34,560 of 144,000 rows left a file that pyarrow and Polars both read without a word.
 
