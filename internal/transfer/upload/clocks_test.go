@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -47,4 +48,19 @@ func TestBackupsThatAgreeNeedNoOrder(t *testing.T) {
 func TestAStatedOrderMustFitTheLogs(t *testing.T) {
 	paths := []string{exported(t, 20, "a@1=1", idleAt(6)), exported(t, 10, "a@1=1 b@1=1", idleAt(5))}
 	requireAsks(t, Config{Paths: paths, InOrder: true, Lost: Skip}, "--in-order", "show it to be the later")
+}
+
+// A week's full backup and a day's have the same samples. Neither shows that a third, which lacks one, is older.
+func TestTwoBackupsThatAgreeDoNotHideAThirdThatDiffers(t *testing.T) {
+	const before = "a@1=1 b@1=1"
+	full, daily := exported(t, 10, before, withoutHistory), exported(t, 20, before, withoutHistory)
+	afterDeletion := exported(t, 30, "a@1=1", withoutHistory)
+	cfg := Config{Paths: []string{full, daily, afterDeletion}}
+	for _, cfg.Lost = range []string{Fail, Skip} {
+		requireAsks(t, cfg, afterDeletion+" lacks 1 of its samples", "--in-order")
+	}
+	cfg.Lost = Restore
+	if got, _ := restored(t, cfg); !strings.Contains(got, "b@1=1") {
+		t.Errorf("with --lost restore, got %s", got)
+	}
 }

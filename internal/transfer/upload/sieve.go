@@ -213,11 +213,16 @@ func (s *sieve) judge(t int64, value float64) (finding, *laterBackup) {
 			return covered, later
 		}
 	}
-	if found, later := s.compareWith(s.later, t, value); found != superseded || !later.cannotDecide {
+	if found, later := s.compareWith(s.deciders, t, value); found != untouched {
 		return found, later
 	}
-	// That one may as well be the earlier, so its copy shows nothing about what the others lack or have changed.
-	return s.compareWith(s.deciders, t, value)
+	// Any of the others may be the latest, so a copy in one shows nothing about what another lacks or has changed.
+	for i, later := range s.later {
+		if found, _ := s.compareWith(s.later[i:i+1], t, value); found == lacking || found == differing {
+			return found, later
+		}
+	}
+	return untouched, nil
 }
 
 // compareWith is judge by the content of some later backups.
