@@ -21,6 +21,7 @@ A fifth case made [a series of each sample](bugs/a-row-id-made-a-series-of-each-
 The cells are still looked at, but only for their type, to stop, or to word a question:
 
 - Text or an id under an unknown name is a label, and import stops if it changes within a series anywhere in the input. Then both readings have the same series, so no sum can differ. There is no threshold, and the check sorts keys only.
+- The one exception is a column that can be nothing but a label. See [below](#long-tables).
 - `meter` with changing numbers stops if no time repeats in the first rows. It may be what the meter shows, and as a label it would make a series of each row.
 - Rows or columns that seem to run past midnight stop.
 
@@ -39,9 +40,23 @@ An `assigner` makes a `layout`, which only holds the result. The cases are scrip
 
 We expected 2,000 lines to go. Half of that stayed, since it reads spellings and guesses no role: zones in names, ranges, placeholder days, and times in the names of columns.
 
-Tables that went in before, and now need a flag: whole numbers under an unknown name; text under an unknown name that tells series apart; two columns of times with unknown names; a time of day under an unknown name; columns that run past midnight, or have 00:00 out of order; a pandas index of filtered rows; and `series_id` without `labels`.
+Tables that went in before, and now need a flag: whole numbers under an unknown name; text under an unknown name that tells series apart whose times differ; two columns of times with unknown names; a time of day under an unknown name; columns that run past midnight, or have 00:00 out of order; a pandas index of filtered rows; and `series_id` without `labels`.
 
 A known name is believed. A column `site` that holds a status cuts a series up, and floats under an unknown name are readings even if they number devices. Import names each role, and `--dry-run` shows the series.
+
+## Long tables
+
+At first, any unknown text that changed within a series stopped. A tester made 30 ordinary tables, and that stopped 7 that fd531f7c had read rightly, such as `time,meter,kind,value` and `ds,unique_id,y`.
+There was nothing to ask: text is no reading, and the other command, which left the column out, failed with two values for one time.
+
+| Option | Outcome |
+|---|---|
+| More known names | No end to them, and `type` is as often a status. |
+| A label if any two rows of one time need it | A status beside one correction would cut every series up, and count that reading twice. |
+| A label if every row needs it | One missing reading, or the end of the first 2 MB, would stop a job that passed the night before. |
+| **A label if nine in ten of the first rows need it** | Chosen. It is a threshold, but below it import only asks. Above it, leaving the column out would lose about half of the rows or more. |
+
+Its cells must also recur, as those of a row's id do not. Beside dates it must not have digits in every cell, since it may count periods.
 
 ## Wrong guesses
 

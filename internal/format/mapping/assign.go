@@ -12,7 +12,7 @@ import (
 )
 
 // An assigner makes the layout of a table from the flags, and its columns' names and types.
-// Where it looks further into the cells, that is only to stop, or to word its question.
+// Where it looks further into the cells, that is only to stop, to word its question, or in seriesColumns.
 type assigner struct {
 	*layout
 	columns []*column

@@ -175,9 +175,11 @@ func (c *column) holdsWholeFloats(least float64) bool {
 // numbersRows reports whether the cells are consecutive numbers, in any order. A row or two show that only from 0 or 1.
 func (c *column) numbersRows() bool {
 	least, greatest := c.bounds()
-	distinct := len(slices.Compact(slices.Sorted(slices.Values(c.cells))))
+	distinct := c.distinct()
 	return distinct == len(c.cells) && greatest-least+1 == distinct && (least == 0 || least == 1 || distinct > 2)
 }
+
+func (c *column) distinct() int { return len(slices.Compact(slices.Sorted(slices.Values(c.cells)))) }
 
 // bounds returns the least and the greatest of the cells that are whole numbers.
 func (c *column) bounds() (least, greatest int) {

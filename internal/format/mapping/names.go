@@ -27,7 +27,7 @@ const (
 	// gauges are those of the units that meters don't add up over a period.
 	gauges = "v kv volt volts voltage amp amps current hz frequency temp temperature humidity pressure"
 	units  = gauges + " w kw mw watts wh kwh mwh var kvar mvar kvarh va kva power energy load consumption usage demand " +
-		"price count total"
+		"price count total volume bytes"
 	remarks = "note notes comment comments remark remarks"
 	// indexNames are those of row numbers. pandas writes the first two.
 	indexNames = "unnamed0 indexlevel0 index idx row"

@@ -57,6 +57,7 @@ func (a *assigner) assignOthers() error {
 		a.values, doubts = []*column{doubts[0].column}, nil
 	}
 	if doubts == nil {
+		a.unknown = without(a.unknown, a.seriesColumns()...)
 		return nil
 	}
 	question := a.askAbout(describeDoubts(doubts), doubts)
