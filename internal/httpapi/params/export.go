@@ -159,7 +159,8 @@ func checkWholeSteps(req stream.Request) error {
 	ticks := calendar.NewTicks(req.Start, req.Step, zone)
 	steps := ticks.Through(req.End)
 	last, next := ticks.Time(steps-1), ticks.Time(steps)
-	if req.End == next-1 {
+	// Whoever writes times in seconds ends a day at 23:59:59.
+	if req.End == next-1 || req.End == next-time.Second.Milliseconds() && req.Step >= time.Minute.Milliseconds() {
 		return nil
 	}
 	endBefore := func(t int64) string { return time.UnixMilli(t - 1).UTC().Format(time.RFC3339Nano) }

@@ -115,7 +115,8 @@ func TestASumOrACountNeedsWholeSteps(t *testing.T) {
 	for _, agg := range []string{"sum", "count"} {
 		expect(t, agg, export(agg, "720"), 400, "only 1ms of its 2m")
 		expect(t, agg, export(agg, "720"), 400, fits+" or 1970-01-01T00:13:59.999Z")
-		expect(t, agg, export(agg, "719"), 400, "to "+fits)
+		expect(t, agg, export(agg, "718"), 400, "to "+fits)
+		expect(t, agg, export(agg, "719"), 200, `"samples":1,`)
 		expect(t, agg, export(agg, fits), 200, `"samples":1,`)
 	}
 	expect(t, "an average", export("avg", "720"), 200, `"samples":2,`)
