@@ -26,4 +26,6 @@ Nothing tells Sluice that two series are one meter, so the recipe must. Each tim
 | `and topk by (device, phase) (1, timestamp(kw))` | 10 s | 25 s | Copied to data without those labels, it keeps one meter in all, in silence. |
 | **`and topk without (feeder) (1, timestamp(kw))`** | 10 s | 19 s | Chosen. A label that is forgotten only brings the old error back. |
 
+Checking only the meters that have moved is right and fast, but takes three commands. With 100 of the 50,000 named as moved, listing took 0.7 s, their export 0.15 s, and that of the rest 0.7 s; the one query took 12.9 s, and 30 s with `--parallel 8` (one run each, on a busy machine).
+
 The join takes every point to the root, so a fleet of many millions must use the markers. A meter's series may lie on different shards, so no leaf can decide alone.
