@@ -18,6 +18,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A slow scan sends its frames on time](a-replica-at-half-speed.md): why a replica at half its speed went unnoticed, and cost an export 47%.
 - [A witness, or two data streams](witness-or-two-streams.md): how the second replica confirms the first.
 - [Reading two replicas across an edit](reading-across-an-edit.md): a replica that missed a deletion must not bring the samples back.
+- [Which two replicas a leaf may read together](pairing-replicas.md): each stream must acknowledge the other's shard, history, vote and incarnation.
 - [Asking the third replica](asking-the-third-replica.md): a sample that only one of two holds.
 - [Windows that follow the reader](windows-that-follow-the-reader.md) †: large buffers for fast clients, and small ones for slow clients.
 - [Slow readers in crowds](slow-readers-in-crowds.md): 1,000 clients on one root.
@@ -37,6 +38,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A zone travels with its rules](a-zone-travels-with-its-rules.md): machines with different releases of tzdata.
 - [One cutoff for a result](one-cutoff-for-a-result.md): retention that differs between shards, or moves during a query.
 - [Telling a user that the look-back is too short](a-lookback-that-is-too-short.md): meters that report seldom must not silently drop out of a sum.
+- [A look-back for the cluster, and meters that move](a-look-back-for-the-cluster.md): a default that clients pin, a warning in queries, and what it costs to count a moved meter once.
 - [No request is half understood](parameters-that-would-be-ignored.md): refusing bodies and parameters that would be ignored, and renamed metrics that would count twice.
 
 ## Samples and storage
@@ -54,7 +56,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Joining fragments without decoding them](joining-fragments.md): reading a day that is stored in several parts.
 - [Reading a cold disk](reading-a-cold-disk.md) †: read-ahead for a scattered 2% of the series.
 - [A local day from a full node](a-local-day-from-a-full-node.md): the nightly export cuts two days of UTC, one of them not yet merged.
-- [Giving up damaged samples](giving-up-damaged-samples.md): all three stores keep the same, and no replaced value comes back.
+- [One replica salvages](one-replica-salvages.md): it applies its whole log, and only then drops what nobody can read.
+- [Provisional mends](provisional-mends.md): a mend from a peer that is ahead can be undone until its entries are durable.
 - [Deletions on a replica that lags](deletions-on-a-replica-that-lags.md): its memory, the days that it rewrites, and when a sweep runs.
 - [Short scans](short-scans.md): what each of a job's 128 ranges costs a storage node, warm and cold, and the warning that names `--colocate`.
 - [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.
@@ -66,12 +69,13 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
-- [Noticing two bad disks](noticing-two-bad-disks.md): no vouching while recovering, roots as witnesses, leaps of the term, and adopting a store at an override.
+- [Noticing two bad disks](noticing-two-bad-disks.md) †: roots as witnesses, and leaps of the term.
+- [Histories and reseeds](histories-and-reseeds.md): one recorded fact in place of eras, branches and adoption.
 - [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md) †: cheap syncs, full disks, and no heartbeats.
 - [Leaders that move](leaders-that-move.md): taking the lead from a slow replica, and spreading leaders evenly.
 - [A relay to a dead leader](a-relay-to-a-dead-leader.md): why cutting a machine off stalled writes for nine seconds.
 - [Taking back entries that nobody has room for](taking-entries-back.md): getting a shard out of full disks.
-- [Discarding nothing on a guess](discarding-nothing-on-a-guess.md): an old machine that boots, overrides and read errors must destroy no good data.
+- [Discarding nothing on a guess](discarding-nothing-on-a-guess.md) †: an old machine that boots, overrides and read errors must destroy no good data.
 - [Mending from a peer at any place in the log](mending-from-any-peer.md): repairing damage while edits go on, or when all three replicas have some.
 - [What a mend may cost](what-a-mend-may-cost.md): fetching only what was lost, mending on a full disk, and turns between purges and splits.
 - [Comparing replicas while they are written](comparing-replicas.md): finding differences that checksums miss; refills and scrubs that resume.
@@ -91,7 +95,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A root that keeps only items](a-root-that-keeps-only-items.md): less memory and CPU for each write, and the aims that were missed.
 - [Two replicas agree on a retention cutoff](agreeing-on-a-cutoff.md): one wrong clock must delete nothing.
 - [Uniting the old stores](uniting-the-old-stores.md): the upgrade from the first release.
-- [Agreeing on a version](agreeing-on-a-version.md): how replicas of two releases work together, and when the way back closes.
+- [Agreeing on a version](agreeing-on-a-version.md) †: how replicas of two releases work together, and when the way back closes.
+- [Old data stays, old programs go](only-the-last-release-runs-beside-us.md): which releases may run together, recorded test data, and typed reasons.
 
 ## Clients and files
 
@@ -126,15 +131,21 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Cheaper Parquet, and which readers the default serves](cheaper-parquet.md) †: encodings, Spark, and a faster `verify`.
 - [Parquet near its entropy](parquet-near-its-entropy.md): zstd frames of our own, a ranked dictionary, and why not an overlapping one.
 - [Arrow as a stream](arrow-as-a-stream.md): why not Arrow's file format.
+- [The nights as one table](the-nights-as-one-table.md): why the Iceberg table has its own files, and one rule that orders jobs and finds garbage without clocks.
+- [One feeder from the lake](one-feeder-from-the-lake.md): a list of series is not enough; small row groups, and what each costs.
 - [Import sorts before it sends](import-sorts-before-it-sends.md): a bad file saves nothing.
 - [A folder means its contents](a-folder-means-its-contents.md): one way from arguments to files, for import and verify.
-- [What a column is](what-a-column-is.md): how import tells labels from readings.
-- [Checking a guessed label](checking-a-guessed-label.md): it must tell rows apart or never change, judged on all the input.
+- [What a column is](what-a-column-is.md) †: how import tells labels from readings.
+- [Checking a guessed label](checking-a-guessed-label.md) †: it must tell rows apart or never change, judged on all the input.
+- [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md): why import asks, and no longer guesses.
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 
 ## Running nodes
 
 - [Running nodes without a supervisor](running-nodes-without-a-supervisor.md): how `up`, `start` and `down` find their processes.
+- [Nodes by name, topologies by snapshot](nodes-by-name.md): nothing holds a pointer into a topology that can change.
+- [A token for each cluster](a-token-for-each-cluster.md): who is the operator of a cluster without credentials.
+- [Copies and racks: refuse or record](refusing-in-place-of-guessing-at-launch.md): what `up` and the status no longer guess.
 - [Connections have slots](connections-have-slots.md): counting sockets against the memory cap.
 - [Slow bodies](slow-bodies.md): senders that would hold every slot.
 - [Renting links](renting-links.md): bounding the memory of links between nodes.
@@ -187,5 +198,6 @@ These describe designs that are gone. Their figures and failures still explain t
 | [Settling casts the lost vote](settling-casts-the-lost-vote.md) | [Each shard is an ordered log](an-ordered-log.md) |
 | [Logging what was accepted, and a head without postings](logging-what-was-accepted.md) | [A key is written once](a-table-of-series.md) |
 | [Sorting new series](sorting-new-series.md) | [A key is written once](a-table-of-series.md) |
+| [Giving up damaged samples](giving-up-damaged-samples.md) | [One replica salvages](one-replica-salvages.md) |
 | [Resampling like PromQL](resampling-like-promql.md) | [PromQL as sorted streams](promql-as-sorted-streams.md) |
 | [Import reads everything first](import-reads-everything-first.md) | [Import sorts before it sends](import-sorts-before-it-sends.md) |

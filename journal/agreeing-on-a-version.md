@@ -1,3 +1,5 @@
+Replaced by [Old data stays, old programs go](only-the-last-release-runs-beside-us.md) in what concerns replicas before version 4.
+
 # Agreeing on a version
 
 The changelog promises upgrades node by node. But one committed entry of a kind that a replica did not know stopped that replica for good, and this release adds entries, calls and store files.

@@ -1,3 +1,5 @@
+Replaced by [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md) wherever import guessed from the cells.
+
 # Checking a guessed label
 
 **Problem.** Import takes text for a label. If that text is a status, each change begins a new series, and a sum counts the meter twice. [The rule against that](what-a-column-is.md) looked only at the first 2 MB of each file.

@@ -1,3 +1,5 @@
+Replaced by [Histories and reseeds](histories-and-reseeds.md) in what concerns overrides.
+
 # Discarding nothing on a guess
 
 Random faults had lost nothing. Faults that we aimed at the code's decisions found four ways in which a node destroyed good data by its own decision. In the worst, a replaced machine booted, a partition followed,

@@ -1,3 +1,5 @@
+Replaced by [One replica salvages](one-replica-salvages.md).
+
 # Giving up damaged samples
 
 After an override of damage, the three stores must hold the same, keep all that can be saved, and show no value that was replaced or deleted. Their files differ, each mends one file at a time, and any mend may be cut off.

@@ -1,3 +1,5 @@
+Replaced by [Histories and reseeds](histories-and-reseeds.md) in part: vouching, eras and adoption are gone.
+
 # Noticing two bad disks
 
 The promise covers one bad disk at a time. But operators restore two disks from copies, or forget to mount them, and the shard then answered `complete` without saved writes.

@@ -1,3 +1,5 @@
+Replaced by [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md) wherever import guessed from the cells.
+
 # What a column is
 
 Of 50 real public meter and grid files, the first import read 6 rightly, read 14 wrongly with exit 0, and refused 30. It took every column but two for a label, so following

@@ -1,63 +1,34 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 55 are open in whole or in part, and 476 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 26 are open in whole or in part, and 528 are fixed or closed.
 
 ## Open
 
-- [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md) (loss)
 - [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md) (loss)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
-- [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md) (loss)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md) (loss)
-- [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
-- [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md) (wrong answer)
-- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md) (wrong answer)
-- [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
-- [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md) (wrong answer)
-- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
-- [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md) (wrong answer)
 - [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md) (wrong answer)
-- [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md) (wrong answer)
-- [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md) (wrong answer)
-- [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md) (wrong answer)
-- [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md) (wrong answer)
-- [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md) (wrong answer)
-- [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md) (wrong answer)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md) (hang)
-- [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
-- [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
-- [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
-- [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md) (hang)
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
-- [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
-- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md) (promise)
-- [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md) (promise)
-- [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md) (promise)
-- [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
 - [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md) (promise)
 - [On a full server, a sudden herd keeps its own large writes out](a-sudden-herd-keeps-its-large-writes-out.md) (promise)
-- [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
-- [Sound tables stop if their numbers look like hours or periods](numbers-that-look-like-hours-or-periods.md) (promise)
-- [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
-- [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md) (promise)
 - [The passes of nested joins multiply](the-passes-of-nested-joins-multiply.md) (promise)
-- [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
 ## Fixed
@@ -71,6 +42,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
+- [A copied folder's root deleted the original's data](a-copys-root-reached-the-originals-nodes.md)
+- [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
@@ -122,8 +95,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
+- [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
 - [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
+- [One day's export replaces a backup of all time](a-day-replaces-a-backup-of-all-time.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
 - [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
@@ -149,6 +124,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
 - [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
+- [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
 - [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
 - [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
@@ -160,6 +136,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
+- [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md)
 - [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
 - [A column `battery` with `ok` and `low` cut a device's series up](a-batterys-state-cut-its-series-up.md)
 - [A column of delays in whole hours was taken for the zone](a-delay-of-whole-hours-was-taken-for-the-zone.md)
@@ -189,6 +166,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
+- [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
@@ -196,16 +174,20 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)
 - [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
+- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md)
 - [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
 - [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
+- [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
 - [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
 - [A resumed join and a partial result missed duplicates](parts-and-partial-results-missed-duplicates.md)
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
+- [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
+- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
 - [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
@@ -214,9 +196,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [After an override had adopted a mended store, a merge changed a saved value](a-merge-after-an-override-changed-a-saved-value.md)
+- [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md)
 - [After an override, deletions could get 204 and delete nothing](deletions-after-an-override-deleted-nothing.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
+- [An id for each row made a series of each sample](a-row-id-made-a-series-of-each-sample.md)
 - [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old disk mended a peer with samples that had been given up](an-old-disk-mended-a-peer-with-what-was-given-up.md)
@@ -225,7 +209,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
+- [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
 - [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
+- [An override's loss went unsaid on some routes](a-loss-went-unsaid-on-some-routes.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
@@ -241,15 +227,20 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
+- [Import exited with 0 for one part of two, and when every sample had expired](import-exited-0-for-a-part.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
 - [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
+- [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
+- [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
 - [One shard's retention cutoff cut PromQL and remote read for all shards](one-shards-cutoff-cut-queries.md)
+- [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
+- [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
@@ -284,12 +275,15 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
 - [With `--period`, a row's offset or zone was ignored](periods-ignored-the-zone-of-their-row.md)
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
+- [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
 - [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [`--agg sum` ended with a short step, unmarked](a-sum-ended-with-a-short-step.md)
 - [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
 - [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
 - [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [`aggregate=sum` was ignored, and the export was `complete`](a-misspelt-parameter-was-ignored.md)
 - [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
 - [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
 - [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
@@ -325,9 +319,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
+- [A late reply to a fetch halted three sound replicas](a-late-fetch-halted-three-sound-replicas.md)
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
+- [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
@@ -337,11 +333,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
+- [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md)
 - [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
 - [A request never gave up beside a full root and a dead one](a-request-never-gave-up-beside-a-full-and-a-dead-root.md)
+- [A seal could take the space that was kept for deletions](a-seal-could-take-the-space-that-was-kept-for-deletions.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
+- [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
 - [A stop misjudged a slow replica, and left no fence](a-stop-misjudged-a-slow-replica-and-left-no-fence.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
@@ -359,12 +358,15 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
+- [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
+- [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
+- [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
@@ -378,6 +380,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 - [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
 - [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
+- [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md)
 - [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
@@ -388,6 +391,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 - [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
+- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
@@ -395,7 +399,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A deletion was refused if its list of names stood in a group beside another alternative](a-list-in-a-group-could-not-be-deleted.md)
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
+- [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
+- [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
@@ -406,6 +412,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
+- [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
 - [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
@@ -420,6 +427,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
 - [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
+- [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md)
+- [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md)
 - [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
@@ -440,6 +449,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
+- [An export failed with `ExpiredToken`, though new keys lay in the credentials file](new-keys-in-the-credentials-file-were-not-read.md)
 - [An export from the beginning skipped kept samples, and named the cutoff as its start](a-skipped-step-was-not-named.md)
 - [An export of several dates in another time zone replaced the earlier one](another-time-zone-replaced-an-export.md)
 - [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
@@ -448,9 +458,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
+- [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
+- [Ceph refused an export at its end, since its upload had a part that the list left out](ceph-refused-uploads-with-a-spare-part.md)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
@@ -460,6 +472,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
+- [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
@@ -486,19 +499,26 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
+- [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
+- [Sound tables stop if their numbers look like hours or periods](numbers-that-look-like-hours-or-periods.md)
 - [Sparse or slow readings seemed to be devices that take turns](sparse-readings-seemed-to-take-turns.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
 - [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
+- [The logs of `up` grew for ever](the-logs-of-up-grew-for-ever.md)
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
 - [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
 - [The manual's check of a vmctl copy passed while nothing was saved](the-check-of-a-vmctl-copy-passed-with-nothing-saved.md)
+- [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md)
 - [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
 - [The onset of an overload left senders without an answer](the-onset-of-an-overload-left-senders-without-an-answer.md)
 - [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
+- [The operators `</` and `>/` ended in a 500, or in a 503 that blamed the servers](trim-operators-ended-in-a-panic.md)
 - [The order of a query's selectors chose its cutoff](the-order-of-selectors-chose-the-cutoff.md)
+- [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md)
 - [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
+- [The probe of a killed export stayed open on MinIO](a-killed-runs-probe-stayed-on-minio.md)
 - [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
 - [The way back from the upgrade of format 1 forgot a node on an empty disk](the-way-back-forgot-an-empty-disk.md)
 - [The way back to copies of all disks named only the roots](the-way-back-to-copies-named-only-the-roots.md)
@@ -508,6 +528,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md)
 - [Verify refused a folder of backups if one was split](verify-refused-a-folder-of-several-jobs.md)
 - [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
+- [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
 - [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
@@ -516,6 +537,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
 - [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
 - [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
+- [`delete` said nothing of stores that were set aside](deleted-samples-stayed-in-stores-set-aside.md)
+- [`increase` took time in the square of its range](a-long-range-took-quadratic-time.md)
 - [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
 - [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
 - [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)

@@ -1,6 +1,6 @@
 # One day's export replaces a backup of all time
 
-**Class:** data loss. **State:** fixed.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that used the product as an operator would.
 

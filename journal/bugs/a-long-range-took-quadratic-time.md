@@ -1,6 +1,6 @@
 # `increase` took time in the square of its range
 
-**Class:** speed. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that ran a year of one meter's readings, 10 s apart.
 

@@ -21,10 +21,6 @@ import (
 // which nothing was appended.
 const Write = "shard.write"
 
-// ErrNoWithdrawals refuses a Withdraw that some replica could not read in its log.
-var ErrNoWithdrawals = fault.New(fault.BadRequest,
-	"nothing can be withdrawn until every storage node is upgraded and has met its peers")
-
 // ErrAttemptsNeeded refuses a request without NamesAttempts. Only a server that cannot set that passes it on.
 var ErrAttemptsNeeded = fault.New(fault.BadRequest,
 	"this query server is too old to say whether the request was withdrawn; upgrade it, or use another").

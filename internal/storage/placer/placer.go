@@ -93,9 +93,9 @@ func Open(cfg Config) (*Placer, error) {
 		p.tender.hear(from.Name)
 		return p.serve(req)
 	})
-	p.Client.mu.Lock()
+	p.mu.Lock()
 	p.local = p
-	p.Client.mu.Unlock()
+	p.mu.Unlock()
 	p.workers.Go(p.tender.run)
 	return p, nil
 }

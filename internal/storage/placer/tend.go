@@ -90,7 +90,10 @@ func (t *tender) run() {
 
 // Settle waits until the node counts for the map, if it is a placer, so that the next may be stopped.
 func (p *Placer) Settle(ctx context.Context) {
-	for !p.IsSettled() && timing.Sleep(ctx, settleEvery) {
+	for !p.IsSettled() {
+		if !timing.Sleep(ctx, settleEvery) {
+			return
+		}
 	}
 }
 

@@ -75,9 +75,9 @@ func (s *story) write(name string, count int, replicas ...int) {
 }
 
 // writeInVain saves samples that an override will give up.
-func (s *story) writeInVain(count int, replicas ...int) {
+func (s *story) writeInVain(replicas ...int) {
 	kept := maps.Clone(s.want)
-	s.write("lost", count, replicas...)
+	s.write("lost", 20, replicas...)
 	s.want = kept
 }
 
@@ -123,7 +123,7 @@ func (s *story) finish(setAside int) {
 // giveUpB has a blank A and C's first copy go on without the writes of B, which leave takes away.
 func (s *story) giveUpB(leave func(int)) {
 	s.restartAll(1)
-	s.writeInVain(20, A, B, C)
+	s.writeInVain(A, B, C)
 	leave(B)
 	s.wipe(A)
 	s.restore(C, s.first[C])
@@ -159,7 +159,7 @@ func TestADiskThatWasGivenUpIsSetAside(t *testing.T) {
 		},
 		"with an override of its own": func(s *story) {
 			s.goOnWithout(C)
-			s.writeInVain(20, A, B)
+			s.writeInVain(A, B)
 			s.crash(B)
 			s.wipe(A)
 			s.startAndOverride(A, C)
@@ -273,7 +273,7 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 
 func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
-		s.writeInVain(20, A, B, C)
+		s.writeInVain(A, B, C)
 		s.crash(A)
 		s.replaceFolder(A, datadir.LogDir, nil)
 		s.wipe(B)

@@ -37,7 +37,6 @@ type pinger struct {
 	self  int
 	peers *peerSet
 	view  *atomic.Pointer[view]
-	uses  func(version uint64) bool
 
 	// Only the loop may use these.
 	node       *raft.Node

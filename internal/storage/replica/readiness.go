@@ -35,8 +35,6 @@ type readiness struct {
 	lag                lag
 	// probed is when the disk was last tried, and synced when the log last synced entries.
 	probed, synced time.Time
-	// overridden says that an operator has ended a wait of this session.
-	overridden bool
 }
 
 // isCaughtUp reports whether the replica has caught up since its start.

@@ -130,7 +130,7 @@ func TestADiskThatAnEarlierReleaseGaveUpIsSetAside(t *testing.T) {
 		if d.era > 0 {
 			s.overrideOfOld(d.era, 0)
 		}
-		s.writeInVain(20, A, B, C)
+		s.writeInVain(A, B, C)
 		givenUp := s.oldCopy(A)
 		for i, disk := range s.first {
 			s.restore(i, disk)

@@ -17,21 +17,18 @@ type chore struct {
 	what string
 	log  *slog.Logger
 	// requests counts those that no successful run has begun after.
-	requests      atomic.Int64
-	wake, hurried chan struct{}
+	requests atomic.Int64
+	wake     chan struct{}
 }
 
 func newChore(what string, log *slog.Logger) *chore {
-	return &chore{what: what, log: log, wake: make(chan struct{}, 1), hurried: make(chan struct{}, 1)}
+	return &chore{what: what, log: log, wake: make(chan struct{}, 1)}
 }
 
 func (c *chore) ask() {
 	c.requests.Add(1)
 	flow.Signal(c.wake)
 }
-
-// hurry ends the pause after a failure.
-func (c *chore) hurry() { flow.Signal(c.hurried) }
 
 func (c *chore) isPending() bool { return c.requests.Load() > 0 }
 
@@ -54,7 +51,6 @@ func (c *chore) run(ctx context.Context, work func() error) {
 		c.log.Info(c.what+" will be tried again", "error", err)
 		select {
 		case <-time.After(pause):
-		case <-c.hurried:
 		case <-ctx.Done():
 		}
 		pause = min(2*pause, maxPause)
