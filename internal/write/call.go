@@ -184,7 +184,7 @@ func (c *call) nextHeader(to route) wire.WriteRequest {
 	if !c.pinned || c.queue.kind == wire.Delete {
 		c.lastEdit = to.lastEdit
 	}
-	header := wire.WriteRequest{Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
+	header := wire.WriteRequest{Shard: c.shard.number, Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
 	if c.shard.needsAttempts.Load() {
 		header.NamesAttempts, header.Attempts = true, c.clientAttempts()
 	}

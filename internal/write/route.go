@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
@@ -37,6 +38,8 @@ type shard struct {
 	number int
 	// needsAttempts says that it has withdrawn something, and so has asked for wire.WriteRequest.NamesAttempts.
 	needsAttempts atomic.Bool
+	// isOld is for wire.CallWrite.
+	isOld [topology.Replicas]atomic.Bool
 
 	mu    sync.Mutex
 	route route
@@ -149,7 +152,7 @@ func (c *call) search(ctx context.Context, old route) {
 
 // probe asks one replica again and again, until that gives a better route than old or ctx ends.
 func (c *call) probe(ctx context.Context, replica int, old route) {
-	request := wire.WriteRequest{Kind: wire.Locate}.Append(nil)
+	request := wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate}.Append(nil)
 	// A shard with no route saves nothing, so its first probes leave at once and follow each other closely.
 	urgent, pause := !old.isKnown(), maxPause
 	if urgent {
@@ -241,7 +244,9 @@ type answer struct {
 
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
-	encoded, err := c.server.cfg.Network.Call(ctx, c.replicas[replica], wire.Write, request)
+	encoded, err := wire.CallWrite(request, &c.shard.isOld[replica], func(method string, request []byte) ([]byte, error) {
+		return c.server.cfg.Network.Call(ctx, c.replicas[replica], method, request)
+	})
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
 		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown
@@ -252,9 +257,9 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	if err == nil {
-		c.hear(wire.Kind(request[0]), reply)
+		c.hear(wire.KindOf(request), reply)
 	}
-	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
+	if fault.Is(err, fault.ShardUnavailable) && wire.KindOf(request) != wire.Locate {
 		c.refusals[replica] = fault.From(err).Message
 	}
 	if err == nil && reply.Leader != wire.NoLeader {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -19,7 +20,23 @@ import (
 // An error in place of a reply means that the outcome is unknown: the entry may be saved, now or
 // later. The exceptions are fault.BadRequest, fault.MemoryBudget and fault.ShardUnavailable, after
 // which nothing was appended.
-const Write = "shard.write"
+const Write = "shard.write.to"
+
+// OldWrite is Write to or from release fd531f7c. Its request lacks the shard.
+const OldWrite = "shard.write"
+
+// CallWrite makes a Write, or an OldWrite if the replica has that release. isOld remembers which, between calls.
+func CallWrite(request []byte, isOld *atomic.Bool, call func(method string, request []byte) ([]byte, error)) ([]byte, error) {
+	isLong := request[shardBytes+flagsAt]&flagLongEdit != 0
+	if isLong || !isOld.Load() {
+		if reply, err := call(Write, request); isLong || fault.ReasonOf(err) != fault.Unserved {
+			return reply, err
+		}
+	}
+	reply, err := call(OldWrite, request[shardBytes:])
+	isOld.Store(err == nil)
+	return reply, err
+}
 
 // ErrAttemptsNeeded refuses a request without NamesAttempts. Only a server that cannot set that passes it on.
 var ErrAttemptsNeeded = fault.New(fault.BadRequest,
@@ -75,7 +92,9 @@ type Deletion struct {
 
 // A WriteRequest asks a shard's leader to append one entry to the log.
 type WriteRequest struct {
-	Kind Kind
+	// Shard is the one that the sender means. A node may have gone on to another.
+	Shard int
+	Kind  Kind
 	// LastEdit is the latest saved edit that the sender knows of, as a reply has named it. A leader whose log
 	// holds a later edit appends nothing, nor any edit after an override. So an attempt that was delayed,
 	// or is repeated inside the cluster, cannot undo an edit that followed its first copy.
@@ -96,8 +115,10 @@ type WriteRequest struct {
 }
 
 const (
-	fixedHeaderBytes = 1 + 8 + 1 + 1
-	countBytes       = 4
+	shardBytes = 4
+	// The rest of the header follows the shard.
+	flagsAt, fixedHeaderBytes = 1 + 8, 1 + 8 + 1 + 1
+	countBytes                = 4
 )
 
 // The flags of an encoded WriteRequest.
@@ -110,7 +131,7 @@ const (
 
 // HeaderBytes returns what the encoded request holds before its payload.
 func (r WriteRequest) HeaderBytes() int {
-	bytes := fixedHeaderBytes
+	bytes := shardBytes + fixedHeaderBytes
 	if r.LastEdit.IsLong() {
 		bytes += historyBytes
 	}
@@ -122,7 +143,7 @@ func (r WriteRequest) HeaderBytes() int {
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
-	dst = append(dst, byte(r.Kind))
+	dst = append(le.AppendUint32(dst, uint32(r.Shard)), byte(r.Kind))
 	dst = le.AppendUint64(dst, r.LastEdit.number())
 	var flags byte
 	if r.Relay {
@@ -142,17 +163,28 @@ func (r WriteRequest) Append(dst []byte) []byte {
 }
 
 // ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
-func ParseWriteRequest(src []byte) (r WriteRequest, err error) {
-	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[9] > allFlags {
+func ParseWriteRequest(src []byte) (WriteRequest, error) {
+	if len(src) < shardBytes {
 		return WriteRequest{}, malformed("write")
 	}
-	lastEdit, rest, ok := parseEdit(le.Uint64(src[1:]), src[9]&flagLongEdit != 0, src[fixedHeaderBytes:])
+	return ParseOldWriteRequest(int(le.Uint32(src)), src[shardBytes:])
+}
+
+// KindOf returns that of a request which WriteRequest.Append wrote.
+func KindOf(request []byte) Kind { return Kind(request[shardBytes]) }
+
+// ParseOldWriteRequest reads the request of an OldWrite, and takes it to be for a shard.
+func ParseOldWriteRequest(shard int, src []byte) (r WriteRequest, err error) {
+	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[flagsAt] > allFlags {
+		return WriteRequest{}, malformed("write")
+	}
+	lastEdit, rest, ok := parseEdit(le.Uint64(src[1:]), src[flagsAt]&flagLongEdit != 0, src[fixedHeaderBytes:])
 	if !ok {
 		return WriteRequest{}, malformed("write")
 	}
 	r = WriteRequest{
-		Kind: Kind(src[0]), LastEdit: lastEdit, Relay: src[9]&flagRelay != 0,
-		NamesAttempts: src[9]&flagAttempts != 0, Linger: time.Duration(src[10]) * time.Millisecond,
+		Shard: shard, Kind: Kind(src[0]), LastEdit: lastEdit, Relay: src[flagsAt]&flagRelay != 0,
+		NamesAttempts: src[flagsAt]&flagAttempts != 0, Linger: time.Duration(src[10]) * time.Millisecond,
 	}
 	if r.NamesAttempts {
 		if len(rest) < countBytes || int64(le.Uint32(rest))*withdrawal.AttemptBytes > int64(len(rest)-countBytes) {
@@ -160,7 +192,7 @@ func ParseWriteRequest(src []byte) (r WriteRequest, err error) {
 		}
 		r.Attempts, err = withdrawal.Decode(rest[countBytes:][:int(le.Uint32(rest))*withdrawal.AttemptBytes])
 	}
-	r.Payload = src[r.HeaderBytes():]
+	r.Payload = src[r.HeaderBytes()-shardBytes:]
 	return r, err
 }
 

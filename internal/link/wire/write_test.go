@@ -15,7 +15,7 @@ var attempts = []withdrawal.Attempt{{Epoch: 1, Hash: 2}, {Hash: 3}}
 var long = Edit{History: 1<<63 + 5, Index: 6}
 
 func TestAnEditAfterAnOldOverrideTravelsAsItsReleaseReadsIt(t *testing.T) {
-	encoded := WriteRequest{Kind: Samples, LastEdit: Edit{OldHistory(3, 4095+6), 5}}.Append(nil)
+	encoded := WriteRequest{Kind: Samples, LastEdit: Edit{OldHistory(3, 4095+6), 5}}.Append(nil)[shardBytes:]
 	if want := []byte{1, 5, 0, 0, 0, 0, 0x70, 0, 3, 0, 0}; !bytes.Equal(encoded, want) {
 		t.Errorf("got %x, want %x", encoded, want)
 	}
@@ -23,7 +23,7 @@ func TestAnEditAfterAnOldOverrideTravelsAsItsReleaseReadsIt(t *testing.T) {
 
 func FuzzWriteRequest(f *testing.F) {
 	f.Add(WriteRequest{Kind: Replace, LastEdit: Edit{Index: 7}, Payload: []byte("batch")}.Append(nil))
-	named := WriteRequest{Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
+	named := WriteRequest{Shard: 70_000, Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
 	if got, err := ParseWriteRequest(named.Append(nil)); err != nil || !reflect.DeepEqual(got, named) {
 		f.Fatalf("%+v came back as %+v: %v", named, got, err)
 	}

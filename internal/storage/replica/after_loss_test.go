@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -89,6 +90,19 @@ func TestACallThatNamesAnEditBeyondTheLogIsRefused(t *testing.T) {
 			s.t.Errorf("the reply is %+v", reply)
 		}
 		s.finish(raft.None)
+	})
+}
+
+func TestACallForAnotherShardIsSentAgain(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		leader, _, _ := s.leader()
+		request := wire.WriteRequest{Shard: 1, Kind: wire.Samples}.Append(nil)
+		for method, request := range map[string][]byte{wire.Write: request, wire.OldWrite: request[4:]} {
+			_, err := s.process(s.topology.Tier(1)[0]).Call(s.t.Context(), s.machines[leader].node, method, request)
+			if !fault.Is(err, fault.ShardUnavailable) {
+				s.t.Errorf("%s gives %v", method, err)
+			}
+		}
 	})
 }
 

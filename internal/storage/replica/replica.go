@@ -164,6 +164,7 @@ func Open(cfg Config) (*Replica, error) {
 	})
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
+	cfg.Network.Handle(wire.OldWrite, r.oldWrite)
 	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	go func() { r.done <- r.run(ctx) }()

@@ -1,7 +1,12 @@
 package replica
 
 import (
+	"context"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -43,4 +48,19 @@ func (s *session) mayUpgrade() bool {
 func (s *session) hasMissedLoss(e raft.Entry) bool {
 	return e.Kind == raft.Command && store.IsLoss(e.Data) &&
 		datadir.ReadNote[store.Losses](s.dir, datadir.StoreDir+"/LOSS").Count <= s.store.Load().Losses().Count
+}
+
+// oldWrite answers wire.OldWrite. That names neither its shard nor a later override, so only a replica takes it which
+// is where release fd531f7c would look for it, and has had no such override.
+func (r *Replica) oldWrite(ctx context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
+	req, err := wire.ParseOldWriteRequest(r.cfg.Self.Shard, encoded)
+	switch v := r.session.Load().view.Load(); {
+	case err != nil:
+		return nil, err
+	case !transport.IsOldCaller(ctx):
+		return nil, fault.New(fault.ShardUnavailable, "it has been upgraded meanwhile")
+	case v.edit(0).IsLong() || v.Roster.Term > 0 && v.Roster.Nodes != r.founders():
+		return nil, fault.New(fault.ShardUnavailable, "the shard has had an override or a move, and needs this query server to be upgraded")
+	}
+	return r.answerWrite(ctx, from, req)
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -24,6 +24,13 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 	if err != nil {
 		return nil, err
 	}
+	return r.answerWrite(ctx, from, req)
+}
+
+func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire.WriteRequest) (_ []byte, err error) {
+	if req.Shard != r.cfg.Self.Shard {
+		return nil, fault.New(fault.ShardUnavailable, "it holds shard %d now", r.cfg.Self.Shard)
+	}
 	s := r.session.Load()
 	if s.ctx.Err() != nil {
 		return nil, refusal(s.ended())
@@ -32,8 +39,6 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 	switch v := s.view.Load(); {
 	case v.Role == raft.Recovering:
 		return nil, refusal(s.notReady())
-	case v.edit(0).IsLong() && transport.IsOldCaller(ctx):
-		return nil, fault.New(fault.ShardUnavailable, "the shard has had an override, and needs this query server to be upgraded")
 	case v.alone:
 		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
@@ -65,7 +70,9 @@ func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) 
 		})
 	}()
 	req.Relay = false
-	return s.peers.Call(ctx, leader, wire.Write, req.Append(nil))
+	return wire.CallWrite(req.Append(nil), new(atomic.Bool), func(method string, request []byte) ([]byte, error) {
+		return s.peers.Call(ctx, leader, method, request)
+	})
 }
 
 // refusal returns err with the code which tells a writer that nothing was appended.

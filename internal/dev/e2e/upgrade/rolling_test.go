@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -216,6 +217,31 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.awaitNewVersion()
 		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
+	})
+	t.Run("an override beside an old root", func(t *testing.T) {
+		t.Parallel()
+		c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2")
+		c.Save(batch(0))
+		for _, name := range []string{"root-0", replicaA, replicaB, replicaC} {
+			c.Stop(name)
+		}
+		for _, name := range []string{"root-0", replicaA, replicaB} {
+			e2e.Run(t, "start", "--dir", c.Dir, name).Succeeded()
+		}
+		e2e.Eventually(t, func() error {
+			if out := e2e.Run(t, "override", "--server", c.URL, "--all", "--accept-data-loss"); out.Status != 0 {
+				return errors.New(out.Stdout + out.Stderr)
+			}
+			return nil
+		})
+		c.AwaitReady(replicaA, replicaB)
+		header, body := batch(1).RemoteWrite()
+		reply := e2e.Post(t, c.Node("root-1").URL+"/api/v1/write", header, body)
+		if reply.Status != http.StatusServiceUnavailable || !strings.Contains(reply.Text, "needs this query server to be upgraded") {
+			t.Errorf("a write through the old root gets %d %s", reply.Status, reply.Text)
+		}
+		c.Save(batch(2))
+		c.RequireHolds(allTime, batch(0).With(batch(2)))
 	})
 	t.Run("repair between releases", func(t *testing.T) {
 		f := upOld(t)
