@@ -4,6 +4,8 @@ Replaced by [One replica salvages](one-replica-salvages.md).
 
 After an override of damage, the three stores must hold the same, keep all that can be saved, and show no value that was replaced or deleted. Their files differ, each mends one file at a time, and any mend may be cut off.
 
+The rule for what is kept still holds. But the stores no longer apply it each by itself: [one replica salvages](one-replica-salvages.md), and the others copy it.
+
 ## The rule
 
 A store *knows* a sample if it can read it, and has lost nothing at that place of a segment that may have replaced it. The outcome is what any of the three knows.

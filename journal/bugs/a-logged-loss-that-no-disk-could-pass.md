@@ -13,5 +13,6 @@ The shard's simulation then showed two more forms. The only replica that took an
 An override is [taken only for samples that are lost everywhere](an-override-of-damage-passed-over-a-replica-that-was-behind.md).
 
 We first meant to mark a replica whenever it tells a peer that it cannot read something. But an old copy of that disk would keep the mark, and could hold samples that are given up later.
+That mark has since gone: [one replica salvages](../one-replica-salvages.md), and the others copy it.
 
-**Test.** `TestALossOutlastsTheOnlyReplicaThatTookTheOverride` in `internal/storage/replica`.
+**Test.** `TestALossOutlastsAnyOneDisk` in `internal/storage/replica`.

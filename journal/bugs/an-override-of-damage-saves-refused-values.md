@@ -1,6 +1,6 @@
 # An override of damage turns refused values into saved samples
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** a model that tested the replicas independently, under random faults.
 
@@ -9,7 +9,9 @@ After `sluice override`, a complete export showed the 1,000 refused values, and 
 
 **Cause.** The log held a write, and not its outcome. Applied again after a crash, the write waits at the lost chunk until the override has dropped that. It then finds its times free.
 
-**Fix.** That case is fixed, and narrower ones are open. The leader logs which samples of a write met a conflict, and only then answers. A store that has given up samples which later entries could still read looks ahead for those records, and leaves out what they name.
+**Fix.** Now [one replica salvages](../one-replica-salvages.md) after it has applied its whole log, without the samples that it cannot compare.
+
+The fix before that, which left narrower cases open and has been deleted, was this. The leader logs which samples of a write met a conflict, and only then answers. A store that has given up samples which later entries could still read looks ahead for those records, and leaves out what they name.
 Every replica remembers the conflicts that it has met until it applies their record. So a new leader that refuses the repeat of an unanswered write records the first copy too.
 
 Still open:
@@ -32,5 +34,4 @@ A seal before each such answer would do too, but two senders that disagree would
 The cost is another round of the log for a write with a conflict, and for those that its query server sends to the shard with it. With four senders of two samples each, and one shard on one busy machine, the median answer to such a write took 11.8 ms, and before 6.5 ms.
 Other writes log nothing more.
 
-**Test.** In `internal/storage/replica`: `TestAnOverrideOfDamageSavesNoValueThatWasRefused`, `TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog` and `TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused`. `TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes` rules out the first attempt, `TestRestartsInGoodOrderFailNoWriteWithAConflict` that error, and `TestTheConflictsOfAnEarlierReleaseTakeLittleMemory` those kills.
-`TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused` and `TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten` are expected to fail.
+**Test.** In `internal/storage/replica`: `TestAnOverrideOfDamageSavesNoValueThatWasRefused`, `TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused`, `TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten`, and the simulation's move `loseASample`.

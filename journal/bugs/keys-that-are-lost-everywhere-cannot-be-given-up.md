@@ -17,5 +17,5 @@ Two other ways were worked through, and not built:
 - *Drop the series through the log,* as a sweep does. A seal needs the table, so under writes the memtables fill, and the store never reaches that entry.
 - *Each store drops them by itself,* as it does samples. A store that has done so gives a returning series a new number, and one that has not gives it the old one. From then on the same command would name different series on them.
 
-**Test.** `TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings` and `TestAnOverrideOfLostKeysIsNotTakenInVain` in `internal/storage/replica`, and `TestLostKeysAreRebuiltFromThePostings` in `internal/storage/store/table`.
+**Test.** `TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings` and `TestAnOverrideGivesUpKeysThatNoReplicaHas` in `internal/storage/replica`, and `TestLostKeysAreRebuiltFromThePostings` in `internal/storage/store/table`.
 `TestAStoreThatGoesOnAloneGivesUpKeysThatNoReplicaHas` in `internal/storage/store` damages the whole table.

@@ -1,6 +1,6 @@
 # No override gives up damage beside an old disk that needs a refill
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that tested the store independently.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A circle. B's store is not empty, so it gives way only to a sound copy. Its peers give up no sample while B is behind, since it may yet supply that.
 
-**Fix.** None yet. B could count as a stalled peer, as during an adoption. But that loss is neither marked nor logged, and this one must be, since two stores take part. Letting B take a damaged copy would drop the part of the range that its old store may hold. Neither was built: both risk samples, and the wait loses none. The [runbook](../../docs/runbooks.md#sluicedamagenotmended) has the way out, which is to move B's disk away and override again.
+**Fix.** Now [one replica salvages](../one-replica-salvages.md), and the others copy it. B supplies what its old store safely can, and otherwise counts as lacking the samples. An override no longer waits for a replica that needs a refill.
 
-**Test.** `TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill`, expected to fail. It also follows the way out.
+**Test.** `TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill` in `internal/storage/replica`.
