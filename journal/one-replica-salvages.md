@@ -30,6 +30,14 @@ The price: a confirmed sample that lies between lost ones, and that the seed had
 
 Lost keys stop both applying and sealing. So may thousands of deletions that wait for a damaged segment, and so does an entry that the log has lost. The seed then gives up the writes that are left in its log, durably, and only then drops the damage. Deletions still apply. A replacement among those writes is lost like any other, so its old value stays.
 
+## What it costs
+
+The shard stands until a second replica has copied the seed's whole store. Replicas' files differ, so nothing of its old store can be kept. On real processes on one busy machine, with 372 MiB and one small segment lost everywhere, writes stood for 3.1 s. By calculation, 495 GB at 100 MB/s take 83 minutes, and twice that while both peers share the seed's link. Deleting the damaged range stops nothing, so the runbook tries that first.
+
+Two ways to shorten it were not built: lending to one peer at a time, which halves it but lets a peer that cannot finish starve the other; and copying before the freeze, which needs room for two stores and a copy that accepts damage.
+
 ## Evidence
 
 `internal/storage/replica/salvage` has a test for each rule, and a mutant of each. Its random test has racing writes and edits, three stores at different places in the log with random damage, and power cuts at random syncs. In 6,000 runs the seed showed no value that a sound store does not.
+
+The shard's simulation loses a sample on all three replicas, against which a write in their logs was refused, overrides, and crashes any of them meanwhile. That happened in 383 of 1,200 schedules, and all passed. With the damage dropped first, 8 of 60 schedules showed the refused value.
