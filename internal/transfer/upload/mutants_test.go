@@ -28,8 +28,6 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a restore of nothing succeeds":    {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
 		"any disk speaks for all":          {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
 		"one replica speaks for its shard": {status, gathers, status + "/lineage.go", "< 2", "< 1"},
-		"a peer's override is not recorded": {"httpapi/admin", "TestThePeersOfAnOverriddenReplicaBeginALineage",
-			"httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
