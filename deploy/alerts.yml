@@ -15,6 +15,17 @@ groups:
           summary: Shard {{ $labels.shard }} has under two ready replicas. "sluice status" says what it waits for.
           runbook_url: docs/runbooks.md#sluiceshardwithoutquorum
 
+      - alert: SluiceMapWithoutQuorum
+        # Only placers have the series, and all of them may be dead.
+        expr: |
+          group by (job, cluster) (max_over_time(sluice_map_quorum[1d]))
+            unless max by (job, cluster) (sluice_map_quorum) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No shard can get over a second failure, or start as a whole. "sluice status" says what the map waits for.
+          runbook_url: docs/runbooks.md#sluicemapwithoutquorum
+
       - alert: SluiceNodeDown
         expr: up{job="sluice"} == 0
         for: 5m

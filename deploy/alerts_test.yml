@@ -27,6 +27,24 @@ tests:
               summary: Shard 2 has under two ready replicas. "sluice status" says what it waits for.
               runbook_url: docs/runbooks.md#sluiceshardwithoutquorum
 
+  - name: the map pages if no placer reaches a quorum or none runs, and not for one that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'sluice_map_quorum{cluster="sound", instance="a"}', values: 1x20}
+      - {series: 'sluice_map_quorum{cluster="sound", instance="b"}', values: 1 0x19}
+      - {series: 'sluice_map_quorum{cluster="waiting", instance="a"}', values: 1 0x19}
+      - {series: 'sluice_map_quorum{cluster="dead", instance="a"}', values: 1 stale}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SluiceMapWithoutQuorum
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: waiting}
+            exp_annotations: &map
+              summary: No shard can get over a second failure, or start as a whole. "sluice status" says what the map waits for.
+              runbook_url: docs/runbooks.md#sluicemapwithoutquorum
+          - exp_labels: {severity: page, cluster: dead}
+            exp_annotations: *map
+
   - name: a sound cluster does not hide another's shard or racks
     interval: 1m
     input_series:

@@ -37,6 +37,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 		writer: write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
+	n.metrics.MustRegister(p)
 	cancelled := new(export.Cancellations)
 	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
@@ -54,8 +55,8 @@ func newQueryServer(n *node) (*queryServer, error) {
 	})
 	service := status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
-		ProbeWrites: q.writer.Probe,
-		Report:      func() status.Report { return q.report(n.state()) },
+		ProbeWrites: q.writer.Probe, LookAtMap: p.Look,
+		Report: func() status.Report { return q.report(n.state()) },
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)

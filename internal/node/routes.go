@@ -60,7 +60,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 		path == readyPath, path == healthyPath, path == metricsPath, path == operator.Path, path == "/{$}", path == "/status",
 		strings.HasPrefix(path, status.AssetsPath):
 		return auth.Public, gate.Brief
-	case path == status.Path:
+	case path == status.Path, path == status.MapPath:
 		return auth.Inspect, gate.Brief
 	case path == "/api/v1/write":
 		return auth.Write, gate.Write

@@ -57,7 +57,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		return nil, errors.Join(err, r.Close())
 	}
 	n.network.OnBreak(r.Suspect)
-	n.metrics.MustRegister(r)
+	n.metrics.MustRegister(r, p)
 	ctx, stop := context.WithCancel(context.Background())
 	go keeper.Run(ctx)
 	s := &storageNode{replica: r, placer: p, keeper: keeper, stopKeeper: stop}
@@ -66,7 +66,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Topology: n.topology, Self: n.Self, Network: n.network,
 		Report: func() status.Report {
 			self := n.state()
-			self.Disk = s.disk(n.Self.DataDir)
+			self.IsBlocked, self.Disk = r.Status().Blocked, s.disk(n.Self.DataDir)
 			self.Disk.SetAside = setAside(n.Self.DataDir)
 			self.Disk.Lineage, self.Disk.Log = max(record.Began(), r.LastLoss()), s.log()
 			self.Disk.Log.Overridden = max(record.Overridden(), r.LastLoss())
@@ -94,11 +94,14 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 }
 
 func (s *storageNode) health() (status.State, string) {
-	replica := s.replica.Status()
-	if !replica.Ready {
+	switch replica := s.replica.Status(); {
+	case !replica.Ready:
 		return status.CatchingUp, replica.Waiting
+	case replica.Blocked:
+		return status.Blocked, replica.Waiting
+	default:
+		return status.Ready, replica.Waiting
 	}
-	return status.Ready, replica.Waiting
 }
 
 // confirm also awaits the lineage and the time of the last override, since readiness is leave to empty the next disk.

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 const (
@@ -45,6 +46,8 @@ type Config struct {
 	Cancelled *export.Cancellations
 	// ProbeWrites takes an empty write through every shard. It is nil on storage nodes.
 	ProbeWrites func(context.Context) error
+	// LookAtMap is nil on storage nodes.
+	LookAtMap func(context.Context) (placer.View, error)
 }
 
 // A Service is one node's part in gathering the status of the cluster.
@@ -91,6 +94,23 @@ func (q question) limit() time.Duration { return cmp.Or(q.Limit, answerLimit) }
 
 // Gather returns the state of the whole cluster.
 func (s *Service) Gather(ctx context.Context) *Cluster {
+	var (
+		looking sync.WaitGroup
+		state   *MapState
+	)
+	looking.Go(func() {
+		if view, err := s.cfg.LookAtMap(ctx); err == nil {
+			state = new(stateOf(view))
+		}
+	})
+	c := s.gatherNodes(ctx)
+	looking.Wait()
+	c.Map = state
+	c.Remedy = c.remedy()
+	return c
+}
+
+func (s *Service) gatherNodes(ctx context.Context) *Cluster {
 	t := s.cfg.Topology.Snapshot()
 	reports, added := s.gatherAll(ctx, t, question{})
 	return summarise(t, added, s.cfg.Self, reports)

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // A fakeCluster runs a Service for every node of a topology, in this process.
@@ -21,6 +22,7 @@ type fakeCluster struct {
 	handlers map[string]transport.CallHandler
 	frozen   map[string]bool
 	dead     map[string]bool
+	view     placer.View
 
 	mu      sync.Mutex
 	reports map[string]Report
@@ -55,6 +57,7 @@ func newFakeCluster(shards int, tiers ...int) *fakeCluster {
 	c := &fakeCluster{
 		services: map[string]*Service{}, handlers: map[string]transport.CallHandler{}, frozen: map[string]bool{}, dead: map[string]bool{},
 		reports: map[string]Report{}, peers: map[string]map[string]bool{},
+		view: placer.View{Revision: 7, Placers: []string{"storage-0-a", "storage-0-b", "storage-0-c", "root-0"}},
 	}
 	for _, n := range t.Nodes {
 		n.Memory = 2 << 30
@@ -68,6 +71,7 @@ func newFakeCluster(shards int, tiers ...int) *fakeCluster {
 				r.Queries, r.Suspects = slices.Clone(r.Queries), slices.Clone(r.Suspects)
 				return r
 			},
+			LookAtMap: func(context.Context) (placer.View, error) { return c.view, nil },
 			Cancel: func(id string) bool {
 				c.mu.Lock()
 				defer c.mu.Unlock()
@@ -87,7 +91,7 @@ const hostileText = "{feeder=\"</td><img src=x onerror=alert(1)>\x1b[2J\t\n\"}"
 // trouble gives shard 2 no quorum, shard 0 a dead replica, and root-0 two queries.
 func (c *fakeCluster) trouble() {
 	c.dead["storage-2-a"], c.dead["storage-0-c"] = true, true
-	c.reports["storage-2-b"] = Report{Node: Node{State: CatchingUp, Reason: "waits for storage-2-a"}}
+	c.reports["storage-2-b"] = Report{Node: Node{State: CatchingUp, Reason: "waits for storage-2-a", IsBlocked: true}}
 	c.reports["storage-0-a"] = Report{Node: Node{State: Ready, Version: "v1.2.3", Disk: &Disk{
 		Series: 1_900_000, OldestSample: new(time.Date(2026, 10, 8, 6, 0, 0, 0, time.UTC)),
 		RetentionCutoff: new(time.Date(2026, 10, 7, 0, 0, 0, 0, time.UTC)), UsedBytes: 400 << 30, FreeBytes: 600 << 30,
@@ -172,12 +176,13 @@ func TestText(t *testing.T) {
 		"storage 2397/2400. Shards with a quorum: 799/800.",
 		"2 storage-2-a is unreachable: connection refused; storage-2-b is catching up: waits for storage-2-a",
 		"QUERY q1 storage-2-b 1m0s 1,234,567", "q2 client", "storage-1-b leaf-1 slow", "Nodes that need attention: 3",
+		"The map has a quorum. Placers: storage-0-a, storage-0-b, storage-0-c, root-0.", "Start storage-2-a, to free 1 shard with no loss.",
 	} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %q in:\n%s", want, &out)
 		}
 	}
-	if lines := strings.Count(out.String(), "\n"); lines != 23 || strings.ContainsAny(out.String(), "\x1b\t") {
-		t.Errorf("want 23 lines without control characters, got %d:\n%s", lines, &out)
+	if lines := strings.Count(out.String(), "\n"); lines != 26 || strings.ContainsAny(out.String(), "\x1b\t") {
+		t.Errorf("want 26 lines without control characters, got %d:\n%s", lines, &out)
 	}
 }

@@ -38,6 +38,7 @@ type Cancelled struct {
 // Register adds the page and its API to a query server's routes.
 func (s *Service) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+Path, s.serveStatus)
+	mux.HandleFunc("GET "+MapPath, s.serveMap)
 	mux.HandleFunc("GET "+result.LineagePath, s.serveLineage)
 	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
 	mux.HandleFunc("GET "+AssetsPath+"{file}",

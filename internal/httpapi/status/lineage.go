@@ -19,7 +19,7 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	reports := s.gather(ctx, t, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
 	if lineage.Partial {
-		again := lineageOf(s.Gather(ctx))
+		again := lineageOf(s.gatherNodes(ctx))
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
 	lineage.Now, lineage.ShardBy, lineage.Generated = now, t.ShardBy, t.Synthetic.Series > 0

@@ -38,6 +38,8 @@ func TestPageInBrowser(t *testing.T) {
 		run(chromedp.SendKeys("#token", "secret\r"))
 		shows(fmt.Sprintf("1 of %d shards without a quorum", shape[0]))
 		shows("storage-2-b is catching up: waits for storage-2-a")
+		shows("sluice override --server URL --all --accept-data-loss")
+		shows("The map's placers: storage-0-a, storage-0-b, storage-0-c, root-0.")
 		shows("</td><img src=x onerror=alert(1)>")
 		shows("v1.2.3\t1,900,000\t2026-10-08\t2026-10-07\t400 GiB\t600 GiB")
 		has("img", 0)

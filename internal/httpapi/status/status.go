@@ -17,8 +17,10 @@ type State string
 
 // The states of a node.
 const (
-	Ready       State = "ready"
-	CatchingUp  State = "catching up"
+	Ready      State = "ready"
+	CatchingUp State = "catching up"
+	// Blocked is a replica that has caught up, in a shard that saves nothing until a peer returns or takes its place.
+	Blocked     State = "blocked"
 	Draining    State = "draining"
 	Unreachable State = "unreachable"
 )
@@ -32,7 +34,9 @@ type Node struct {
 	Shard  *int   `json:"shard,omitempty"`
 	State  State  `json:"state"`
 	// Reason says what the node waits for. A ready node may have one too.
-	Reason        string `json:"reason,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// IsBlocked says that its wait needs a peer that is away, or an override.
+	IsBlocked     bool   `json:"blocked,omitempty"`
 	Version       string `json:"version,omitempty"`
 	Streams       int    `json:"streams"`
 	ReservedBytes int64  `json:"reserved_bytes"`
@@ -121,6 +125,10 @@ type Cluster struct {
 	// Skew is set once some shard has reported written series.
 	Skew     *Skew   `json:"skew,omitempty"`
 	Degraded []Shard `json:"degraded_shards"`
+	// Map is nil if it cannot be read.
+	Map *MapState `json:"map,omitempty"`
+	// Remedy says what frees the shards and the map, if they wait for nodes that do not answer.
+	Remedy string `json:"remedy,omitempty"`
 	// Moves lists the replicas that share a rack with a peer.
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.

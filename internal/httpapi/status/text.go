@@ -48,7 +48,13 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
 	fmt.Fprintf(&text, "%s\n%s\n%s", printable(c.versions()), printable(c.holdings()), c.placement())
+	if c.Map != nil {
+		fmt.Fprintln(&text, printable(c.Map.describe()))
+	}
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
+	if c.Remedy != "" {
+		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))
+	}
 	if len(c.Moves) > 0 {
 		section("Replicas that share a rack with a peer", columns("NODE", "MOVE IT TO ONE OF"), c.moveRows())
 		fmt.Fprintln(&text, `  See SluiceReplicasShareARack in the runbooks.`)

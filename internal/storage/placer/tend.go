@@ -45,6 +45,8 @@ type tender struct {
 	isSettled bool
 	// isOpen is the map's, once this node has seen that.
 	isOpen bool
+	// keepsMap and hasQuorum are the outcome of the last round of calls.
+	keepsMap, hasQuorum bool
 }
 
 type silence struct{ since, called time.Time }
@@ -71,6 +73,12 @@ func (t *tender) noteMembers(placers []string) {
 		t.placers = placers
 		flow.Signal(t.wake)
 	}
+}
+
+func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keepsMap, t.hasQuorum = keepsMap, hasQuorum
 }
 
 func (t *tender) run() {
@@ -131,7 +139,9 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 			v = later
 		}
 	}
-	if !slices.Contains(v.Everyone(), self) {
+	isPlacer := slices.Contains(v.Everyone(), self)
+	t.noteQuorum(isPlacer && v.Ballot != register.Ballot{}, v.HasQuorum(promises))
+	if !isPlacer {
 		t.noteMembers(v.Everyone())
 		return false
 	}

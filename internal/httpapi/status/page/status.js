@@ -22,8 +22,9 @@ function renderHeader(cluster) {
   const lost = cluster.degraded_shards.filter((s) => !s.quorum).length;
   const ready = cluster.nodes.filter((n) => n.state === "ready").length;
   const shards = lost ? `${count(lost)} of ${count(cluster.shards)} shards without a quorum` : "Every shard has a quorum";
-  $("#verdict").textContent = `${shards} · ${count(ready)} of ${count(cluster.nodes.length)} nodes ready`;
-  $("#verdict").className = lost ? "bad" : "";
+  const lacksMap = cluster.map?.quorum === false;
+  $("#verdict").textContent = `${shards}${lacksMap ? " · the map has no quorum" : ""} · ${count(ready)} of ${count(cluster.nodes.length)} nodes ready`;
+  $("#verdict").className = lost || lacksMap ? "bad" : "";
   const { shard_by: label, skew } = cluster;
   const placement = label && skew ? ` · sharded by ${label}: shard ${skew.largest_shard} has ${skew.ratio.toFixed(1)} times the mean number of series` : "";
   show($("#source"), `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}${placement}`);
@@ -35,7 +36,10 @@ function renderAttention(cluster) {
   const lost = cluster.degraded_shards.filter((s) => !s.quorum);
   const explained = (n) => n.state !== "ready" && lost.some((s) => s.shard === n.shard);
   const ready = new Set(cluster.nodes.filter((n) => n.state === "ready").map((n) => n.name));
+  const { map, remedy } = cluster;
   const rows = [
+    ...(remedy ? [row("the cluster", "needs an operator", true, remedy)] : []),
+    ...(map?.quorum === false ? [row("the map", "no quorum", true, map.absent ? `waits for ${map.absent.join(" or ")}` : "too many of its disks are empty")] : []),
     ...lost.map((s) => row(`shard ${s.shard}`, "no quorum", true, s.waits_for.join("\n"))),
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
@@ -115,6 +119,7 @@ function renderTree(cluster) {
     return element("div", `server ${n.role}`, label, element("div", "children", ...content));
   }
 
+  show($("#placers"), cluster.map ? `The map's placers: ${cluster.map.placers.join(", ")}.` : "");
   $("#tree").className = cluster.shards > denseAboveShards ? "dense" : "";
   $("#tree").replaceChildren(...children.get("").map(server));
 }

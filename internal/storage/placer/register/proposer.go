@@ -93,7 +93,15 @@ func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
 	return next, nil
 }
 
-// A round is one attempt.
+// Look returns the latest value that the members and the nodes in ask have accepted, and changes nothing.
+// That value may never be chosen. The error is a QuorumError if no round could pass now.
+func (p *Proposer) Look(ctx context.Context, ask []string) (Value, error) {
+	r := &round{Proposer: p, change: Change{Ask: ask}, have: p.cached}
+	_, err := r.prepare(ctx, nil)
+	return r.latest(), err
+}
+
+// A round is one attempt. With the zero ballot it only looks.
 type round struct {
 	*Proposer
 	change Change
@@ -187,7 +195,7 @@ func (r *round) note(a answer) error {
 	if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {
 		r.cached = a.Accepted
 	}
-	if a.Promised != r.ballot {
+	if a.Promised != r.ballot && r.ballot != (Ballot{}) {
 		return ErrOvertaken
 	}
 	return nil

@@ -85,6 +85,9 @@ func hasMajority(v Value, passes func(name string) bool) bool {
 	})
 }
 
+// HasQuorum reports whether the members that have answered would suffice for a round after v.
+func (v Value) HasQuorum(answers map[string]Promise) bool { return isReadable(v, answers, false) }
+
 // isReadable reports whether the promises show every value that may have been chosen since the latest among them.
 // With sureOnly it believes no disk.
 func isReadable(latest Value, promises map[string]Promise, sureOnly bool) bool {

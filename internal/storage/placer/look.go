@@ -1,0 +1,62 @@
+package placer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// lookTimeout is how long a Look waits for nodes that are silent.
+const lookTimeout = 1500 * time.Millisecond
+
+// A View is the map as its placers have it. It is for operators: no replica may act on one.
+type View struct {
+	Map
+	// Revision rises with every round, and so with every change. It is 0 if no node that has answered has a map.
+	Revision uint64
+	Placers  []string
+	// Lack says what the map waits for, if it has no quorum. The View may then be old.
+	Lack *register.QuorumError
+}
+
+// Look asks the placers for the map. Unlike Do it writes nothing, and needs no quorum.
+func (p *Placer) Look(ctx context.Context) (View, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	onlooker := register.Proposer{Network: members{p}, Founders: p.proposer.Founders}
+	v, err := onlooker.Look(ctx, p.order())
+	view := View{Revision: v.Ballot.Number, Placers: v.Members}
+	view.Lack, _ = errors.AsType[*register.QuorumError](err)
+	if len(v.Data) == 0 {
+		return view, nil
+	}
+	if view.Lack == nil {
+		p.Remember(v.Members)
+	}
+	err = json.Unmarshal(v.Data, &view.Map)
+	return view, err
+}
+
+var quorumGauge = prometheus.NewDesc("sluice_map_quorum", "Whether this placer reaches a quorum of the placers.", nil, nil)
+
+// Describe implements prometheus.Collector.
+func (*Placer) Describe(ch chan<- *prometheus.Desc) { ch <- quorumGauge }
+
+// Collect implements prometheus.Collector. Only a node that keeps the map has a sample.
+func (p *Placer) Collect(ch chan<- prometheus.Metric) {
+	t := &p.tender
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var value float64
+	if t.hasQuorum {
+		value = 1
+	}
+	if t.keepsMap {
+		ch <- prometheus.MustNewConstMetric(quorumGauge, prometheus.GaugeValue, value)
+	}
+}
