@@ -56,7 +56,8 @@ type role interface {
 	// health returns the role's state, and what it waits for, if anything.
 	health() (status.State, string)
 	// confirm asks other nodes for what health cannot know by itself. It takes under a second.
-	confirm(context.Context)
+	// It returns what an operator should know before stopping the node, if anything.
+	confirm(context.Context) (caveat string)
 	streams() int
 	// drain refuses new streams, and ends those that other nodes can reopen elsewhere.
 	drain()

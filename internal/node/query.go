@@ -96,9 +96,9 @@ func (q *queryServer) report(self status.Node) status.Report {
 	return r
 }
 
-// health is always ready: a query server holds no state, and routes around what is down.
-func (*queryServer) confirm(context.Context) {}
+func (*queryServer) confirm(context.Context) string { return "" }
 
+// health is always ready: a query server holds no state, and routes around what is down.
 func (*queryServer) health() (status.State, string) { return status.Ready, "" }
 
 func (q *queryServer) streams() int { return q.engine.Streams() }

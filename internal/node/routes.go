@@ -40,11 +40,13 @@ func (n *node) registerRoutes() {
 }
 
 func (n *node) serveReady(w http.ResponseWriter, r *http.Request) {
-	n.role.confirm(r.Context())
+	caveat := n.role.confirm(r.Context())
 	state := n.state()
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	if state.State != status.Ready {
 		w.WriteHeader(http.StatusServiceUnavailable)
+	} else if state.Reason == "" {
+		state.Reason = caveat
 	}
 	fmt.Fprintln(w, state.Describe())
 }

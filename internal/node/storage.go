@@ -105,13 +105,17 @@ func (s *storageNode) health() (status.State, string) {
 }
 
 // confirm also awaits the lineage and the time of the last override, since readiness is leave to empty the next disk.
-func (s *storageNode) confirm(ctx context.Context) {
+func (s *storageNode) confirm(ctx context.Context) string {
 	s.replica.Confirm(ctx)
 	settling, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	s.placer.Settle(settling)
 	s.lastLoss(ctx)
 	s.keeper.Inherit(ctx)
+	if out := s.replica.Status().Fenced; out != "" {
+		return "its shard has no replica to spare, since " + out + " is out; reads and writes wait while this one is down"
+	}
+	return ""
 }
 
 // lastLoss returns when the shard last gave up what it may have saved, as stream.Overrides has it, or 0.
@@ -122,10 +126,11 @@ func (s *storageNode) lastLoss(ctx context.Context) int64 {
 	return s.keeper.LastOverride(ctx, s.replica.Era())
 }
 
+// drain ends the scans last, since their shard may have only one other replica.
 func (s *storageNode) drain() {
-	s.server.Drain()
 	s.placer.Leave()
 	s.replica.Leave()
+	s.server.Drain()
 }
 
 func (s *storageNode) streams() int { return s.server.Streams() }

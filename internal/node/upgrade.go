@@ -74,10 +74,11 @@ func (u *upgradingNode) health() (status.State, string) {
 	return status.CatchingUp, u.migration.Status()
 }
 
-func (u *upgradingNode) confirm(ctx context.Context) {
+func (u *upgradingNode) confirm(ctx context.Context) string {
 	if s := u.storage.Load(); s != nil {
-		s.confirm(ctx)
+		return s.confirm(ctx)
 	}
+	return ""
 }
 
 func (u *upgradingNode) streams() int {

@@ -107,6 +107,7 @@ func New(cfg Config) *Coordinator {
 	}
 	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
+	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c
 }
 

@@ -28,7 +28,7 @@ const (
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply
 	Ping     = "shard.ping"     // padding → the same, from a leader, which puts in how long its disk has stalled
-	Echo     = "shard.echo"     // padding → the same
+	Echo     = "shard.echo"     // padding → the same; a query server answers too, with nothing
 	Identify = "shard.identify" // nothing → the incarnation of the process that answers
 	Halt     = "shard.halt"     // the incarnation of a peer that has met a contradiction → nothing, once halted
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes

@@ -94,6 +94,9 @@ func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 	defer cancel()
 	names := c.order()
 	first := names[0]
+	if t := c.Topology.Snapshot(); req.Detours {
+		slices.SortStableFunc(names, func(a, b string) int { return nearness(t, a, req.Shard) - nearness(t, b, req.Shard) })
+	}
 	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
 	for pending := 0; len(names) > 0 || pending > 0; {
@@ -116,6 +119,19 @@ func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 		}
 	}
 	return Reply{}, failure
+}
+
+// nearness is 2 for a replica of the shard, 1 for another node on the machine of one, and otherwise 0.
+func nearness(t *topology.Topology, name string, shard int) int {
+	node, replicas := t.Node(name), t.Replicas(shard)
+	switch {
+	case slices.ContainsFunc(replicas[:], node.Is):
+		return 2
+	case node != nil && slices.ContainsFunc(replicas[:], func(r *topology.Node) bool { return r.Host() == node.Host() }):
+		return 1
+	default:
+		return 0
+	}
 }
 
 type answer struct {

@@ -37,6 +37,8 @@ type Request struct {
 	Voids  bool    `json:",omitzero"`
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
+	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
+	Detours bool `json:"-"`
 }
 
 // A Report tells of a committed roster, from a replica that has recovered.

@@ -20,10 +20,12 @@ func (s *session) lead() {
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
 		status, reachable := s.node.Peer(peer)
+		// A pair's candidate can win by no other vote, so it also waits while its request is behind another call.
+		isOnlyVoter := shard.Role == raft.Candidate && shard.Excluded == raft.Third(s.self, peer)
 		shard.Peers[peer] = leadership.Peer{
 			Status: status, Report: c.notes.Report, Heard: c.heard, Reachable: reachable, Answered: c.answered,
 			FailingSince: c.failingSince, Failed: c.failed, Failures: c.failures,
-			Unanswered: c.unanswered, Voting: c.calling && c.latest.kind == raft.Vote,
+			Unanswered: c.unanswered, Voting: c.calling && (c.latest.kind == raft.Vote || isOnlyVoter),
 		}
 	}
 	s.decided = s.leadership.Tick(s.now, shard)

@@ -12,12 +12,13 @@ const (
 	// redirectTime is how long a former leader stays to send writers on. A call that its stop cuts off
 	// has an unknown outcome, and then fails if there has been an edit.
 	redirectTime = 500 * time.Millisecond
-	// closeFlushTimeout bounds the flush that spares the next start a replay.
-	closeFlushTimeout = 10 * time.Second
+	// These bound the flushes that spare the next start a replay. That of Close has only what came after Leave.
+	leaveFlushTimeout, closeFlushTimeout = 10 * time.Second, 2 * time.Second
 )
 
 // Leave prepares the shard for this replica's stop. If a peer is absent, it has that one fenced, so that this
-// replica can recover without it. Then it hands over the lead. The replica goes on as a follower until Close.
+// replica can recover without it. Then it hands over the lead, and flushes the store, which can take seconds.
+// The replica goes on as a follower until Close. It also answers scans, which have no other way beside an absent peer.
 func (r *Replica) Leave() {
 	s := r.session.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
@@ -30,17 +31,19 @@ func (r *Replica) Leave() {
 	if err != nil {
 		r.cfg.Log.Warn("stopping without having handed over", "error", err)
 	}
+	handedOver := time.Now()
+	s.flush(leaveFlushTimeout)
 	if led {
-		timing.Sleep(ctx, redirectTime)
+		timing.Sleep(ctx, redirectTime-time.Since(handedOver))
 	}
 }
 
-// flushForClose makes the store durable, if the disk allows. It only saves time: the log has every entry.
-func (s *session) flushForClose() {
+// flush makes the store durable, if the disk allows. It only saves time: the log has every entry.
+func (s *session) flush(timeout time.Duration) {
 	if s.ctx.Err() != nil || s.isStalled() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, closeFlushTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	if err := s.store.Load().Flush(ctx); err != nil {
 		s.cfg.Log.Warn("the next start will replay the log", "error", err)

@@ -84,3 +84,16 @@ func TestAnIdleReplicaNoticesThatItsSyncsHang(t *testing.T) {
 		s.save(y.with(2))
 	})
 }
+
+func TestAReplicaThatHasLeftHasFlushedAndStillAnswersScans(t *testing.T) {
+	inShard(t, options{limits: roomyLimits}, func(s *shard) {
+		s.crash(C)
+		s.save(x.with(1))
+		saved := s.status(A).Applied
+		s.expect(values{x: 1}, A)
+		s.live(A).Leave()
+		if durable := s.live(A).session.Load().store.Load().Durable(); durable < max(saved, 1) || s.read(A, 0) == nil {
+			s.t.Errorf("its store is durable through entry %d of %d, and it shows %v", durable, saved, s.read(A, 0))
+		}
+	})
+}

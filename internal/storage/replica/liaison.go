@@ -14,7 +14,7 @@ type Placers interface {
 }
 
 const (
-	// A replica that waits asks the map every pollEvery, and one that is frozen every frozenPollEvery.
+	// A replica that waits asks the map every pollEvery, and one that is frozen or meets another history every frozenPollEvery.
 	pollEvery, frozenPollEvery = 2 * time.Second, 200 * time.Millisecond
 	// freezeTimeout is how long a replica stays frozen for a reseed that is not recorded.
 	freezeTimeout = 10 * time.Second
@@ -51,17 +51,15 @@ func (l *liaison) step() {
 	}
 	status := l.node.Status()
 	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
-	req := placer.Request{Shard: l.shard, Voids: q.Voids}
+	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Obstacle() == raft.PartnerAway}
 	if status.Role == raft.Leader && status.Roster.Term > 0 && status.Roster.Index > l.mark {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
 	wait := l.pause
 	switch {
 	case req.Voids, req.Report != nil:
-	case status.Frozen:
+	case status.Frozen, hasQuestion && l.node.MeetsStranger():
 		wait = max(wait, frozenPollEvery)
-	case hasQuestion && l.node.MeetsStranger():
-		wait = max(wait, pollEvery/4)
 	case hasQuestion, l.wantsUpgrade():
 		wait = pollEvery
 	default:

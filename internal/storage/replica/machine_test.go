@@ -255,7 +255,7 @@ func (s *shard) stop(replica int) {
 		}
 		r.Leave()
 		m.resume()
-		r.session.Load().flushForClose()
+		r.session.Load().flush(closeFlushTimeout)
 		defer s.sayGoodbye(m.node)
 	}
 	s.end(replica, 100)

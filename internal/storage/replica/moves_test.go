@@ -300,7 +300,7 @@ func (s *schedule) heal() {
 // flushAny makes a store durable, so that its log can be trimmed and its files damaged.
 func (s *schedule) flushAny() {
 	if r := s.live(s.random.IntN(raft.Size)); r != nil {
-		s.clients.Go(r.session.Load().flushForClose)
+		s.clients.Go(func() { r.session.Load().flush(leaveFlushTimeout) })
 	}
 }
 

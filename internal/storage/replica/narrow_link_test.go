@@ -113,3 +113,29 @@ func TestAReplicaWithSlowSyncsGetsWholeBatchesAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAPairIsLedByTheReplicaWithTheSoundLink(t *testing.T) {
+	for name, leaderIsSlow := range map[string]bool{"leader": true, "follower": false} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{preferred: new(A)}, func(s *shard) {
+				s.await("led by A", func() bool { return s.leading() == A })
+				s.crash(C)
+				s.save(x.with(1))
+				s.awaitFence(C)
+				slow, sound := B, A
+				if leaderIsSlow {
+					slow, sound = A, B
+				}
+				s.setDistance(s.machines[slow].node, 300*time.Millisecond)
+				s.fill("before", 10)
+				term := s.status(sound).Term
+				for i := range 100 { // longer than the preferred replica is benched
+					s.fill(fmt.Sprint("x", i), 1)
+					if s.leading() != sound || s.status(sound).Term != term {
+						s.t.Fatalf("after %d writes:\n%s", 10+i, s.describe())
+					}
+				}
+			})
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -47,6 +48,14 @@ type pinger struct {
 	running [raft.Size]atomic.Bool
 	// last is when the leader was last pinged.
 	last atomic.Pointer[time.Time]
+	// writer is the node that has last asked this follower for its leader.
+	writer atomic.Pointer[topology.Node]
+}
+
+// checkLeaderFor is checkLeader for a writer that is waiting.
+func (p *pinger) checkLeaderFor(writer *topology.Node) {
+	p.writer.Store(writer)
+	p.checkLeader()
 }
 
 // checkLeader pings the leader in the background, and has the loop start an election if it is silent or slow.
@@ -132,9 +141,19 @@ func (p *pinger) pingLeader(leader int) {
 	})
 }
 
+// pingFollower tries the link that the leader's is held against. If that follower is out, the writer stands in for it.
 func (p *pinger) pingFollower(peer int) {
+	to, request := p.peers.nodes[peer], pingPadding[:]
+	if p.view.Load().excluded == peer {
+		to, request = p.writer.Load(), nil
+	}
+	if to == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.loop.ctx, callTimeout)
+	defer cancel()
 	began := time.Now()
-	if _, err := p.ping(peer, wire.Echo, pingPadding[:], callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if _, err := p.peers.network.Call(ctx, to, wire.Echo, request); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		took := time.Since(began)
 		p.loop.tell(func() { p.leadership.Pinged(p.loop.now, peer, took, 0) })
 	}

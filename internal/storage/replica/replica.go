@@ -222,7 +222,7 @@ func (r *Replica) run(ctx context.Context) error {
 
 // Close stops the replica and closes its disk. Running scans fail. Call Leave first, so that no write waits.
 func (r *Replica) Close() error {
-	r.session.Load().flushForClose()
+	r.session.Load().flush(closeFlushTimeout)
 	r.stop()
 	return <-r.done
 }

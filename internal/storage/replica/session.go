@@ -102,6 +102,13 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	for i := range s.contacts {
 		s.contacts[i].notes.Absent = raft.None
 	}
+	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.ctx), errRestart) {
+		for _, peer := range raft.Peers(s.self) {
+			if before.contacts[peer].isAway() { // recovery would wait for another call to fail
+				s.node.Unreachable(peer)
+			}
+		}
+	}
 	s.readiness.probed = s.now
 	s.publish()
 }
@@ -158,10 +165,10 @@ func (s *session) step(event func()) {
 	s.lead()
 	s.checkGate()
 	s.expire()
-	s.standIn.step()
 	s.liaison.step()
 	s.sweep()
 	s.startRound()
+	s.standIn.step(s.syncTime) // it times the round
 	if !s.persistAndPublish() {
 		return
 	}

@@ -13,8 +13,9 @@ import (
 // A pair commits nothing without both, not even the addition of the third replica. So if one of them is gone when the
 // third is back, the other reseeds the shard with that one. Nothing is lost, and the absent one keeps its disk.
 const (
-	// standInAfter is how long a pair must be unable to commit beside a learner that has caught up.
-	standInAfter = 2 * time.Second
+	// standInAfter is how long a pair must be unable to commit. The learner may catch up meanwhile.
+	// Where all disks are slow, no other pair would do better, so it waits for so many of its own syncs too.
+	standInAfter, standInSyncs = 2 * time.Second, 4
 	// pairGreetEvery is how often a pair's follower looks whether that is so.
 	pairGreetEvery = time.Second
 	// copyTimeout is how long the learner gets to fetch the end of the seed's log.
@@ -37,7 +38,8 @@ type standIn struct {
 	commit uint64
 }
 
-func (s *standIn) step() {
+// step takes the time of this replica's last sync.
+func (s *standIn) step(syncTime time.Duration) {
 	status := s.node.Status()
 	if status.Vouches == raft.None || status.Version < raft.NamesNodes {
 		s.stuck = time.Time{}
@@ -52,21 +54,21 @@ func (s *standIn) step() {
 	}
 	isStuck := s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
 	switch {
-	case !isStuck || s.node.StandIn() == raft.None:
+	case !isStuck:
 		s.stuck = time.Time{}
 		return
 	case s.stuck.IsZero() || s.commit != status.Commit.Index:
 		s.stuck, s.commit = s.loop.now, status.Commit.Index
 	}
-	if s.loop.due(s.stuck.Add(standInAfter)) {
+	if s.node.StandIn() != raft.None && s.loop.due(s.stuck.Add(standInAfter+standInSyncs*syncTime)) {
 		s.loop.start(&s.job, "a reseed", func() error { return s.reseed(s.loop.ctx, learner) })
 	}
 }
 
-// reseed runs beside the loop. The liaison then learns the outcome, or thaws the replica.
+// reseed runs beside the loop. If it fails, the liaison learns the outcome, or thaws the replica.
 func (s *standIn) reseed(ctx context.Context, learner int) error {
 	l := s.liaison
-	noted, err := l.placers.Do(ctx, placer.Request{Shard: l.shard})
+	noted, err := l.placers.Do(ctx, placer.Request{Shard: l.shard, Detours: true})
 	if err != nil {
 		return err
 	}
@@ -81,7 +83,14 @@ func (s *standIn) reseed(ctx context.Context, learner int) error {
 	if err := s.awaitCopy(ctx, learner); err != nil {
 		return err
 	}
-	_, err = l.placers.Do(ctx, placer.Request{Shard: l.shard, Record: record})
+	recorded, err := l.placers.Do(ctx, placer.Request{Shard: l.shard, Detours: true, Record: record})
+	if err == nil && recorded.Row.IsCurrent(record.Reseed.History.ID) {
+		// This ends the session, and with it any request of the liaison's, which may be waiting at the absent one.
+		s.loop.tell(func() {
+			l.stopBorrowing()
+			s.node.Placed(raft.Question{}, recorded.Row.Row)
+		})
+	}
 	return err
 }
 

@@ -4,35 +4,26 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestASlowLinkBesideAFenceHoldsUpNoWrite(t *testing.T) {
-	knownbug.Expect(t, "two sound replicas have waited for the slow one", func(t *testing.T) {
-		for _, fence := range []bool{false, true} {
-			inShard(t, options{}, func(s *shard) {
-				s.save(x.with(1))
-				_, slow, paused := s.leader()
-				if fence {
-					s.isolate(paused)
-					s.awaitFence(paused)
-				}
-				s.setDistance(s.machines[slow].node, 2*time.Second)
-				s.healAll()
-				began := time.Now()
-				_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
-				switch took := time.Since(began); {
-				case err == nil && took <= 3*time.Second:
-				case fence:
-					s.t.Errorf("two sound replicas have waited for the slow one: %v, %v", took, err)
-				default:
-					t.Fatalf("without a fence, a write takes %v: %v", took, err)
-				}
-			})
-		}
-	})
+	for seed := range uint64(10) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			s.save(x.with(1))
+			_, slow, paused := s.leader()
+			if seed%5 != 4 {
+				s.isolate(paused)
+				s.awaitFence(paused)
+			}
+			s.setDistance(s.machines[slow].node, 2*time.Second)
+			s.healAll()
+			if took := s.save(y.with(2)); took > 3*time.Second {
+				s.t.Errorf("two sound replicas have waited %v for the slow one", took)
+			}
+		})
+	}
 }
 
 func TestAWriteThatMeetsAStopAfterADeletionIsSaved(t *testing.T) {

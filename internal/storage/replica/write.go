@@ -48,10 +48,10 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 			return nil, err
 		}
 	case v.leader != raft.None && req.Relay:
-		s.pinger.checkLeader()
+		s.pinger.checkLeaderFor(from)
 		return s.relay(ctx, v.leader, req)
 	default:
-		s.pinger.checkLeader()
+		s.pinger.checkLeaderFor(from)
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.edit(s.store.Load().LastEdit())

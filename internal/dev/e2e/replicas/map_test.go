@@ -71,6 +71,7 @@ func TestAShardThatSavesNothingHasNoQuorum(t *testing.T) {
 	if pair := awaitVoters(t, c, first, second); pair.Revision <= whole.Revision || !slices.Equal(pair.Shards[0].Learners, []string{third}) {
 		t.Errorf("the map has gone from %+v to %+v", whole, pair)
 	}
+	awaitBlocked(t, c, "ready: its shard has no replica to spare, since "+third+" is out", first, second)
 
 	c.Kill(second)
 	c.Restart("root-0")

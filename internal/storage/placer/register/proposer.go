@@ -93,10 +93,10 @@ func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
 	return next, nil
 }
 
-// Look returns the latest value that the members and the nodes in ask have accepted, and changes nothing.
+// Look returns the latest value that the members and the nodes in consult have accepted, and changes nothing.
 // That value may never be chosen. The error is a QuorumError if no round could pass now.
-func (p *Proposer) Look(ctx context.Context, ask []string) (Value, error) {
-	r := &round{Proposer: p, change: Change{Ask: ask}, have: p.cached}
+func (p *Proposer) Look(ctx context.Context, consult []string) (Value, error) {
+	r := &round{Proposer: p, change: Change{Consult: consult}, have: p.cached}
 	_, err := r.prepare(ctx, nil)
 	return r.latest(), err
 }

@@ -113,6 +113,8 @@ func (m *Machine) reluctance() time.Duration {
 	switch {
 	case m.Preferred != raft.None && m.Preferred != m.Self && !m.election.hadLeader && m.peer(m.Preferred).Reachable:
 		return firstHeadStart
+	case m.handOver.motive == forSlowness && m.now.Before(m.handOver.until): // its vote may be slow to arrive
+		return m.handOver.until.Sub(m.now)
 	case m.shard.Unfit || m.shard.Stuck || m.pace.apply.age(m.now) > maxLag:
 		return headStart
 	default:
@@ -120,10 +122,10 @@ func (m *Machine) reluctance() time.Duration {
 	}
 }
 
-// awaitsVote reports whether a peer that is thought to be there has yet to answer a request for its vote.
+// awaitsVote reports whether a peer that is thought to be there, or is the only voter, has yet to answer a request for its vote.
 func (m *Machine) awaitsVote() bool {
 	for _, peer := range raft.Peers(m.Self) {
-		if p := m.peer(peer); p.Voting && !p.isAway() {
+		if p := m.peer(peer); p.Voting && (!p.isAway() || m.shard.Excluded == raft.Third(m.Self, peer)) {
 			return true
 		}
 	}

@@ -123,7 +123,7 @@ func (m *Machine) findMotive() motive {
 func (m *Machine) isTimeToReturn() bool {
 	h := &m.handOver
 	if m.Preferred == raft.None || m.Preferred == m.Self || !m.maySucceed(m.Preferred, forBalance) ||
-		!m.keepsUp(m.Preferred) {
+		!m.keepsUp(m.Preferred) || m.watch.hasComplained { // a link that suits a follower may be too slow for a leader
 		h.returnAt = time.Time{}
 		return false
 	}

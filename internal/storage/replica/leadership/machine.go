@@ -78,7 +78,7 @@ type Report struct {
 	Damaged bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay
-	// Slow is a leader's finding about its shard.
+	// Slow is a leader's finding about its shard, or the complaint of a pair's follower.
 	Slow Slowness
 }
 
@@ -152,6 +152,8 @@ func (m *Machine) Report(now time.Time) Report {
 	}
 	if m.leads() {
 		report.Slow = m.pace.slow
+	} else {
+		report.Slow = m.complaint(now)
 	}
 	return report
 }

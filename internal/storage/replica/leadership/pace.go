@@ -154,6 +154,9 @@ func (m *Machine) compare() {
 	}
 	rival, waited := m.peer(best), p.apply.age(m.now)
 	p.bearable = maxLost + handOverSyncs*rival.Sync.Peak
+	if cause := m.complaintOfPartner(); cause != NotSlow {
+		p.lost, p.lostTo = p.bearable+maxLost, cause
+	}
 	if m.now.Sub(rival.Heard) < reportLife {
 		bar := slowRatio * m.cost(best)
 		p.syncBar = max(bar, slowFloor, 2*rival.Sync.Peak)
@@ -206,8 +209,10 @@ func (m *Machine) findCause(replica int) Cause {
 	}
 	// A slow disk also delays the store and the replies, so it comes first.
 	switch sync, apply, link := m.delays(replica); {
-	case replica != m.Self && m.now.Sub(m.peer(replica).Heard) > 2*maxDelay, sync+apply+link <= bar:
-		return NotSlow // one that is silent is down
+	case sync+apply+link <= bar:
+		return NotSlow
+	case replica == m.shard.Excluded, replica != m.Self && m.now.Sub(m.peer(replica).Heard) > 2*maxDelay:
+		return NotSlow // it is down
 	case sync > bar:
 		return SlowDisk
 	case apply > max(bar, applyFloor):

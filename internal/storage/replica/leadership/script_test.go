@@ -18,7 +18,7 @@ import (
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            damaged, unmended, away, recovering or leaving, or whom it finds absent
+//	                            damaged, unmended, away, recovering, leaving, fenced or complains, or whom it finds absent
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -139,6 +139,11 @@ func (s *script) set(replica int, name, value string) {
 	case "away":
 		p.Reachable, p.Failures, p.FailingSince, p.Failed = !on, map[bool]int{true: 2}[on], s.now, s.now
 		p.Answered = time.Time{}
+	case "fenced":
+		s.shard.Excluded = replica
+	case "complains":
+		p.Term, p.Slow = s.shard.Term, Slowness{0, SlowLink}
+		s.hear(replica)
 	case "absent":
 		p.Absent = replicaOf(value)
 	case "recovering":
@@ -244,6 +249,7 @@ func (s *script) record(do Actions) {
 	var said []string
 	for text, is := range map[string]bool{
 		do.Event: do.Event != "", "campaign": do.Campaign, "retract": do.Retract, "try the disk": do.ProbeDisk,
+		"complain": report.Slow.Cause != NotSlow && s.shard.Leader != 0,
 		"may stop": do.MayStop, "benched": report.Benched,
 		"fence " + letter(do.Fence): do.Fence != raft.None, "hand over to " + letter(do.HandOver): do.HandOver != raft.None,
 		"ask for a fence on " + letter(report.Absent):                     report.Absent != raft.None,

@@ -8,7 +8,8 @@ import (
 
 // A leader cannot tell that its own link is slow, and can do nothing while it waits for its disk. So when writes are
 // overdue, each follower pings it, and holds the outcome against its own disk and its link to the other follower.
-// It takes both followers to depose a leader.
+// It takes both followers to depose a leader. A pair has only one. Its yardstick is the link to the writer that is
+// waiting, and it can only complain to the leader, which then hands over.
 const (
 	// A ping gets minPingTimeout, and timeoutPerDelay times the worst recent delay.
 	minPingTimeout, maxPingTimeout = 250 * time.Millisecond, 2 * time.Second
@@ -47,6 +48,8 @@ type watch struct {
 	sluggish    time.Time
 	wantsPadded bool
 	wantsProbe  bool
+	// complains says that a pair's follower has a complaint now, and hasComplained that it has had one in this pair.
+	complains, hasComplained bool
 }
 
 // Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
@@ -102,7 +105,7 @@ func (m *Machine) Outstanding(now time.Time, leader int, age time.Duration) {
 		return
 	}
 	third := &w.roundTrips[raft.Third(m.Self, leader)]
-	if now.Sub(third.observed) < pingLife && age > m.crowding(now, leader) && isFarBeyond(age, third.at(now)) {
+	if now.Sub(third.observed) < pingLife && age > m.crowding(now, leader) && m.blamesLeader(age, third.at(now)) {
 		w.distrustedUntil, w.cause = now.Add(distrustFor), SlowLink
 	}
 }
@@ -127,6 +130,13 @@ func isFarBeyond(d time.Duration, usual Delay) bool {
 	return d > distrustRatio*usual.Mean && d > 2*usual.Peak
 }
 
+// blamesLeader reports whether a slow ping is the fault of the leader's link, given this replica's others.
+// No second follower checks that in a pair, and there a ping also waits behind the entries on their way here.
+// So this replica's link must show no queue at all.
+func (m *Machine) blamesLeader(roundTrip time.Duration, usual Delay) bool {
+	return isFarBeyond(roundTrip, usual) && (!m.needsBoth() || usual.Peak < slowFloor)
+}
+
 func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) (isSlow bool) {
 	w := &m.watch
 	third := &w.roundTrips[raft.Third(m.Self, leader)]
@@ -140,7 +150,7 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	switch isSlow := roundTrip > max(slowFloor, m.crowding(now, leader)); {
 	case isSlow && now.Sub(third.observed) >= pingLife:
 		w.slowPings = 1 // the next comes with a ping of the other follower
-	case !isSlow || !isFarBeyond(roundTrip, third.at(now)):
+	case !isSlow || !m.blamesLeader(roundTrip, third.at(now)):
 		w.slowPings = max(0, w.slowPings-1) // a link that drops packets lets some pings through at once
 		return false
 	case roundTrip >= minPingTimeout:
@@ -161,8 +171,8 @@ func (m *Machine) PadsPing(now time.Time) bool {
 	return now.Sub(m.watch.sluggish) < pingLife && !m.needsBoth()
 }
 
-// needsBoth reports whether every commit needs the same two replicas, whichever of them leads. Measuring their links
-// is then of no use, and on a narrow one the pings would hold up the lift.
+// needsBoth reports whether every commit needs the same two replicas, whichever of them leads. No election can
+// then do without a link, and on a narrow one large pings would hold up the lift.
 func (m *Machine) needsBoth() bool { return m.shard.Excluded != raft.None }
 
 // Doubts reports whether a follower should go on pinging both peers. Writes through a slow link may be overdue only
@@ -170,7 +180,32 @@ func (m *Machine) needsBoth() bool { return m.shard.Excluded != raft.None }
 func (m *Machine) Doubts() bool {
 	w, leader := &m.watch, m.shard.Leader
 	recent := w.wantsPadded || m.now.Sub(w.lastSlow) < doubtFor && m.now.Sub(w.firstSlow) < maxDoubt
-	return recent && leader != raft.None && !m.leads() && !m.needsBoth() && m.peer(raft.Third(m.Self, leader)).Reachable
+	if !recent || leader == raft.None || m.leads() {
+		return false
+	}
+	third := raft.Third(m.Self, leader)
+	return third == m.shard.Excluded || !m.needsBoth() && m.peer(third).Reachable
+}
+
+// complaint returns what the follower of a pair finds its leader slow at, if anything.
+func (m *Machine) complaint(now time.Time) Slowness {
+	w, leader := &m.watch, m.shard.Leader
+	if !m.needsBoth() || leader == raft.None || !now.Before(w.distrustedUntil) {
+		return Slowness{}
+	}
+	return Slowness{leader, w.cause}
+}
+
+// complaintOfPartner returns what the leader of a pair has lately been told that it is slow at.
+func (m *Machine) complaintOfPartner() Cause {
+	if !m.needsBoth() {
+		return NotSlow
+	}
+	p := m.peer(raft.Third(m.Self, m.shard.Excluded))
+	if p.Term != m.shard.Term || p.Slow.Replica != m.Self || m.now.Sub(p.Heard) > reportLife {
+		return NotSlow
+	}
+	return p.Slow.Cause
 }
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.
@@ -195,13 +230,18 @@ func (m *Machine) watchLeader() {
 		m.Served()
 	}
 	m.actions.ProbeDisk, w.wantsProbe = w.wantsProbe, false
+	complains := m.complaint(m.now).Cause != NotSlow
+	if complains && !w.complains {
+		m.actions.Greet[m.shard.Leader] = true
+	}
+	w.complains, w.hasComplained = complains, m.needsBoth() && (complains || w.hasComplained)
 }
 
 func (m *Machine) trustsLeader() bool { return m.Trusts(m.now) && !m.peer(m.shard.Leader).isAway() }
 
-// Trusts reports whether a follower has no complaint about its leader's speed or reach.
+// Trusts reports whether a follower has no reason to depose its leader, in its speed or reach.
 func (m *Machine) Trusts(now time.Time) bool {
-	return !now.Before(m.watch.distrustedUntil) && !now.Before(m.watch.refusedUntil)
+	return (m.needsBoth() || !now.Before(m.watch.distrustedUntil)) && !now.Before(m.watch.refusedUntil)
 }
 
 // PingTimeout returns how long a follower waits for its leader. On an overloaded machine every write is overdue

@@ -194,12 +194,13 @@ func (n *Node) hasCaughtUp(s Status) bool { return !s.Refills && s.Commit.Index 
 
 // tend makes a leader fill the seat that is out, and name the nodes once the shard's version allows that.
 //
-// If the partner is away, the addition could not be committed, and would only end the pair.
+// If the partner is away, the addition could not be committed, and would only end the pair. If it is slow, the addition
+// would wait behind any entries that it lacks, and rule out the reseed that does without it.
 func (n *Node) tend() {
 	last, seat := n.lastRoster(), n.vouches()
 	switch {
 	case n.role != Leader:
-	case seat != None:
+	case seat != None && n.commit == n.log.last.Index:
 		s, heard := n.candidate(seat)
 		if partner := n.partner(); heard && n.hasCaughtUp(s) && n.peers[partner].answered && n.follows(partner) {
 			nodes := n.nodesOf(last)
