@@ -10,17 +10,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func newOverrideCommand() *cobra.Command {
 	var (
-		servers serverFlags
-		request = admin.OverrideRequest{RollCall: true}
-		accept  bool
+		servers             serverFlags
+		request             = admin.OverrideRequest{RollCall: true}
+		accept, acknowledge bool
 	)
 	cmd := &cobra.Command{
-		Use:   "override --server URL (--shards LIST | --all) --accept-data-loss",
+		Use:   "override --server URL (--shards LIST | --all) (--accept-data-loss | --acknowledge)",
 		Short: "Let waiting replicas recover without the peers or disks that are gone",
 		Long: `A replica that cannot prove that it has every saved write waits, and "sluice status"
 says for what. This tells such replicas to recover from the peers that answer.
@@ -30,14 +31,23 @@ off. A node that answers the server or a peer is never given up.
 
 If all three replicas have lost the same samples to damage, it makes them drop
 those samples, and log each range. Other replicas that are not waiting are left
-alone.`,
+alone.
+
+Afterwards, whatever reads earlier times of those shards warns of the loss. Once
+it is restored or accepted, --acknowledge ends that. Nights and backups from
+before the loss stay protected.`,
 		Example: "  sluice override --server http://127.0.0.1:40100 --shards 7,12 --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if request.All == (len(request.Shards) > 0) {
 				return usagef("give either --shards or --all")
 			}
-			if !accept {
+			switch {
+			case accept && acknowledge:
+				return usagef("give either --accept-data-loss or --acknowledge; check what was lost in between")
+			case acknowledge:
+				return acknowledgeLosses(cmd, &servers, request)
+			case !accept:
 				return usagef("an override may lose saved writes; add --accept-data-loss to go ahead")
 			}
 			replicas, err := postAdmin[[]admin.Overridden](cmd, &servers, admin.OverridePath, request)
@@ -64,7 +74,22 @@ alone.`,
 	cmd.Flags().BoolVar(&request.All, "all", false, "override every shard that waits")
 	cmd.Flags().BoolVar(&accept, "accept-data-loss", false,
 		"confirm that writes held only by the missing replicas may be lost")
+	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
+}
+
+func acknowledgeLosses(cmd *cobra.Command, servers *serverFlags, request admin.OverrideRequest) error {
+	losses, err := postAdmin[[]status.Loss](cmd, servers, admin.AcknowledgePath, request)
+	if err != nil {
+		return err
+	}
+	for _, loss := range losses {
+		fmt.Fprintf(cmd.OutOrStdout(), "shard %d: acknowledged the loss at %s\n", loss.Shard, loss.When())
+	}
+	if len(losses) == 0 {
+		fmt.Fprintln(cmd.OutOrStdout(), "these shards have no loss to acknowledge")
+	}
+	return nil
 }
 
 // postAdmin makes one request to a route of package admin.

@@ -50,13 +50,13 @@ func newQueryServer(n *node) (*queryServer, error) {
 		Log: n.Log, Metrics: n.metrics})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
-	admin.Register(n.mux, admin.Config{
-		Topology: n.topology, Network: n.network, Placer: p, Ledger: n.ledger, Log: n.Log,
-	})
 	service := status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
 		ProbeWrites: q.writer.Probe, LookAtMap: p.Look,
 		Report: func() status.Report { return q.report(n.state()) },
+	})
+	admin.Register(n.mux, admin.Config{
+		Topology: n.topology, Network: n.network, Placer: p, Ledger: n.ledger, Log: n.Log, Gather: service.Gather,
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)

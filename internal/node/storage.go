@@ -10,6 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -27,21 +30,22 @@ const placersNote = "placers"
 
 // A storageNode holds one replica of one shard.
 type storageNode struct {
-	replica    *replica.Replica
-	placer     *placer.Placer
-	server     *storage.Server
-	keeper     *lineage.Keeper
-	stopKeeper context.CancelFunc
+	replica     *replica.Replica
+	placer      *placer.Placer
+	server      *storage.Server
+	lineage     *lineage.Record
+	stopKeeping context.CancelFunc
 }
 
 func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	record := lineage.In(n.Self.DataDir)
-	if err := record.Load(); err != nil { // the peers have theirs
+	if err := record.Load(); err != nil { // the map has a copy
 		n.Log.Warn("the record of the lineage cannot be read", "error", err)
 	}
-	replicas := n.Topology.Replicas(n.Self.Shard)
-	peers := slices.DeleteFunc(replicas[:], n.Self.Is)
-	keeper := lineage.NewKeeper(record, n.network, peers, n.Log)
+	wire.HandleJSON(n.network, wire.ShareLineage, func(_ *topology.Node, theirs placer.Lineage) (placer.Lineage, error) {
+		err := record.Learn(theirs)
+		return record.Times(), err
+	})
 	dir := datadir.Dir{FS: vfs.Default, Root: n.Self.DataDir, Log: n.Log}
 	placers := &placer.Client{Topology: n.topology, Network: n.network, OnMove: func(names []string) { dir.JotNote(placersNote, names) }}
 	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
@@ -59,8 +63,8 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r, p)
 	ctx, stop := context.WithCancel(context.Background())
-	go keeper.Run(ctx)
-	s := &storageNode{replica: r, placer: p, keeper: keeper, stopKeeper: stop}
+	go record.Keep(ctx, placers, n.Self.Shard, n.Log)
+	s := &storageNode{replica: r, placer: p, lineage: record, stopKeeping: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network,
@@ -68,13 +72,14 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 			self := n.state()
 			self.IsBlocked, self.Disk = r.Status().Blocked, s.disk(n.Self.DataDir)
 			self.Disk.SetAside = setAside(n.Self.DataDir)
-			self.Disk.Lineage, self.Disk.Log = max(record.Began(), r.LastLoss()), s.log()
-			self.Disk.Log.Overridden = max(record.Overridden(), r.LastLoss())
+			self.Disk.Lineage, self.Disk.Log = max(record.Times().Began, r.LastLoss()), s.log()
+			self.Disk.Log.Overridden = max(record.Times().Overridden, r.LastLoss())
+			self.Disk.Loss = record.Unacknowledged(s.lastLoss())
 			return status.Report{Node: self}
 		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
-	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return s.lastLoss(ctx) }
+	cfg.Shard, cfg.Overridden = n.Self.Shard, s.namedLoss
 	cfg.HasRoster = r.HasRoster
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
@@ -104,26 +109,34 @@ func (s *storageNode) health() (status.State, string) {
 	}
 }
 
-// confirm also awaits the lineage and the time of the last override, since readiness is leave to empty the next disk.
+// confirm also awaits the map, since readiness is leave to stop or empty the next node.
 func (s *storageNode) confirm(ctx context.Context) string {
 	s.replica.Confirm(ctx)
 	settling, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	s.placer.Settle(settling)
-	s.lastLoss(ctx)
-	s.keeper.Inherit(ctx)
+	s.lineage.Await(settling)
 	if out := s.replica.Status().Fenced; out != "" {
 		return "its shard has no replica to spare, since " + out + " is out; reads and writes wait while this one is down"
 	}
 	return ""
 }
 
-// lastLoss returns when the shard last gave up what it may have saved, as stream.Overrides has it, or 0.
-func (s *storageNode) lastLoss(ctx context.Context) int64 {
-	if at := s.replica.LastLoss(); at > 0 {
-		return at
+// lastLoss returns when the shard last gave up what it may have saved, or 0.
+func (s *storageNode) lastLoss() int64 {
+	loss := max(s.replica.LastLoss(), s.lineage.Times().Overridden)
+	if s.replica.Era() > 0 {
+		loss = max(loss, lineage.Undated)
 	}
-	return s.keeper.LastOverride(ctx, s.replica.Era())
+	return loss
+}
+
+// namedLoss returns the loss that scans name, as stream.Overrides has it, or 0.
+func (s *storageNode) namedLoss() int64 {
+	if loss := s.lineage.Unacknowledged(s.lastLoss()); loss != lineage.Undated {
+		return loss
+	}
+	return stream.Undated
 }
 
 // drain ends the scans last, since their shard may have only one other replica.
@@ -137,7 +150,7 @@ func (s *storageNode) streams() int { return s.server.Streams() }
 func (*storageNode) cut()           {} // drain has left none
 
 func (s *storageNode) close() error {
-	s.stopKeeper()
+	s.stopKeeping()
 	s.placer.Close()
 	return s.replica.Close()
 }

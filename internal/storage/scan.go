@@ -114,7 +114,7 @@ func (s *scan) Next() (stream.Record, error) {
 // noteOverride tells the leaf of an override after the scan's start, since what that gave up may have been in the range.
 func (s *scan) noteOverride() {
 	if cfg := &s.server.cfg; cfg.Overridden != nil {
-		if last := cfg.Overridden(s.ctx); last > max(0, s.req.Start) {
+		if last := cfg.Overridden(); last > max(0, s.req.Start) {
 			s.out.Overridden(stream.Overrides{Shards: []int{cfg.Shard}, Last: last})
 		}
 	}

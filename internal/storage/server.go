@@ -40,8 +40,9 @@ type Config struct {
 	ScanBytes int64
 	// HasRoster, if set, reports whether a reader must ask who votes, which release fd531f7c does not.
 	HasRoster func() bool
-	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it, or 0.
-	Overridden func(context.Context) int64
+	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it,
+	// or 0 if there is none, or it has been acknowledged.
+	Overridden func() int64
 	Shard      int
 	// Generator is nil in a cluster without generated series.
 	Generator *synthetic.Generator

@@ -10,13 +10,17 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
-// OverridePath takes and gives JSON.
-const OverridePath = "/api/v1/admin/override"
+// The routes take an OverrideRequest, and give JSON.
+const (
+	OverridePath    = "/api/v1/admin/override"
+	AcknowledgePath = "/api/v1/admin/acknowledge"
+)
 
 // Config is what the routes need.
 type Config struct {
@@ -25,11 +29,14 @@ type Config struct {
 	Placer   *placer.Placer
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// Gather returns the state of the cluster.
+	Gather func(context.Context) *status.Cluster
 }
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
+	mux.Handle("POST "+AcknowledgePath, handle(cfg.Ledger, cfg.acknowledge))
 }
 
 func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {

@@ -6,10 +6,13 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
 )
 
 // An OverrideRequest names the shards that are to go on from the replicas that answer, if they cannot otherwise.
+// For AcknowledgePath it names those whose losses are to be acknowledged.
 type OverrideRequest struct {
 	Shards []int `json:"shards,omitempty"`
 	All    bool  `json:"all,omitempty"`
@@ -20,20 +23,52 @@ type OverrideRequest struct {
 // An Overridden is a replica that was waiting, and whether the override reached it.
 type Overridden = override.Verdict
 
-func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridden, error) {
-	t := cfg.Topology.Snapshot()
+// shards returns those that the request names, in order.
+func (req OverrideRequest) shards(t *topology.Topology) ([]int, error) {
 	if req.All == (len(req.Shards) > 0) {
 		return nil, fault.New(fault.BadRequest, `give either "shards" or "all"`)
 	}
 	if i := slices.IndexFunc(req.Shards, func(s int) bool { return s < 0 || s >= t.Shards }); i >= 0 {
 		return nil, fault.New(fault.BadRequest, "there is no shard %d; the last is %d", req.Shards[i], t.Shards-1)
 	}
-	shards := slices.Compact(slices.Sorted(slices.Values(req.Shards)))
 	if req.All {
-		shards = t.AllShards()
+		return t.AllShards(), nil
 	}
-	verdicts, err := override.Run(ctx, override.Config{
-		Topology: t, Network: cfg.Network, Placer: cfg.Placer, Log: cfg.Log, Random: rand.Uint64,
-	}, shards)
+	return slices.Compact(slices.Sorted(slices.Values(req.Shards))), nil
+}
+
+func (cfg Config) overriding() override.Config {
+	return override.Config{Topology: cfg.Topology.Snapshot(), Network: cfg.Network, Placer: cfg.Placer, Log: cfg.Log, Random: rand.Uint64}
+}
+
+func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridden, error) {
+	overriding := cfg.overriding()
+	shards, err := req.shards(overriding.Topology)
+	if err != nil {
+		return nil, err
+	}
+	verdicts, err := override.Run(ctx, overriding, shards)
 	return append([]Overridden{}, verdicts...), err
+}
+
+// acknowledge returns the losses that the shards have named until now.
+func (cfg Config) acknowledge(ctx context.Context, req OverrideRequest) ([]status.Loss, error) {
+	overriding := cfg.overriding()
+	shards, err := req.shards(overriding.Topology)
+	if err != nil {
+		return nil, err
+	}
+	cluster := cfg.Gather(ctx)
+	for _, shard := range cluster.Degraded {
+		if !shard.Quorum && slices.Contains(shards, shard.Shard) { // the replicas that answer may not know of its last loss
+			return nil, fault.New(fault.Unavailable, "shard %d has no quorum, so nothing is acknowledged; mend it, or name other shards", shard.Shard)
+		}
+	}
+	losses, times := []status.Loss{}, map[int]int64{}
+	for _, loss := range cluster.Losses {
+		if slices.Contains(shards, loss.Shard) {
+			losses, times[loss.Shard] = append(losses, loss), loss.At
+		}
+	}
+	return losses, override.Acknowledge(ctx, overriding, times)
 }

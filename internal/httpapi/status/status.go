@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
 )
 
 // A State is what a node can do now.
@@ -58,6 +59,8 @@ type Disk struct {
 	Version uint64 `json:"version,omitempty"`
 	// Lineage is when it last had `sluice init` or took an override, in milliseconds, if it knows.
 	Lineage int64 `json:"lineage_ms,omitempty"`
+	// Loss is a Loss's At, if the replica names one.
+	Loss int64 `json:"loss_ms,omitempty"`
 	// Log is set if the replica is ready.
 	Log result.Log `json:"log,omitzero"`
 	// SetAside lists the folders with stores that the replica no longer uses, and that no deletion reaches.
@@ -115,6 +118,21 @@ type Shard struct {
 	WaitsFor []string `json:"waits_for"`
 }
 
+// A Loss is a shard's last override, which queries name until an operator acknowledges it.
+type Loss struct {
+	Shard int `json:"shard"`
+	// At is in milliseconds, or lineage.Undated.
+	At int64 `json:"at_ms"`
+}
+
+// When says at what time it was.
+func (l Loss) When() string {
+	if l.At == lineage.Undated {
+		return "an unknown time"
+	}
+	return result.FormatTime(l.At)
+}
+
 // A Cluster is the state of all nodes, as one query server gathered it.
 type Cluster struct {
 	Cluster string    `json:"cluster"`
@@ -129,6 +147,7 @@ type Cluster struct {
 	Map *MapState `json:"map,omitempty"`
 	// Remedy says what frees the shards and the map, if they wait for nodes that do not answer.
 	Remedy string `json:"remedy,omitempty"`
+	Losses []Loss `json:"losses,omitempty"`
 	// Moves lists the replicas that share a rack with a peer.
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.
@@ -181,10 +200,18 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 
 	for shard := range t.Shards {
 		var waits []string
+		loss := Loss{Shard: shard}
 		for _, replica := range t.Replicas(shard) {
-			if node := byName[replica.Name]; node.State != Ready {
+			node := byName[replica.Name]
+			if node.State != Ready {
 				waits = append(waits, node.Name+" is "+node.Describe())
 			}
+			if node.Disk != nil {
+				loss.At = max(loss.At, node.Disk.Loss)
+			}
+		}
+		if loss.At > 0 {
+			c.Losses = append(c.Losses, loss)
 		}
 		if len(waits) > 0 {
 			c.Degraded = append(c.Degraded, Shard{Shard: shard, Quorum: len(waits) == 1, WaitsFor: waits})

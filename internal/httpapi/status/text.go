@@ -55,6 +55,10 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))
 	}
+	if len(c.Losses) > 0 {
+		section("Losses that queries warn of", columns("SHARD", "OVERRIDDEN AT"), c.lossRows())
+		fmt.Fprintln(&text, "  Once they are restored or accepted: sluice override --server URL --all --acknowledge")
+	}
 	if len(c.Moves) > 0 {
 		section("Replicas that share a rack with a peer", columns("NODE", "MOVE IT TO ONE OF"), c.moveRows())
 		fmt.Fprintln(&text, `  See SluiceReplicasShareARack in the runbooks.`)
@@ -143,6 +147,13 @@ func (c *Cluster) shardRows() (rows [][]string) {
 		if !s.Quorum {
 			rows = append(rows, []string{fmt.Sprint(s.Shard), strings.Join(s.WaitsFor, "; ")})
 		}
+	}
+	return rows
+}
+
+func (c *Cluster) lossRows() (rows [][]string) {
+	for _, loss := range c.Losses {
+		rows = append(rows, []string{fmt.Sprint(loss.Shard), loss.When()})
 	}
 	return rows
 }

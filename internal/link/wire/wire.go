@@ -23,7 +23,7 @@ const (
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
 	// A replica makes this call to its peers.
-	ShareLineage = "shard.sharelineage" // the record on the caller's disk → on this one, as package lineage encodes it
+	ShareLineage = "shard.sharelineage" // a placer.Lineage → this disk's, once it has taken the later times
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply

@@ -1,45 +1,60 @@
-// Package lineage records when a disk last went on without all that its cluster may have saved before:
-// at `sluice init`, and at an upgrade, before which it may have been put back to a copy. Earlier releases also
-// recorded their overrides here; a history now carries that time.
-// A backup carries the latest such time of all disks, so that a restore
-// can tell samples that were lost from samples that were deleted.
+// Package lineage records when a shard last went on without all that its cluster may have saved before: at `sluice init`,
+// and at an upgrade, before which a disk may have been put back to a copy. A backup carries the latest such time,
+// or that of a later override, so that a restore can tell samples that were lost from samples that were deleted.
+// It also records up to when an operator has acknowledged the shard's losses.
 //
-// It is a time and not an id, because each machine is formatted on its own, and they agree on nothing yet.
+// The times are in the map, and each disk has a copy. So no export waits for the map, and one that is rebuilt gets them back.
 package lineage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/envelope"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 const (
 	fileName = "lineage.json"
 	version  = 1
+	// A disk compares its times with the map's every syncEvery. It does after retryAfter if that has failed,
+	// or if it has named a loss meanwhile, which may have been acknowledged while it was cut off.
+	syncEvery, retryAfter = 6 * time.Hour, 10 * time.Second
 )
 
-type content struct {
-	Began int64 `json:"began_ms"`
-	// Overridden is the time of the last override of an earlier release, if there was one.
-	Overridden int64 `json:"overridden_ms,omitempty"`
+// Undated is the time of an override of an earlier release that no disk knows. It comes before any other.
+const Undated = 1
+
+// Placers keep the cluster's map.
+type Placers interface {
+	Do(ctx context.Context, req placer.Request) (placer.Reply, error)
 }
 
 // A Record is that of one data folder. It is kept in memory too, so that a disk which hangs delays no reader.
 type Record struct {
-	path              string
-	began, overridden atomic.Int64
-	changing          sync.Mutex
+	path     string
+	times    atomic.Pointer[placer.Lineage]
+	changing sync.Mutex
+	// wake asks for a comparison with the map, and compared is closed once the first has ended.
+	wake, compared chan struct{}
 }
 
 // In returns the record of a data folder, before Load or Begin.
-func In(dataDir string) *Record { return &Record{path: filepath.Join(dataDir, fileName)} }
+func In(dataDir string) *Record {
+	r := &Record{path: filepath.Join(dataDir, fileName), wake: make(chan struct{}, 1), compared: make(chan struct{})}
+	r.times.Store(new(placer.Lineage))
+	return r
+}
 
 // Load reads the record. A blank disk has none, nor has one of an earlier release.
 func (r *Record) Load() error {
@@ -49,47 +64,66 @@ func (r *Record) Load() error {
 	} else if err != nil {
 		return err
 	}
-	var c content
-	if err := envelope.Unmarshal(text, version, &c); err != nil {
+	var times placer.Lineage
+	if err := envelope.Unmarshal(text, version, &times); err != nil {
 		return fmt.Errorf("%s: %w", r.path, err)
 	}
-	r.set(c)
+	r.times.Store(&times)
 	return nil
 }
 
-func (r *Record) get() content { return content{r.Began(), r.Overridden()} }
-
-func (r *Record) set(c content) {
-	r.began.Store(c.Began)
-	r.overridden.Store(c.Overridden)
-}
+// Times returns what the disk knows.
+func (r *Record) Times() placer.Lineage { return *r.times.Load() }
 
 // Begin starts a new lineage now, for a disk that is new or of an earlier release.
-func (r *Record) Begin() error {
-	r.changing.Lock()
-	defer r.changing.Unlock()
-	return r.save(content{time.Now().UnixMilli(), r.Overridden()})
-}
+func (r *Record) Begin() error { return r.Learn(placer.Lineage{Began: time.Now().UnixMilli()}) }
 
-// learn takes those of a peer's times that are later.
-func (r *Record) learn(theirs content) error {
+// Learn takes those of the times that are later.
+func (r *Record) Learn(times placer.Lineage) error {
 	r.changing.Lock()
 	defer r.changing.Unlock()
-	own := r.get()
-	latest := content{max(own.Began, theirs.Began), max(own.Overridden, theirs.Overridden)}
-	if latest == own {
+	if times = times.With(r.Times()); times == r.Times() {
 		return nil
 	}
-	return r.save(latest)
+	r.times.Store(&times)
+	return envelope.WriteFile(r.path, version, times)
 }
 
-func (r *Record) save(c content) error {
-	r.set(c)
-	return envelope.WriteFile(r.path, version, c)
+// Unacknowledged returns the time of the shard's last loss, or 0 if that is acknowledged.
+func (r *Record) Unacknowledged(loss int64) int64 {
+	if loss <= r.Times().Acknowledged {
+		return 0
+	}
+	flow.Signal(r.wake)
+	return loss
 }
 
-// Overridden returns when the shard last had an override, in milliseconds, or 0 if the disk knows of none.
-func (r *Record) Overridden() int64 { return r.overridden.Load() }
+// Keep leaves both the disk and the map with the later of their times, until ctx ends.
+func (r *Record) Keep(ctx context.Context, placers Placers, shard int, log *slog.Logger) {
+	endWaits := sync.OnceFunc(func() { close(r.compared) })
+	for {
+		reply, err := placers.Do(ctx, placer.Request{Shard: shard, Lineage: r.Times()})
+		if err := r.Learn(reply.Row.Lineage); err != nil {
+			log.Warn("the record of the lineage is not saved", "error", err)
+		}
+		if endWaits(); !timing.Sleep(ctx, retryAfter) {
+			return
+		}
+		if err == nil {
+			select {
+			case <-r.wake:
+			case <-time.After(syncEvery):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
 
-// Began returns when the lineage began, in milliseconds, or 0 if the disk does not know.
-func (r *Record) Began() int64 { return r.began.Load() }
+// Await returns once Keep has heard from the map or has failed to, or ctx ends.
+func (r *Record) Await(ctx context.Context) {
+	select {
+	case <-r.compared:
+	case <-ctx.Done():
+	}
+}

@@ -156,6 +156,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 		return err
 	}
 	history := raft.History{ID: raft.NewHistoryID(cfg.Random()), LostAt: time.Now().UnixMilli()}
+	history.LostAt = max(history.LostAt, noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
 	var (
 		ids     [raft.Size]raft.NodeID
 		disks   [raft.Size]raft.Disk

@@ -27,7 +27,23 @@ type Map struct {
 type Row struct {
 	raft.Row
 	// Revision rises whenever a reseed that is under way must not be recorded any more.
-	Revision uint64 `json:",omitzero"`
+	Revision uint64  `json:",omitzero"`
+	Lineage  Lineage `json:",omitzero"`
+}
+
+// A Lineage holds a shard's times for package lineage, in milliseconds. Each is 0 for never, and only rises.
+type Lineage struct {
+	// Began is that of the last `sluice init` or upgrade of one of its disks.
+	Began int64 `json:"began_ms"`
+	// Overridden is that of the last override of an earlier release. A history carries the time of any later one.
+	Overridden int64 `json:"overridden_ms,omitempty"`
+	// Acknowledged is that of the last loss which an operator has acknowledged.
+	Acknowledged int64 `json:"acknowledged_ms,omitempty"`
+}
+
+// With returns the later of each time.
+func (l Lineage) With(other Lineage) Lineage {
+	return Lineage{max(l.Began, other.Began), max(l.Overridden, other.Overridden), max(l.Acknowledged, other.Acknowledged)}
 }
 
 // A Request reads a shard's row, and may change it first. Repeating one is harmless.
@@ -37,6 +53,8 @@ type Request struct {
 	Voids  bool    `json:",omitzero"`
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
+	// Lineage raises the row's.
+	Lineage Lineage `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
 }
@@ -72,6 +90,8 @@ func (m *Map) apply(req Request) {
 		row.report(*req.Report)
 	case req.Voids:
 		row.Revision++
+	case req.Lineage != Lineage{}:
+		row.Lineage = row.Lineage.With(req.Lineage)
 	default:
 		return
 	}

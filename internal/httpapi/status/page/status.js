@@ -44,6 +44,7 @@ function renderAttention(cluster) {
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
+    ...(cluster.losses ?? []).map((l) => row(`shard ${l.shard}`, "may have lost writes", false, "queries warn of its override until: sluice override --acknowledge")),
     ...(cluster.moves ?? []).map((m) => row(m.node, "shares a rack with a peer", false, `move it to one of ${m.to.join(", ")}`)),
     ...(cluster.unknown_racks ? [row("the topology", "racks unknown", false, `give one "rack" to the nodes of each of ${count(cluster.unknown_racks.length)} machines, such as ${cluster.unknown_racks[0]}`)] : []),
     ...cluster.suspects.filter((s) => ready.has(s.node)).map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
