@@ -266,8 +266,8 @@ func (s *shard) returnBehindACut() (leader, fenced, third int) {
 // The leader may recover from the third replica alone, unless the map has recorded a reseed.
 func TestALeaderSavesNothingWithAFencedReplica(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		s.cutMap()
 		s.returnBehindACut()
+		s.cutMap()
 		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
 			s.t.Errorf("broken promise: a write is saved without the third replica:\n%s", s.describe())
 		}

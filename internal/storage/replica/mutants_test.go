@@ -132,7 +132,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",
 			"	s := r.session.Load()\n", "	s := r.session.Load()\nif s != nil { return }\n"},
 		"work starts no election": {"TestAWritePausesBrieflyWhenItsLeaderFails", "write.go",
-			"	default:\n		s.pinger.checkLeader()\n", ""},
+			"	default:\n		s.pinger.checkLeaderFor(from)\n", ""},
 		"a leader that a start deposes waits": {"TestALeaderCampaignsAtOnceWhenAStartEndsItsTerm", "leadership/election.go",
 			"case e.incumbent &&", "case false &&"},
 		"an idle replica does not try its disk": {"TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced", "peers.go",

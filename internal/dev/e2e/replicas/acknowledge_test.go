@@ -15,7 +15,7 @@ func TestAnAcknowledgedLossIsNoLongerNamed(t *testing.T) {
 	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
 	require := func(when string, want bool) {
 		t.Helper()
-		export, said := c.ExportFrom(0), c.Sluice("status").Succeeded().Stdout
+		export, said := c.Sluice("export", "--match", "*", "--all-time"), c.Sluice("status").Succeeded().Stdout
 		if strings.Contains(export.Stderr, named) != want || (export.Status == 3) != want || strings.Contains(said, listed) != want {
 			t.Fatalf("%s, an export exits with %d and says %s\n%s", when, export.Status, export.Stderr, said)
 		}
