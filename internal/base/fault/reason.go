@@ -20,6 +20,8 @@ const (
 	Upgrading Reason = "upgrading"
 	// MapWaits means that the placers have no quorum.
 	MapWaits Reason = "map_waits"
+	// Overtaken means that a placer has promised a later round.
+	Overtaken Reason = "overtaken"
 	// Twin means that the caller is not the process that answers at its address.
 	Twin Reason = "twin"
 	// Alone means that a leader reaches no follower.

@@ -139,10 +139,15 @@ func (m members) Prepare(ctx context.Context, name string, ballot, have register
 }
 
 func (m members) Accept(ctx context.Context, name string, v register.Value) error {
+	var err error
 	if name == m.cfg.Self.Name {
-		return m.acceptHere(v)
+		err = m.acceptHere(v)
+	} else {
+		_, err = call[struct{}](ctx, m.cfg.Network, m.cfg.Topology, name, acceptCall, v)
 	}
-	_, err := call[struct{}](ctx, m.cfg.Network, m.cfg.Topology, name, acceptCall, v)
+	if fault.ReasonOf(err) == fault.Overtaken {
+		return register.ErrOvertaken
+	}
 	return err
 }
 
@@ -159,7 +164,10 @@ func (m members) prepareHere(ballot, have register.Ballot) (register.Promise, er
 }
 
 func (m members) acceptHere(v register.Value) error {
-	if err := m.member.Accept(v); err != nil {
+	switch err := m.member.Accept(v); {
+	case errors.Is(err, register.ErrOvertaken):
+		return fault.New(fault.Unavailable, "%v", err).Because(fault.Overtaken)
+	case err != nil:
 		return fault.New(fault.Unavailable, "%v", err)
 	}
 	m.tender.noteMembers(v.Everyone())

@@ -244,10 +244,16 @@ func (r *round) accept(ctx context.Context, v Value) error {
 		}()
 	}
 	accepted, failures := map[string]bool{}, error(nil)
+	var lost <-chan time.Time
 	for range v.Incarnations {
 		select {
 		case a := <-answers:
 			accepted[a.member], failures = a.err == nil, errors.Join(failures, a.err)
+			if lost == nil && errors.Is(a.err, ErrOvertaken) { // a new round is quicker than a slow member's answer
+				lost = time.After(grace)
+			}
+		case <-lost:
+			return failures
 		case <-ctx.Done():
 			return ctx.Err()
 		}
