@@ -66,7 +66,7 @@ func TestADiskAndTheMapEndWithTheLaterOfTheirTimes(t *testing.T) {
 		}
 		want.Acknowledged = 300
 		time.Sleep(2 * retryAfter)
-		if times, _ := m.change(syncEvery, func() { m.times = placer.Lineage{} }); times != want {
+		if times, _ := m.change(syncEvery+retryAfter, func() { m.times = placer.Lineage{} }); times != want {
 			t.Errorf("a map that was rebuilt from nothing has %+v", times)
 		}
 	})

@@ -23,6 +23,7 @@ import (
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
 //	catch up 2s                 A's store takes so long over entries that it had missed
+//	freeze 8s                   A's process stands still, in a sync and with a timer due
 //	append                      A appends an entry that nobody takes
 //	ping 3 [stall=800ms]        so many pings of both peers, 100 ms apart, while the leader's stall goes on
 //	leave
@@ -95,6 +96,10 @@ func (s *script) step(verb string, args []string) {
 		s.shard.Commit.Index++
 		s.tick()
 		s.now, s.applied = s.now.Add(duration(args[1])), s.shard.Commit.Index
+	case "freeze":
+		s.now = s.now.Add(duration(args[0]))
+		s.machine.Synced(s.now, duration(args[0]))
+		s.machine.WasLate(s.now, duration(args[0]))
 	case "append":
 		s.shard.Last.Index++
 	case "ping":
@@ -140,7 +145,7 @@ func (s *script) set(replica int, name, value string) {
 		p.Reachable, p.Failures, p.FailingSince, p.Failed = !on, map[bool]int{true: 2}[on], s.now, s.now
 		p.Answered = time.Time{}
 	case "fenced":
-		s.shard.Excluded = replica
+		s.shard.Excluded = map[bool]int{true: replica, false: raft.None}[on]
 	case "complains":
 		p.Term, p.Slow = s.shard.Term, Slowness{0, SlowLink}
 		s.hear(replica)

@@ -117,10 +117,12 @@ func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.ob
 // answers far later than an idle follower does, and so would its successor. It then waits for its disk and store too.
 func (m *Machine) crowding(now time.Time, leader int) (most time.Duration) {
 	own, theirs := &m.pace, m.peer(leader)
-	// Both stores apply the same entries, so a wait far beyond the leader's is for entries that this replica had missed.
-	apply := own.apply.at(now)
-	apply = Delay{min(apply.Mean, slowRatio*theirs.Apply.Mean), min(apply.Peak, slowRatio*theirs.Apply.Peak)}
-	for _, d := range [...]Delay{m.watch.lateness.at(now), own.sync.at(now), apply, theirs.Sync, theirs.Apply} {
+	// Both sync and apply the same entries, so a wait far beyond the leader's is from a pause, or for entries missed in one.
+	near := func(own, theirs Delay) Delay {
+		return Delay{min(own.Mean, slowRatio*theirs.Mean), min(own.Peak, slowRatio*theirs.Peak)}
+	}
+	sync, apply := near(own.sync.at(now), theirs.Sync), near(own.apply.at(now), theirs.Apply)
+	for _, d := range [...]Delay{m.watch.lateness.at(now), sync, apply, theirs.Sync, theirs.Apply} {
 		most = max(most, slowRatio*d.Mean, d.Peak)
 	}
 	return most
@@ -228,6 +230,9 @@ func (m *Machine) watchLeader() {
 	if w.term != m.shard.Term {
 		w.term, w.slowPings, w.distrustedUntil, w.lastSlow = m.shard.Term, 0, time.Time{}, time.Time{}
 		m.Served()
+	}
+	if m.shard.Excluded == m.Self { // what it has measured across its absence would excuse any leader
+		w.lateness, w.roundTrips = gauge{}, [raft.Size]gauge{}
 	}
 	m.actions.ProbeDisk, w.wantsProbe = w.wantsProbe, false
 	complains := m.complaint(m.now).Cause != NotSlow
