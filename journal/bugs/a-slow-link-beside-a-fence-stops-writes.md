@@ -1,6 +1,6 @@
 # A slow link beside a fence stops writes
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed, to a few seconds.
 
 **Found by** a model that stressed the store with shaped links. A fleet had shown a like stall.
 
@@ -12,7 +12,21 @@ We had no fleet to run it again, so which it was is not known.
 
 **Cause.** A fenced replica counts in no commit until its lift is committed, and that takes both others. So two sound replicas wait for the slow one.
 
-**Fix.** None exists while fences do. The fence lets the slow replica restart and serve without the fenced one. If the other two could lift it alone, it would go on vouching for a fence that has ended, and saved writes could be lost.
-On a link that is narrow, most of the wait was [other traffic](needless-traffic-held-up-a-lift.md), which is now gone. What is left is the time that the rounds under way, and the lift, take through that link.
+**Fix.** The other two cannot lift the fence alone, since the slow replica would go on vouching for it. But one of a pair can reseed the shard with the replica that is back, and lose nothing. With that alone, the simulated write still failed after 5 s. Each of these was then found in a trace:
 
-**Test.** `TestASlowLinkBesideAFenceHoldsUpNoWrite` in `internal/storage/replica`, marked as expected to fail.
+| What held it up | Now |
+|---|---|
+| The 2 s before a reseed began only once the third had caught up. | They count from the pair's last commit. Four of the seed's own syncs are added, so that a shard whose disks are all slow does not reseed again and again. |
+| The addition was appended behind a round on its way to the slow partner. A seed's last roster must be a committed pair. | It is appended only when nothing is in flight, which is so after each commit. |
+| The first placer was the slow replica itself. | Requests for a reseed ask the shard's own machines last. Other requests still share the first placer's rounds. |
+| After the reseed, both waited 2 s for another call to the absent one to fail. | They remember that it is away. |
+| The seed asked the map for an outcome that it had just been told, and the learner waited 0.5 s to ask. | The seed takes the answer to its record, and the learner asks within 0.2 s. |
+| On real links: a round of the map that a rival had overtaken waited 3 to 4 s for its slowest member. | It ends 20 ms after the first such refusal. |
+| On real links: one follower defended a slow leader for the 20 s of a trial. By reading, it had been frozen in a sync, and took its machine for overloaded. | Its own syncs excuse a leader only as far as the leader's are slow too, and a replica that is out forgets its pings and timers. |
+
+With the 18 shards on a busy host, writes stood for 3 to 16 s in eight trials before the last two changes, for 4, 4, 4 and 17 s before the last, and for 3 to 5 s in four trials after it. The third machine is still paused for the first of those seconds.
+We tried naming the absent peer to the map's client instead. A learner cannot tell which that is, and the next placer in line was the returning replica, still in a round from its absence.
+
+What is left is the 2 s, and the time that slow leaders take to [hand over](a-slow-leader-kept-the-lead-of-a-pair.md).
+
+**Test.** `TestASlowLinkBesideAFenceHoldsUpNoWrite` in `internal/storage/replica`, on ten seeds; `TestARoundThatIsOvertakenWaitsForNoSlowMember` in `internal/storage/placer/register`; the scripts `slow_link` in `leadership` and `retract` in `raft`.

@@ -24,4 +24,4 @@ An export of steps reads at least the hour before its last step, and warns for t
 
 **Test.** `TestAnHTTPExportNamesAnOverride` and `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`, and `TestEveryKindOfExportNamesAnOverride` in `internal/dev/e2e/bucket`. Half of the tree's simulated schedules have an override.
 `TestAnOverrideIsNamedOnlyByQueriesThatReadItsPast` in `internal/dev/treesim`, and `TestDamageThatWasGivenUpIsNamed` in `internal/dev/e2e/replicas`.
-`TestADiskLearnsTheTimeOfAnOverrideFromItsPeers` in `internal/storage/lineage`, and `TestWarningsOfOverridesAreJoined` in `internal/format/result`.
+`TestADiskAndTheMapEndWithTheLaterOfTheirTimes` in `internal/storage/lineage`, and `TestWarningsOfOverridesAreJoined` in `internal/format/result`.

@@ -15,4 +15,4 @@ The cost: between two backups from the time of mixed releases, a replaced disk m
 The first fix was in the restore, which asked if no disk had a lineage at the later backup, and some shard's log had no leap at the earlier one. If only one of two shards went back, the other's lineage still hid the loss. It also asked after an ordinary replacement of all disks. It is gone.
 Looking for a leap in the later log shows nothing if that came after the second upgrade, and asking whenever the lineage falls would stop restores after one ordinary replacement.
 
-**Test.** `TestARestoreAsksAboutWritesThatAWayBackFromAnUpgradeLost` on new disks, and `TestARestoreAsksAboutWritesThatOneShardsWayBackLost`, in `internal/dev/e2e/upgrade`. `TestABlankDiskAsksItsPeersUntilItHasTheirLineage` in `internal/storage/lineage`.
+**Test.** `TestARestoreAsksAboutWritesThatAWayBackFromAnUpgradeLost` on new disks, and `TestARestoreAsksAboutWritesThatOneShardsWayBackLost`, in `internal/dev/e2e/upgrade`. `TestADiskAndTheMapEndWithTheLaterOfTheirTimes` in `internal/storage/lineage`.

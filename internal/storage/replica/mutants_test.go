@@ -46,7 +46,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"rosters are not reported": {"liaison.go",
 			"status.Role == raft.Leader && status.Roster.Term > 0", "false"},
 		"nobody stands in": {"session.go",
-			"	s.standIn.step()\n", ""},
+			"	s.standIn.step(s.syncTime) // it times the round\n", ""},
 		"a seed's old disk asks no map": {"raft/recovery.go",
 			" && !r.asked && (isCold", " && false && (isCold"},
 		"a stream names no voters": {"scan.go",
