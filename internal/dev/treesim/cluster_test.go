@@ -150,7 +150,7 @@ func (c *cluster) start(name string) {
 		}
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
-			Shard: node.Shard, Overridden: func(context.Context) int64 { return c.data.overridden[node.Shard] },
+			Shard: node.Shard, Overridden: func() int64 { return c.data.overridden[node.Shard] },
 			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
