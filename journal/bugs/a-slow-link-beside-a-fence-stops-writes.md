@@ -24,7 +24,7 @@ We had no fleet to run it again, so which it was is not known.
 | On real links: a round of the map that a rival had overtaken waited 3 to 4 s for its slowest member. | It ends 20 ms after the first such refusal. |
 | On real links: one follower defended a slow leader for the 20 s of a trial. By reading, it had been frozen in a sync, and took its machine for overloaded. | Its own syncs excuse a leader only as far as the leader's are slow too, and a replica that is out forgets its pings and timers. |
 
-With the 18 shards on a busy host, writes stood for 3 to 16 s in eight trials before the last two changes, for 4, 4, 4 and 17 s before the last, and for 3 to 5 s in four trials after it. The third machine is still paused for the first of those seconds.
+With the 18 shards on a busy host, writes stood for 3 to 16 s in eight trials before the last two changes, for 4, 4, 4 and 17 s before the last, and for 3 to 6 s in five trials after it. The third machine is still paused for the first of those seconds.
 We tried naming the absent peer to the map's client instead. A learner cannot tell which that is, and the next placer in line was the returning replica, still in a round from its absence.
 
 What is left is the 2 s, and the time that slow leaders take to [hand over](a-slow-leader-kept-the-lead-of-a-pair.md).
