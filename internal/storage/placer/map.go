@@ -81,20 +81,22 @@ type Reply struct {
 	Placers []string
 }
 
-func (m *Map) apply(req Request) {
-	row := m.Rows[req.Shard]
-	switch {
-	case req.Record != nil && req.Record.Revision == row.Revision:
-		row.record(*req.Record)
-	case req.Report != nil:
-		row.report(*req.Report)
-	case req.Voids:
-		row.Revision++
-	case req.Lineage != Lineage{}:
-		row.Lineage = row.Lineage.With(req.Lineage)
-	default:
+// Apply makes a request's changes.
+func (m *Map) Apply(req Request) {
+	if !req.Voids && req.Report == nil && req.Record == nil && req.Lineage == (Lineage{}) {
 		return
 	}
+	row := m.Rows[req.Shard]
+	if req.Voids {
+		row.Revision++
+	}
+	if req.Report != nil {
+		row.report(*req.Report)
+	}
+	if req.Record != nil && req.Record.Revision == row.Revision {
+		row.record(*req.Record)
+	}
+	row.Lineage = row.Lineage.With(req.Lineage)
 	if m.Rows == nil {
 		m.Rows = map[int]Row{}
 	}

@@ -226,7 +226,7 @@ func (p *Placer) run(b *batch) {
 	p.gatheringMu.Unlock()
 	b.outcome, b.err = p.changeInTurn(p.ctx, register.Change{}, func(m *Map) {
 		for _, req := range b.requests {
-			m.apply(req)
+			m.Apply(req)
 		}
 	})
 }
@@ -300,7 +300,7 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited 
 	requests := reports()
 	o, err := p.change(ctx, register.Change{Ask: ask, Force: true}, func(m *Map) {
 		for _, req := range requests {
-			m.apply(req)
+			m.Apply(req)
 		}
 	})
 	if err != nil {

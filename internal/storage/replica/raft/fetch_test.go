@@ -15,9 +15,7 @@ func TestALateFetchIsTakenOnlyIfItIsStillWanted(t *testing.T) {
 		"in a later term of a recovery": {func(n *Node, _ *Message) { n.state.Term, n.role = 3, Recovering }, true},
 		"after a better log":            {change: func(n *Node, _ *Message) { n.log.Add(Entry{Position: Position{Term: 2, Index: 1}}) }},
 	} {
-		s := newShard()
-		s.start(0)
-		n, fetched := s.replicas[0].node, Entry{Position: Position{Term: 1, Index: 1}}
+		n, fetched := New(Config{Node: 1, Founders: founders, Incarnation: 1, State: NewState(false)}), Entry{Position: Position{Term: 1, Index: 1}}
 		n.state.Term, n.role = 2, Follower
 		m := Message{Entries: []Entry{fetched}}
 		m.From, m.Term, m.OK, m.Last = 1, 2, true, fetched.Position

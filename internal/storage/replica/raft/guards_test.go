@@ -2,6 +2,8 @@ package raft
 
 import "testing"
 
+var founders = [Size]NodeID{1, 2, 3}
+
 // follower returns replica 0 in term 3, whose log has one entry of term 2.
 func follower() *Node {
 	log := NewLog(Base{})
@@ -34,5 +36,40 @@ func TestAFetchFromAWorseLogReplacesNothing(t *testing.T) {
 	}
 	if n.Step(fetchedEntry(3, Position{3, 1})); n.log.last != (Position{3, 1}) {
 		t.Errorf("after a fetch from a better log, its own ends at %v", n.log.last)
+	}
+}
+
+func TestAVoteDoesNotPassToTheNextNodeInItsSeat(t *testing.T) {
+	n := follower()
+	request := Message{Header: Header{Kind: Vote, From: 2, Status: Status{Node: 3, Role: Candidate, Term: 3, Last: Position{2, 9}}}}
+	first := n.Answer(request)
+	request.Node, request.Roster = 4, Roster{Term: 2, Index: 9, Seat: 2, Full: true, Nodes: [Size]NodeID{1, 2, 4}}
+	if second := n.Answer(request); !first.OK || second.OK || second.Guest {
+		t.Errorf("the votes are %t and %t, and the second asker is a guest: %t", first.OK, second.OK, second.Guest)
+	}
+}
+
+// No voter takes over a guest's term, so a retired node could otherwise never catch up again.
+func TestAGuestFetchesFromAnEarlierTerm(t *testing.T) {
+	n, reply := follower(), fetchedEntry(2, Position{2, 2})
+	reply.Prev, reply.Guest = n.log.last, true
+	if n.Step(reply); n.log.last != (Position{2, 2}) {
+		t.Errorf("its log ends at %v", n.log.last)
+	}
+}
+
+// The learner may have elected the absent partner in that term, whose uncommitted entries come back with it.
+func TestAStandInBeginsAfterItsLearnersTerm(t *testing.T) {
+	n, id := follower(), NewHistoryID(7)
+	n.log.Add(Roster{Term: 2, Index: 2, Seat: 2, Nodes: founders}.entry())
+	n.log.Add(Roster{Term: 2, Index: 3, Seat: 2, Full: true, Nodes: founders}.entry())
+	n.commit = 2
+	learner := n.Status()
+	learner.Node, learner.Term = 3, 1_000_000
+	n.peers[2].status, n.peers[2].answered = learner, true
+	r, _ := n.BeginStandIn(id)
+	r, ok := n.WithLearner(r, Disk{Status: learner, HadRecovered: true})
+	if !ok || r.Roster.Term <= learner.Term {
+		t.Errorf("accepted: %t; the history begins in term %d", ok, r.Roster.Term)
 	}
 }

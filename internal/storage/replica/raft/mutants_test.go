@@ -9,49 +9,220 @@ import (
 
 var mutants = flag.Bool("mutants", false, "take random walks on broken copies of the code, and require that they fail")
 
+// plant takes a file, and pairs of its text and what replaces it.
+func plant(t *testing.T, edits []string) mutant.Mutant {
+	t.Helper()
+	planted := mutant.New(t, edits[0], edits[1:]...)
+	if !*mutants {
+		t.Skip("it applies; -mutants runs it")
+	}
+	return planted
+}
+
 // TestWalksCatchMutants shows that the walks can fail, and that each rule is needed.
+// Those in a test's file drop an assumption, or a rule of the readers'.
 //
-//	go test ./internal/storage/replica/raft -run Mutants -v -mutants -timeout 1h
+//	go test ./internal/storage/replica/raft -run Mutants -v -mutants
 func TestWalksCatchMutants(t *testing.T) {
-	// Each is a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
 		"a vote for a worse log": {"election.go",
 			"!free || m.Last.Less(n.log.last)", "!free",
 			"case m.Last.Less(n.log.last), n.role", "case n.role"},
 		"two votes in a term": {"election.go",
 			"n.state.Vote = m.From", ""},
-		"an old term's entry is committed by counting": {"replication.go",
-			"matched.Term == n.state.Term && n.Excluded()", "n.Excluded()"},
 		"a recovering replica votes": {"election.go",
 			"case n.role == Recovering || n.role == Leader", "case n.role == Leader",
 			"if n.role == Recovering || m.Term != n.state.Term", "if m.Term != n.state.Term"},
 		"a recovering replica acknowledges": {"replication.go",
 			"if m.Term != n.state.Term || n.role == Recovering {", "if m.Term != n.state.Term {"},
+		"a disk is trusted": {"recovery.go",
+			"\tr := &n.recovery\n\tif n.role != Recovering || !r.planned",
+			"\tr := &n.recovery\n\tr.planned = r.planned || !n.state.Lost && n.state.Frozen == 0 && n.commit > 0\n\tif n.role != Recovering || !r.planned"},
 		"recovery fetches nothing": {"recovery.go",
 			" || n.log.last.Less(r.target) ||", " ||"},
+		"recovery needs one peer": {"recovery.go",
+			"\t\t\treturn nil, PeerAway\n", "\t\t\tcontinue\n"},
 		"recovery ends no term": {"recovery.go",
 			"n.enterTerm(next)", "_ = next"},
-		"recovery hears its peers in two terms": {"recovery.go",
-			"if source.Term != sources[0].Term {", "if false {"},
 		"a recovered replica is readable at once": {"recovery.go",
 			"r.undecided = n.log.last", ""},
-		"a fenced replica commits": {"replication.go",
+		"a pair does not ask the map": {"recovery.go",
+			" || committed.Out() != None):", "):"},
+		"a cold start does not ask the map": {"recovery.go",
+			"(isCold || committed != last", "(committed != last"},
+		"a learner commits": {"replication.go",
 			" && n.Excluded() != n.self {", " {"},
-		"a fenced replica campaigns": {"election.go",
+		"a learner campaigns": {"election.go",
 			"n.role != Recovering && n.Excluded() != n.self", "n.role != Recovering"},
+		"a learner's word confirms": {"node.go",
+			"if m.Roster.Index <= n.commit && n.has(m.Roster, m.From, m.Node) && n.has(m.Roster, n.self, n.id) {", "{"},
+		"a guest's word confirms": {"node.go",
+			"\treply.Guest = true\n", "\treply.Guest, n.confirmed = true, max(n.confirmed, min(m.Commit.Index, n.commit))\n"},
+		"a removal counts only from its commit": {"roster.go",
+			"\tcase last.Full && last.Index > n.commit:",
+			"\tcase !last.Full && last.Index > n.commit:\n\t\treturn None\n\tcase last.Full && last.Index > n.commit:"},
+		"an addition counts from its append": {"roster.go",
+			"case last.Full && last.Index > n.commit:", "case false:"},
+		"two rosters are under way at once": {"roster.go",
+			" || n.lastRoster().Index > n.commit {", " {"},
+		"a leader removes itself": {"roster.go",
+			"n.change(peer, false,", "n.change(n.self, false,"},
+		"a reader does not ask who votes": {"promises_test.go",
+			" && a.names(r) && b.names(a.from)", ""},
+		"a replica vouches for an uncommitted fence": {"roster.go",
+			"if n.pairedOut() == None ||", "if n.lastRoster().Out() == None ||",
+			"Third(n.self, n.pairedOut())", "Third(n.self, n.lastRoster().Out())"},
 		"one vote is enough to retract": {"retract.go",
 			"r.voters > 0 {", "false {"},
-		"a retraction drops what a voter holds": {"retract.go",
-			"r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))", ""},
-		"a retraction ignores a lift": {"retract.go",
-			"r.fence.Index > 0 && n.log.rosterAt(end) != r.fence", "false"},
+		"a retraction drops a fence that the third replica holds": {"retract.go",
+			"f.Out() == peer {", "f.Out() != None {"},
+		"messages of another history count": {"history.go",
+			"\treturn shares\n", "\treturn true\n"},
+		"a seed's pair is not committed": {"roster.go",
+			"last.Index <= n.commit {", "true {"},
+		"a seed has not recovered": {"stand_in.go",
+			"if n.role == Recovering || seat", "if seat"},
+		"a seed does not freeze": {"stand_in.go",
+			"n.Freeze(id)", "n.state.Frozen = id"},
+		"a store beyond the log is not looked at": {"history.go",
+			"max(n.commit, n.stored, n.mended)", "max(n.commit, n.mended)"},
+		"a mend beyond the log is not looked at": {"history.go",
+			"max(n.commit, n.stored, n.mended)", "max(n.commit, n.stored)"},
+		"an ancestor is kept too far": {"../../placer/map.go",
+			"min(a.Through, through)", "max(a.Through, through)"},
+		"a peer begins a history that salvages": {"reseed.go",
+			" || !n.state.Seeds && (r.Salvages || r.After.IsAdopted()) {", " {"},
+		"a seed hands out entries before it has salvaged": {"replication.go",
+			"case n.IsSeeding():", "case false:"},
+		"two bad disks are allowed": {"random_test.go",
+			"w.countBad(r) > 0 && isCounted || ", ""},
+		"a removed replica is wiped before the map knows": {"random_test.go",
+			"i >= int(w.row().Mark.Index)", "i >= int(w.current.end().roster.Index)"},
+		"those that are given up go on": {"random_test.go",
+			"\t\t\tw.crash(r, false)\n", ""},
+		"no disk is given up": {"history.go",
+			"case n.reach() <= through || n.isSeedOf(row.Reseed):", "case true:"},
+		"one of three is a seed": {"stand_in.go",
+			"seat := n.Excluded()\n", "seat := n.Excluded()\nif seat == None {\nseat = Peers(n.self)[1]\n}\n",
+			" && n.Excluded() == seat &&", " &&",
+			"return n.pairedOut() == None", "return n.Excluded() != None && n.pairedOut() == None"},
+		"an override keeps an earlier history": {"reseed.go",
+			"return a.compareHistory(b, row)", "return b.compareHistory(a, row)"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			planted := mutant.New(t, m[0], m[1:]...)
-			if !*mutants {
-				t.Skip("it applies; -mutants runs it")
-			}
-			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "2000000")[0])
+			t.Log(plant(t, m).Failures(t, "TestRandomWalks", "broken promise", "-walks", "100000")[0])
+		})
+	}
+}
+
+// TestScriptsCatchMutants does the same for the rules that walks leave out, or would need many seeds for.
+func TestScriptsCatchMutants(t *testing.T) {
+	// Each begins with the script that fails.
+	for name, m := range map[string][]string{
+		"an old term's entry is committed by counting": {"old_term", "replication.go",
+			"matched.Term == n.state.Term && n.Excluded()", "n.Excluded()"},
+		"a late fetch contradicts a commit": {"late_fetch", "replication.go",
+			"case e.Index <= n.commit && m.Kind == Fetch && e.Index > m.Commit.Index:", "case false:"},
+		"recovery hears its peers in two terms": {"late_append", "recovery.go",
+			"if source.Term != sources[0].Term {", "if false {"},
+		"recovery follows no newer roster": {"fence", "node.go",
+			"n.learnRoster(m.Roster)", ""},
+		"recovery greets only the last roster": {"fence_unsaved", "recovery.go",
+			"peer == committed.Out() && peer == last.Out()", "peer == last.Out()"},
+		"recovery greets only the committed roster": {"forgotten_addition", "recovery.go",
+			"peer == committed.Out() && peer == last.Out()", "peer == committed.Out()"},
+		"recovery overlooks the roster of a better log": {"forgotten_addition", "roster.go",
+			"end, base, last = reply.Last, reply.Roster, reply.LastRoster", ""},
+		"a roster that is changing does not ask the map": {"stand_in_of_a_follower", "recovery.go",
+			" || committed != last ||", " ||"},
+		"no log need reach the mark": {"old_fence", "recovery.go",
+			"case best.Less(r.mark), Era", "case Era"},
+		"the mark names no voters": {"retired", "history.go",
+			"n.learnRoster(row.Mark)", ""},
+		"a known roster is not committed": {"roster_of_a_lost_disk", "roster.go",
+			"n.commitTo(n.newest.Index)", ""},
+		"a log that lacks a committed roster campaigns": {"fork_beside_a_laggard", "election.go",
+			" && (n.newest.Index <= n.commit || !n.newest.isNamed())", ""},
+		"a learner's vote counts": {"fence_election", "election.go",
+			"peer != n.Excluded()", "true"},
+		"one entry swaps two nodes": {"move", "roster.go",
+			"\tlast := n.lastRoster()\n\tif last.Out() == None && n.follows",
+			"\tlast := n.lastRoster()\n\tif l := n.learners[peer].node; l != 0 && last.isNamed() {\n\t\tlast.Nodes[peer] = l\n\t\tn.change(None, true, last.Nodes)\n\t}\n\tif last.Out() == None && n.follows"},
+		"a stream names the committed roster": {"stand_in_of_a_follower", "roster.go",
+			"\tvoters := n.nodesOf(n.lastRoster())\n\tif seat := n.Excluded();",
+			"\tvoters := n.nodesOf(n.Roster())\n\tif seat := n.Roster().Out();"},
+		"a recovering replica vouches": {"old_fence", "roster.go",
+			" || n.role == Recovering ||", " ||"},
+		"a retraction drops what a voter holds": {"retract_fence", "retract.go",
+			"r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))", ""},
+		"a retraction ignores a lift": {"retract", "retract.go",
+			"r.fence.Index > 0 && n.log.rosterAt(end) != r.fence", "false"},
+		"a blank disk keeps a roster of another history": {"blank_between_histories", "history.go",
+			"n.newest, n.recovery = Roster{}, recovery", "n.recovery = recovery"},
+		"a seed thaws when it starts": {"stand_in_frozen", "node.go",
+			"\tn.reseat()\n\tn.state.Leaps =", "\tn.state.Frozen = 0\n\tn.reseat()\n\tn.state.Leaps ="},
+		"the learner needs no copy": {"stand_in", "stand_in.go",
+			" && !s.Last.Less(n.log.last)", ""},
+		"a learner that is being added does not freeze": {"stand_in_while_adding", "stand_in.go",
+			"return n.pairedOut() == None", "return false"},
+		"a learner that has forgotten stands in": {"stand_in_while_adding", "stand_in.go",
+			"!learner.HadRecovered || ", ""},
+		"a learner with a longer log stands in": {"stand_in_while_removing", "stand_in.go",
+			" || learner.Last != r.After", ""},
+		"a start voids no reseed": {"late_record", "../../placer/map.go",
+			"\tif req.Voids {\n\t\trow.Revision++\n\t}\n", ""},
+		"a thaw voids no reseed": {"late_record", "history.go",
+			"Question{Voids: true, thaws:", "Question{thaws:"},
+		"a question after a start voids no reseed": {"late_record", "history.go",
+			"return Question{Voids: true}, true", "return Question{}, true",
+			"n.recovery.asked || q.Voids", "true"},
+		"an override keeps a worse log": {"override", "reseed.go",
+			"if best.Last.Less(d.Last) &&", "if false &&"},
+		"an override keeps a log without a store": {"log_without_a_store", "reseed.go",
+			"for !seed.hasStore() &&", "for false &&"},
+		"an override applies the log beside another store": {"refill_beside_a_tail", "reseed.go",
+			"max(seed.Store, seed.Mended) > through", "seed.Mended > through"},
+		"an override keeps a mend that it gives up": {"mended_seed", "reseed.go",
+			"max(seed.Store, seed.Mended) > through", "seed.Store > through"},
+		"an override forgets a salvage": {"salvage", "reseed.go",
+			" || seed.Salvages || isBeyond", " || isBeyond"},
+		"a lost disk believes a pair that its partner lacks": {"fork_beside_a_laggard", "recovery.go",
+			" || lacksPair\n", " || lacksPair && false\n"},
+		"recovery asks only one peer for entries": {"unreadable_source", "replication.go",
+			" || n.peers[n.source()].withheld", ""},
+		"a version is used without the third replica": {"version", "version4.go",
+			"common = 0 //", "//"},
+		"a version is used though a peer does not know it": {"version", "version4.go",
+			"common = min(common, p.status.Knows)", ""},
+		"a version does not spread": {"version", "version4.go",
+			"max(common, min(heard, n.knows))", "common"},
+		"a version goes back": {"fence", "version4.go",
+			"version > n.state.Version", "version != n.state.Version"},
+		"an addition does not ask the partner": {"fence_lifted", "roster.go",
+			" && n.peers[partner].answered", ""},
+		"writers are not believed": {"witness", "recovery.go",
+			" && best.Less(r.saved):", " && false:"},
+		"a follower fetches from an old disk": {"fork_beside_a_laggard", "node.go",
+			" && !n.hasBadDisk(m.From, m.Status)", ""},
+		"terms do not leap": {"fork", "recovery.go",
+			"next = leap(n.state.Term, n.incarnation)", ""},
+		"leaps are not remembered": {"fork", "node.go",
+			"n.noteLeaps(index)", ""},
+		"a refill brings no leaps": {"fork", "replication.go",
+			"n.state.Leaps = m.Leaps.through(m.Base.Index)", ""},
+		"a store that no log explains is no obstacle": {"store_ahead", "recovery.go",
+			"case ahead > end:", "case false:"},
+		"an override adopts no store": {"store_ahead", "reseed.go",
+			"ahead.Store > seed.Last.Index {", "false {"},
+		"a retraction drops what a peer holds before its fence": {"retract_fence", "retract.go",
+			"min(last.Index, f.Index-1)", "0"},
+		"a fence stays that only its replica holds": {"retract_fence", "retract.go",
+			"min(last.Index, f.Index-1)", "last.Index"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := plant(t, m[1:])
+			t.Parallel()
+			t.Log(planted.Failures(t, "TestScripts", "testdata/"+m[0]+":")[0])
 		})
 	}
 }
@@ -59,59 +230,19 @@ func TestWalksCatchMutants(t *testing.T) {
 // TestGuardsCatchMutants does the same for the rules that have a test of their own.
 func TestGuardsCatchMutants(t *testing.T) {
 	for test, m := range map[string][]string{
-		"TestACandidateTakesNoFetchedEntries":    {"replication.go", "if n.role == Candidate || n.role == Leader ||", "if"},
-		"TestAFetchFromAWorseLogReplacesNothing": {"replication.go", " || !n.log.last.Less(m.Last) {", " {"},
+		"TestACandidateTakesNoFetchedEntries": {"replication.go",
+			"if n.role == Candidate || n.role == Leader ||", "if"},
+		"TestAFetchFromAWorseLogReplacesNothing": {"replication.go",
+			" || !n.log.last.Less(m.Last) {", " {"},
+		"TestAGuestFetchesFromAnEarlierTerm": {"replication.go",
+			" || m.Guest", ""},
+		"TestAVoteDoesNotPassToTheNextNodeInItsSeat": {"roster.go",
+			"n.state.Vote = n.self //", "//"},
+		"TestAStandInBeginsAfterItsLearnersTerm": {"stand_in.go",
+			"r.Roster.Term = max(r.Roster.Term, leap(learner.Term, uint64(r.History.ID)))", ""},
 	} {
 		t.Run(test, func(t *testing.T) {
-			planted := mutant.New(t, m[0], m[1:]...)
-			if !*mutants {
-				t.Skip("it applies; -mutants runs it")
-			}
-			t.Log(planted.Failures(t, test, "_test.go")[0])
-		})
-	}
-}
-
-// TestScriptsCatchMutants does the same for the rules that walks leave out, or would need millions of seeds for.
-func TestScriptsCatchMutants(t *testing.T) {
-	// Each is how a script fails, a file, and pairs of its text and what replaces it.
-	for name, m := range map[string][]string{
-		"a fenced replica's vote counts": {"broken promise", "election.go",
-			"peer != n.Excluded()", "true"},
-		"recovery asks only one peer for entries": {"testdata/unreadable_source", "replication.go",
-			" || n.peers[n.source()].withheld", ""},
-		"a version is used without the third replica": {"testdata/version", "version4.go",
-			"common = 0 //", "//"},
-		"a version is used though a peer does not know it": {"testdata/version", "version4.go",
-			"common = min(common, p.status.Knows)", ""},
-		"a version does not spread": {"testdata/version", "version4.go",
-			"max(common, min(heard, n.knows))", "common"},
-		"a version goes back": {"testdata/version", "version4.go",
-			"version > n.state.Version", "version != n.state.Version"},
-		"a recovering replica vouches": {"testdata/old_fence", "roster.go",
-			" || n.role == Recovering ||", " ||"},
-		"a lift does not ask the third replica": {"testdata/fencer_silent", "roster.go",
-			" && n.peers[partner].answered", ""},
-		"writers are not believed": {"broken promise", "recovery.go",
-			" && best.Less(r.saved):", " && false:"},
-		"terms do not leap": {"testdata/fork", "recovery.go",
-			"next = leap(n.state.Term, n.incarnation)", ""},
-		"leaps are not remembered": {"testdata/fork", "node.go",
-			"n.noteLeaps(index)", ""},
-		"a store that no log explains is no obstacle": {"testdata/store_ahead", "recovery.go",
-			"case ahead > end:", "case false:"},
-		"a retraction drops what a peer holds before its fence": {"testdata/retract_fence", "retract.go",
-			"min(last.Index, f.Index-1)", "0"},
-		"a fence stays that only its replica holds": {"testdata/retract_fence", "retract.go",
-			"min(last.Index, f.Index-1)", "last.Index"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			planted := mutant.New(t, m[1], m[2:]...)
-			if !*mutants {
-				t.Skip("it applies; -mutants runs it")
-			}
-			t.Parallel()
-			t.Log(planted.Failures(t, "TestScripts", m[0])[0])
+			t.Log(plant(t, m).Failures(t, test, "_test.go")[0])
 		})
 	}
 }

@@ -97,9 +97,11 @@ type Node struct {
 	mapIsOlder bool
 	// thawsRecovered says that the replica had recovered when it froze.
 	thawsRecovered bool
-	mayUpgrade     bool
-	outcome        Outcome
-	unsaved        Update
+	// standIn is the learner with which a frozen seed is to make a pair.
+	standIn    NodeID
+	mayUpgrade bool
+	outcome    Outcome
+	unsaved    Update
 	// noRoom says that the log could not take the first entry of a term.
 	noRoom bool
 }

@@ -1,230 +1,739 @@
-package raft
+package raft_test
 
 import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var walks = flag.Int("walks", 3000, "how many seeded random walks to take")
+var (
+	walks     = flag.Uint64("walks", 3000, "how many seeded random walks to take")
+	firstSeed = flag.Uint64("seed", 0, "the seed of the first walk")
+	steps     = flag.Bool("steps", false, "print every step of a walk that changes a replica")
+)
 
-// TestRandomWalks takes the bare Nodes through any order of messages, crashes and bad disks, one bad disk at
-// a time. It has no clock, so it reaches races that a simulation of whole replicas needs far longer to find.
+// TestRandomWalks takes the bare Nodes through any order of messages, crashes, bad disks, rosters and reseeds.
+// It has no clock, so it reaches races that a simulation of whole replicas needs far longer to find. To see a failure:
+//
+//	go test ./internal/storage/replica/raft -run Walks$ -seed N -walks 1 -steps
 func TestRandomWalks(t *testing.T) {
 	if testing.Short() {
 		*walks = 100
 	}
-	const groups = 32
-	var failed atomic.Bool
-	for group := range groups {
-		t.Run(fmt.Sprint(group), func(t *testing.T) {
-			t.Parallel()
-			seed := group
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // the heap is tiny
+	var taken atomic.Uint64
+	var walkers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		walkers.Go(func() {
+			var seed uint64
 			defer func() {
 				if failure := recover(); failure != nil {
-					failed.Store(true)
-					t.Fatalf("seed %d: %v", seed, failure)
+					t.Errorf("seed %d: %v", seed, explain(failure))
 				}
 			}()
-			for ; seed < *walks && !failed.Load(); seed += groups {
-				newWalk(uint64(seed)).run()
+			for n := taken.Add(1); n <= *walks && !t.Failed(); n = taken.Add(1) {
+				seed = *firstSeed + n - 1
+				newWalk(seed).run()
 			}
 		})
 	}
+	walkers.Wait()
+	if t.Failed() {
+		return
+	}
+	for event, what := range events {
+		t.Logf("%9d %s", seen[event].Load(), what)
+		if seen[event].Load() == 0 && *walks >= 3000 {
+			t.Errorf("the walks have had no %s", what)
+		}
+	}
 }
 
+// seen counts events, to show that the walks get somewhere.
+var seen [len(events)]atomic.Int64
+
+const (
+	rosterChanges = iota
+	spareVoters
+	badDisks
+	standIns
+	spareStandIns
+	addedStandIns
+	voidedRecords
+	overrides
+	adoptions
+	salvages
+	refills
+	upgrades
+	operatorsAtTheEnd
+)
+
+var events = [...]string{
+	rosterChanges: "committed rosters", spareVoters: "committed rosters with both spares", badDisks: "old or blank disks",
+	standIns: "stand-ins by the node that was out", spareStandIns: "stand-ins by a guest",
+	addedStandIns: "stand-ins by a node that was being added or removed", voidedRecords: "records that came too late",
+	overrides: "overrides", adoptions: "overrides from a store beyond every log", salvages: "overrides that salvage",
+	refills: "refills", upgrades: "steps from version 4", operatorsAtTheEnd: "walks that needed an override to end",
+}
+
+// A walk is a series of episodes. In each, one group of nodes gets on, while the others stand still or go on apart.
+// So some become very stale.
 type walk struct {
 	*shard
-	random *rand.Rand
-	// flying holds the requests and replies on their way. Those on a slow link seldom arrive.
-	flying  []*call
-	slow    [Size][Size]bool
-	backups [Size][]disk
-	// bad is the replica whose disk is blank or old, or None.
-	bad    int
-	writes int
+	*rand.Rand
+	// group holds the nodes that reach each other. mapIsAway says that few calls reach the map.
+	group     []*replica
+	mapIsAway bool
+	// flaky is how many of 100 messages are delayed. Each of late then delivers one.
+	flaky int
+	late  []func()
+	// patience is after how many rushes, on average, a pair reseeds.
+	patience int
+	// past holds all the disks at earlier times.
+	past [][maxNodes]disk
+	// bad marks the nodes whose disks may have forgotten a promise.
+	bad [maxNodes + 1]bool
+	// standIn is an automatic reseed that waits for its learner, and recording are those whose records are on their way.
+	standIn   *reseed
+	recording []*reseed
+	writes    int
 }
 
 func newWalk(seed uint64) *walk {
-	w := &walk{shard: newShard(), random: rand.New(rand.NewPCG(seed, 0)), bad: None}
-	w.batch = 1 << w.random.IntN(5)
+	w := &walk{Rand: rand.New(rand.NewPCG(seed, 0))}
+	state, isOld := raft.NewState(false), w.oneIn(8)
+	state.Version = raft.NamesNodes
+	if isOld {
+		state.Version = 4
+	}
+	if isOld && w.oneIn(2) { // it has had an override
+		state.History.ID = raft.FoundingHistory(1)
+		state.Term = uint64(state.History.ID)
+	}
+	w.shard = newShard(state)
+	for _, r := range w.replicas {
+		r.knows = state.Version
+	}
+	for range pick(w, 0, 1, 2, 2) {
+		w.addNode(w.IntN(raft.Size))
+	}
+	w.placers.IsOpen, w.batch, w.flaky, w.forgetful = !isOld, 1<<w.IntN(5), pick(w, 3, 10, 25, 50), !w.oneIn(4)
+	w.patience = pick(w, 1, 4, 20, 1000)
+	if *steps {
+		w.onStep = newTracer(w.shard)
+	}
 	return w
 }
 
+func pick[T any](w *walk, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+func (w *walk) oneIn(n int) bool { return w.IntN(n) == 0 }
+
+// mix returns some of the moves, and some of those many times. So each walk is calm in one respect and wild in another.
+func (w *walk) mix(moves ...func(*replica)) (mixed []func(*replica)) {
+	for _, move := range moves {
+		mixed = append(mixed, slices.Repeat([]func(*replica){move}, 1<<w.IntN(4)/2)...)
+	}
+	return mixed
+}
+
 func (w *walk) run() {
-	// Each walk has its own mix of moves, so that some are calm in one respect and wild in another.
-	mix := []func(i int){w.campaign, w.campaign, w.write, w.write, w.shift, w.timeOut}
-	for _, move := range []func(i int){
-		w.campaign, w.write, w.fence, w.greet, w.trim, w.restart, w.spoil, w.backUp, w.shift, w.timeOut, w.retract,
-	} {
-		mix = append(mix, slices.Repeat([]func(int){move}, 1<<w.random.IntN(5)/2)...)
+	work := append(w.mix(w.campaign, w.write, w.fence, w.prefer, w.greet, w.apply, w.trim, w.mendFromPeer, w.retract, w.report, w.read, w.thaw),
+		w.campaign, w.campaign, w.write, w.fence, w.prefer, w.greet, w.remember, w.release, w.release, w.release)
+	faults := append(w.mix(w.restart, w.spoil, w.spoil, w.spoilAll, w.beginStandIn, w.beginStandIn), w.restart)
+	if w.oneIn(4) {
+		faults = append(faults, w.override, w.disaster)
 	}
-	calm := 2 << w.random.IntN(4)
-	for i := range Size {
-		w.start(i)
+	calm, hurry := pick(w, 30, 200, 1000), pick(w, 8, 20, 60)
+	for _, r := range w.replicas[:raft.Size] {
+		w.start(r)
 	}
-	for range 2000 {
-		i := w.random.IntN(Size)
-		if w.random.IntN(calm) == 0 {
-			mix[w.random.IntN(len(mix))](i)
-		} else {
-			w.talk(i)
+	w.remember(nil)
+	w.group = w.replicas[:raft.Size]
+	for range 20 {
+		for range 1 + w.IntN(80) {
+			switch r := pick(w, w.group...); {
+			case w.oneIn(calm):
+				pick(w, faults...)(r)
+			case w.oneIn(hurry):
+				w.rush(r)
+			case w.oneIn(3):
+				pick(w, work...)(r)
+			case calm < 100 && w.oneIn(4):
+				w.talk(pick(w, w.replicas...))
+			default:
+				w.talk(r)
+			}
+			w.tendStandIn()
+			w.checkDisks()
 		}
-		if w.bad != None && w.replicas[w.bad].node != nil && w.replicas[w.bad].node.role != Recovering {
-			w.bad = None
+		if w.regroup(); w.oneIn(2) {
+			pick(w, faults...)(pick(w, w.group...))
 		}
-		w.checkDisks()
 	}
-	w.finishWalk()
+	w.end()
 }
 
-// checkDisks requires that the last committed entry is safe, and not merely still there: it is on two disks
-// unless one is bad, and no replica that lacks it has a log that could win a vote.
-func (w *walk) checkDisks() {
-	last := w.committed[len(w.committed)-1].Position
-	var holders, others []Position // the ends of their logs
-	for i, r := range w.replicas {
-		end, holds := r.disk.state.Base.Position, r.disk.state.Base.Index >= last.Index
-		if n := len(r.disk.entries); n > 0 {
-			end = r.disk.entries[n-1].Position
-			holds = holds ||
-				end.Index >= last.Index && r.disk.entries[last.Index-r.disk.entries[0].Index].Position == last
-		}
-		switch {
-		case i == w.bad:
-		case holds:
-			holders = append(holders, end)
-		default:
-			others = append(others, end)
-		}
+// regroup chooses the next group. It often holds the voters, or those of some earlier time.
+func (w *walk) regroup() {
+	links := w.current.links
+	roster := pick(w, w.current.end().roster, w.current.end().roster, links[w.IntN(len(links))].roster)
+	voters, byChance := votersOf(roster), w.oneIn(4)
+	nodes := slices.Clone(w.replicas)
+	if !w.hasRosters() {
+		nodes = nodes[:raft.Size]
 	}
-	require(len(others) < 2, "the committed entry %v is on too few disks", last)
-	if len(others) == 1 && w.bad == None {
-		require(others[0].Less(holders[0]) && others[0].Less(holders[1]), "a log without %v could be elected", last)
+	w.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	isVoter := func(r *replica) bool { return voters[r.seat] == r.id }
+	if first := slices.DeleteFunc(slices.Clone(nodes), func(r *replica) bool { return !isVoter(r) }); !byChance {
+		nodes = slices.Concat(first, slices.DeleteFunc(nodes, isVoter))
+	}
+	w.group, w.mapIsAway = nodes[:min(len(nodes), pick(w, 2, 2, 3, 3, 3, 4, 5))], w.oneIn(4)
+	if w.oneIn(4) && len(w.group) > 2 {
+		w.group = w.group[1:]
+	}
+	for _, r := range w.group {
+		if r.node == nil {
+			w.start(r)
+		}
+		w.greet(r)
+	}
+	if !w.placers.IsOpen && w.oneIn(2) { // an upgrade
+		r := pick(w, w.replicas[:raft.Size]...)
+		r.knows, w.placers.IsOpen = raft.NamesNodes, !slices.ContainsFunc(w.replicas, func(o *replica) bool { return o != r && o.knows == 4 })
+		w.restart(r)
 	}
 }
 
-func (w *walk) peer(i int) int { return Peers(i)[w.random.IntN(2)] }
+// hasRosters reports whether the shard has gone on to version 5. Spares and operators wait for that.
+func (w *walk) hasRosters() bool { return w.current.end().roster.Term > 0 }
 
-// talk sends a request, and moves one message on.
-func (w *walk) talk(i int) {
-	if c := w.send(i, w.peer(i)); c != nil {
-		w.flying = append(w.flying, c)
+func (w *walk) meet(a, b *replica) bool {
+	return slices.Contains(w.group, a) == slices.Contains(w.group, b)
+}
+
+// deliver takes a step now, or at any later time, or never.
+func (w *walk) deliver(isDelayed bool, step func()) {
+	if isDelayed || w.IntN(100) < w.flaky {
+		w.late = append(w.late, step)
+	} else {
+		step()
 	}
-	w.refill(i, w.peer(i))
-	if len(w.flying) == 0 {
+}
+
+// release takes one of the steps that were delayed, most likely a recent one.
+func (w *walk) release(*replica) {
+	if len(w.late) > 0 {
+		i := len(w.late) - 1 - w.IntN(1+w.IntN(1+w.IntN(len(w.late))))
+		step := w.late[i]
+		w.late = slices.Delete(w.late, i, i+1)
+		step()
+	}
+}
+
+// talk has a replica call a peer or the map, or stop waiting for one.
+func (w *walk) talk(r *replica) {
+	if w.salvage(r); w.oneIn(6) {
+		w.talkToMap(r, false)
 		return
 	}
-	n := w.random.IntN(len(w.flying))
-	switch c := w.flying[n]; {
-	case w.slow[c.from][c.to] && w.random.IntN(100) > 0:
-		return
-	case c.answered:
-		w.finish(c)
-	case w.answer(c):
-		return
-	}
-	w.flying = slices.Delete(w.flying, n, n+1)
-}
-
-func (w *walk) campaign(i int) {
-	w.do(i, func(n *Node) {
-		if n.role == Leader && w.random.IntN(4) == 0 {
-			n.HandOver(w.peer(i))
-		}
-		if n.leader == None || w.slow[i][n.leader] || w.random.IntN(4) == 0 {
-			n.Campaign()
-		}
-	})
-}
-
-func (w *walk) onLeaders(change func(*Node)) {
-	for i, r := range w.replicas {
-		if r.node != nil && r.node.role == Leader {
-			w.do(i, change)
-		}
-	}
-}
-
-func (w *walk) write(int) {
-	w.onLeaders(func(n *Node) {
-		w.writes++
-		n.Propose(fmt.Append(nil, w.writes))
-	})
-}
-
-func (w *walk) fence(int) { w.onLeaders(func(n *Node) { n.Fence(w.peer(n.self)) }) }
-
-func (w *walk) retract(int) { w.onLeaders(func(n *Node) { n.Retract() }) }
-
-func (w *walk) greet(i int) { w.do(i, func(n *Node) { n.Greet(w.peer(i)) }) }
-
-func (w *walk) restart(i int) {
-	w.crash(i, w.random.IntN(2) == 0)
-	w.start(i)
-}
-
-func (w *walk) spoil(i int) {
-	if w.bad != None && w.bad != i {
-		return
-	}
-	w.bad = i
-	w.wipe(i)
-	if backups := w.backups[i]; len(backups) > 0 && w.random.IntN(3) > 0 {
-		recent := max(w.random.IntN(2*len(backups))-len(backups), w.random.IntN(len(backups)))
-		w.replicas[i].disk = backups[recent].clone()
-	}
-	w.start(i)
-}
-
-func (w *walk) backUp(i int) { w.backups[i] = append(w.backups[i], w.replicas[i].disk.clone()) }
-
-// shift mends all links, and perhaps slows one link or one replica.
-func (w *walk) shift(i int) {
-	w.slow = [Size][Size]bool{}
-	peers := Peers(i)
-	for _, peer := range peers[:w.random.IntN(Size)] {
-		w.slow[i][peer], w.slow[peer][i] = true, true
-	}
-}
-
-func (w *walk) timeOut(i int) {
-	for _, c := range w.replicas[i].calls {
-		if c != nil && (w.slow[c.from][c.to] || w.random.IntN(4) == 0) {
+	seat := raft.Peers(r.seat)[w.IntN(2)]
+	if c := r.calls[seat]; c != nil {
+		if w.oneIn(4) {
 			w.fail(c)
 		}
+		return
 	}
-	if len(w.flying) > 20 {
-		w.fail(w.flying[0])
-		w.flying = w.flying[1:]
+	c := w.send(r, seat)
+	switch {
+	case c == nil:
+		return
+	case !w.meet(r, c.to) && !w.oneIn(8):
+		w.fail(c)
+		return
+	case w.meet(r, c.to) && (w.refill(r, c.to) || w.refill(c.to, r)):
+		seen[refills].Add(1)
+	}
+	w.deliver(!w.meet(r, c.to), func() {
+		if w.answer(c) {
+			w.deliver(false, func() { w.finish(c) })
+		}
+	})
+}
+
+// rush has the group do what a replica's timers would make it do, with no delay, for a few calls each.
+func (w *walk) rush(first *replica) {
+	flaky := w.flaky
+	w.flaky = 0
+	w.campaign(first)
+	if w.oneIn(w.patience) {
+		w.beginStandIn(first)
+	}
+	if w.oneIn(2) {
+		w.fence(first)
+		w.prefer(first)
+	}
+	for range 1 + w.IntN(12) {
+		for _, r := range w.group {
+			w.talk(r)
+		}
+	}
+	w.flaky = flaky
+}
+
+func (w *walk) talkToMap(r *replica, givesUp bool) {
+	if w.oneIn(4) {
+		r.question = nil
+	}
+	if w.mapIsAway && !w.oneIn(20) {
+		return
+	}
+	if q := w.ask(r, givesUp); q != nil {
+		w.deliver(false, func() {
+			w.serve(q)
+			w.deliver(false, func() { w.hear(q) })
+		})
 	}
 }
 
-// finishWalk ends all faults, and requires that the shard then commits a write on all three by itself.
-func (w *walk) finishWalk() {
-	for _, c := range w.flying {
-		w.fail(c)
+func (w *walk) thaw(r *replica) { w.talkToMap(r, true) }
+
+func (w *walk) report(r *replica) {
+	if report := reportOf(r); report != nil {
+		w.deliver(false, func() { w.placers.Apply(placer.Request{Report: report}) })
 	}
-	for attempt := range 12 {
-		for i := range Size {
-			w.do(i, func(n *Node) { n.Greet(Peers(i)[0]); n.Greet(Peers(i)[1]) })
+}
+
+func (w *walk) read(r *replica) {
+	if opened, ok := w.open(r); ok && w.oneIn(4) {
+		w.opened = &opened
+	}
+}
+
+func (w *walk) peerOf(r *replica) int { return raft.Peers(r.seat)[w.IntN(2)] }
+
+func (w *walk) mendFromPeer(r *replica) {
+	if r.node != nil {
+		w.mend(r, w.replica(r.node.Occupant(w.peerOf(r))))
+	}
+}
+
+func (w *walk) campaign(r *replica) {
+	w.do(r, "campaigns", func(n *raft.Node) {
+		switch leader := n.Leader(); {
+		case leader == r.seat:
+			if w.oneIn(8) {
+				n.HandOver(w.peerOf(r))
+			}
+		case leader == raft.None || !w.meet(r, w.replica(n.Occupant(leader))):
+			n.Campaign()
+		case w.oneIn(8):
+			n.Depose()
 		}
-		w.settle(func(int, int) bool { return true })
-		before := w.confirmed
-		w.write(0)
-		w.settle(func(int, int) bool { return true })
-		behind := slices.ContainsFunc(w.replicas[:], func(r replica) bool {
-			return !r.node.Readable() || r.node.commit != w.confirmed || r.node.Excluded() != None
-		})
-		if w.confirmed > before && !behind {
+	})
+}
+
+func (w *walk) onLeaders(what string, change func(*replica)) {
+	for _, r := range w.replicas {
+		if r.is(raft.Leader) && (slices.Contains(w.group, r) || w.oneIn(4)) {
+			w.do(r, what, func(*raft.Node) { change(r) })
+		}
+	}
+}
+
+func (w *walk) write(*replica) {
+	w.onLeaders("writes", func(r *replica) {
+		w.writes++
+		r.node.Propose(fmt.Append(nil, w.writes))
+	})
+}
+
+func (w *walk) fence(*replica) {
+	w.onLeaders("fences", func(r *replica) {
+		if seat := w.peerOf(r); !w.meet(r, w.replica(r.node.Occupant(seat))) || w.oneIn(4) {
+			r.node.Fence(seat)
+		}
+	})
+}
+
+// prefer tells most of the group that a node should have its seat.
+func (w *walk) prefer(learner *replica) {
+	for _, r := range w.group {
+		if r.node != nil && !w.oneIn(8) {
+			r.node.Prefer(learner.seat, learner.id)
+		}
+	}
+}
+
+func (w *walk) retract(*replica) { w.onLeaders("retracts", func(r *replica) { r.node.Retract() }) }
+
+func (w *walk) restart(r *replica) {
+	w.crash(r, w.oneIn(2))
+	w.start(r)
+}
+
+func (w *walk) remember(*replica) {
+	var disks [maxNodes]disk
+	for i, r := range w.replicas {
+		disks[i] = r.disk
+	}
+	w.past = append(w.past, disks)
+}
+
+// someTime returns the disks as they once were, and most likely not long ago.
+func (w *walk) someTime() *[maxNodes]disk {
+	return &w.past[pick(w, w.IntN(len(w.past)), max(0, len(w.past)-1-w.IntN(8)))]
+}
+
+// someDisk returns a blank disk or an old one, or one of which only the log or only the store is that.
+func (w *walk) someDisk(r *replica) disk {
+	d := pick(w, blankDisk(), w.someTime()[r.id-1], w.someTime()[r.id-1])
+	if d.state.Salvages || r.disk.state.Salvages {
+		return d // without its log, such a store would pass for salvaged, and be mended from one that is
+	}
+	switch w.IntN(6) {
+	case 0:
+		d.store = r.disk.store
+	case 1:
+		held := d.store
+		d, d.store = r.disk, held
+	}
+	return d
+}
+
+// counted marks the nodes of which only one may have a bad disk: the voters from the map's mark on.
+// All others are retired or have yet to join, and may start on any disk.
+func (w *walk) counted() (counted [maxNodes + 1]bool) {
+	count := func(roster raft.Roster) {
+		for _, id := range votersOf(roster) {
+			counted[id] = id != 0
+		}
+	}
+	links := w.current.links
+	for i := len(links) - 1; i >= int(w.row().Mark.Index); i = int(links[i].roster.Index) - 1 {
+		count(links[i].roster)
+	}
+	for _, r := range w.recording {
+		if r.Revision == w.row().Revision {
+			count(r.Reseed.Roster)
+		}
+	}
+	return counted
+}
+
+// countBad returns how many of the nodes that count have bad disks, beside r.
+func (w *walk) countBad(r *replica) (count int) {
+	for id, isCounted := range w.counted() {
+		if w.bad[id] = w.bad[id] && w.spoiled[id] && isCounted; w.bad[id] && w.replicas[id-1] != r {
+			count++
+		}
+	}
+	return count
+}
+
+// tryDisk starts a replica on another disk, if the promises allow that.
+func (w *walk) tryDisk(r *replica, d disk) {
+	isCounted := w.counted()[r.id]
+	if w.countBad(r) > 0 && isCounted || w.leavesOnlyVersion4(r, d) {
+		return
+	}
+	seen[badDisks].Add(1)
+	w.replaceDisk(r, d)
+	w.bad[r.id] = isCounted
+	w.restart(r)
+}
+
+// leavesOnlyVersion4 reports whether no founder's disk would know of version 5 any more, and so of the map.
+func (w *walk) leavesOnlyVersion4(r *replica, d disk) bool {
+	d.matchHistories()
+	return w.hasRosters() && d.state.Version < raft.NamesNodes && !slices.ContainsFunc(w.replicas[:raft.Size], func(o *replica) bool {
+		return o != r && o.disk.state.Version >= raft.NamesNodes
+	})
+}
+
+func (w *walk) spoil(r *replica) { w.tryDisk(r, w.someDisk(r)) }
+
+// spoilAll takes as many of the group as it may back to one time.
+func (w *walk) spoilAll(*replica) {
+	then := w.someTime()
+	for _, r := range w.group {
+		w.tryDisk(r, then[r.id-1])
+	}
+}
+
+// beginStandIn has one of the group freeze as a seed, if any can.
+func (w *walk) beginStandIn(*replica) {
+	for _, r := range w.group {
+		if r.node == nil || r.node.StandIn() == raft.None {
+			continue
+		}
+		if partner := w.replica(r.node.Occupant(raft.Third(r.seat, r.node.StandIn()))); w.meet(r, partner) && !w.oneIn(8) {
+			continue
+		}
+		if begun := w.freezeAsSeed(r); begun != nil {
+			w.standIn = begun
 			return
 		}
-		if w.replicas[attempt%Size].node.leader == None {
-			w.do(attempt%Size, (*Node).Campaign)
+	}
+}
+
+// tendStandIn sends the seed's record once it may.
+func (w *walk) tendStandIn() {
+	r := w.standIn
+	if r == nil || !w.isCopied(r) {
+		return
+	}
+	w.standIn = nil
+	w.deliver(false, func() { w.recordStandIn(r) })
+}
+
+func (w *walk) recordStandIn(r *reseed) {
+	seed, learner := w.replica(r.Reseed.Seed), w.learnerOf(r)
+	if seed.disk.state.Frozen != r.Reseed.History.ID || !w.freezeLearner(r) {
+		return
+	}
+	// The learner may have lost its copy since it last spoke, and counts from now on.
+	hasLostCopy := w.spoiled[learner.id] && learner.disk.last().Less(r.Reseed.After)
+	w.recording = append(w.recording, r)
+	w.bad[learner.id] = w.bad[learner.id] || hasLostCopy
+	if w.countBad(nil) > 1 {
+		w.recording = w.recording[:len(w.recording)-1]
+		return
+	}
+	kind := standIns
+	if seed.node.NeedsFrozenLearner() {
+		kind = addedStandIns
+	} else if seed.node.Occupant(learner.seat) != learner.id {
+		kind = spareStandIns
+	}
+	w.deliver(w.oneIn(4), func() {
+		if !w.record(r) {
+			kind = voidedRecords
+		}
+		seen[kind].Add(1)
+	})
+}
+
+// takePart returns some of the group, each of another seat, or nil if there are not two.
+func (w *walk) takePart() (members []*replica) {
+	for _, r := range w.group {
+		if r.node != nil && !slices.ContainsFunc(members, func(o *replica) bool { return o.seat == r.seat }) {
+			members = append(members, r)
 		}
 	}
-	require(false, "the shard never recovers:\n%s", (&script{shard: w.shard}).describe())
+	if len(members) < 2 || !w.hasRosters() {
+		return nil
+	}
+	return members
+}
+
+// override freezes some replicas, between which others go on, and sends the record.
+func (w *walk) override(*replica) {
+	members, r := w.takePart(), w.newReseed()
+	if members == nil {
+		return
+	}
+	voters, confirmed, sound := votersOf(w.current.end().roster), w.confirmed, 0
+	for _, member := range members {
+		for range w.IntN(8) {
+			w.talk(pick(w, w.replicas...))
+		}
+		if voters[member.seat] == member.id && !w.spoiled[member.id] && w.lineOf(member.disk.state.History.ID) == w.current {
+			sound++
+		}
+		w.freeze(r, member)
+	}
+	if sound >= 2 {
+		r.keeps = confirmed
+	}
+	w.stopAllBut(members)
+	w.decide(r, w.someNodes(), w.oneIn(3))
+	w.deliver(false, func() { w.recordOverride(r) })
+}
+
+// stopAllBut stops the nodes that take no part in an override. One may go on.
+func (w *walk) stopAllBut(members []*replica) {
+	survivor := pick(w, w.replicas...)
+	for _, r := range w.replicas {
+		if r != survivor && !slices.Contains(members, r) {
+			w.crash(r, false)
+		}
+	}
+}
+
+// someNodes returns one for each seat.
+func (w *walk) someNodes() [raft.Size]raft.NodeID {
+	nodes := founders
+	for _, r := range w.replicas {
+		if w.oneIn(2) {
+			nodes[r.seat] = r.id
+		}
+	}
+	return nodes
+}
+
+func (w *walk) recordOverride(r *reseed) {
+	if !w.record(r) {
+		seen[voidedRecords].Add(1)
+		return
+	}
+	seen[overrides].Add(1)
+	if r.Reseed.After.IsAdopted() {
+		seen[adoptions].Add(1)
+	}
+	if r.Reseed.Salvages {
+		seen[salvages].Add(1)
+	}
+	w.bad = [maxNodes + 1]bool{}
+}
+
+// disaster gives the group any disks at once, and overrides before they can do anything.
+func (w *walk) disaster(*replica) {
+	members := w.takePart()
+	if members == nil {
+		return
+	}
+	r := w.newReseed()
+	for _, member := range members {
+		if d := w.someDisk(member); !w.oneIn(3) && !w.leavesOnlyVersion4(member, d) {
+			w.replaceDisk(member, d)
+			w.restart(member)
+		}
+		w.freeze(r, member)
+	}
+	w.stopAllBut(members)
+	w.decide(r, w.someNodes(), w.oneIn(3))
+	w.recordOverride(r)
+}
+
+// checkDisks requires that the last committed entry is safe, and not merely still there.
+// One sound disk of its voters may lack it, if there are three.
+func (w *walk) checkDisks() {
+	last, lacking := w.current.end(), 0
+	for _, id := range votersOf(last.roster) {
+		if id == 0 || !w.spoiled[id] && !w.replica(id).disk.holds(last.Position) {
+			lacking++
+		}
+	}
+	if lacking > 1 && last.Index > w.current.first {
+		breaks("the committed entry %v is on too few disks", last.Position)
+	}
+}
+
+// mayWait reports whether the shard may wait for an operator, though every node runs: two of those that vote or are
+// being added have lost their disks, or the seed of an override has, before a second replica had its entries.
+func (w *walk) mayWait() bool {
+	isLost := func(id raft.NodeID) bool { return w.spoiled[id] || w.replica(id).disk.state.Lost }
+	lost := map[raft.NodeID]bool{}
+	for _, voter := range votersOf(w.current.end().roster) {
+		if voter == 0 {
+			continue
+		}
+		added := votersOf(w.replica(voter).node.Status().LastRoster)
+		for _, id := range append(added[:], voter) {
+			if id != 0 && isLost(id) {
+				lost[id] = true
+			}
+		}
+	}
+	reseed := w.row().Reseed
+	return len(lost) > 1 || reseed.Seed != 0 && !reseed.Lossless && w.current.end().Index == w.current.first && isLost(reseed.Seed)
+}
+
+// end stops all faults, and requires that the shard then commits a write on three voters, whose stores are alike.
+func (w *walk) end() {
+	w.count()
+	w.group, w.placers.IsOpen = w.replicas, true
+	for _, r := range w.replicas {
+		for _, c := range r.calls {
+			if c != nil {
+				w.fail(c)
+			}
+		}
+		if r.question = nil; r.node == nil || r.knows == 4 {
+			r.knows = raft.NamesNodes
+			w.restart(r)
+		}
+	}
+	nodes := w.someNodes()
+	if w.heals(nodes) {
+		return
+	}
+	require(w.mayWait(), "the shard never recovers:\n%s", w.describe())
+	seen[operatorsAtTheEnd].Add(1)
+	r, members := w.newReseed(), []*replica{w.replica(nodes[0]), w.replica(nodes[1]), w.replica(nodes[2])}
+	for _, member := range members {
+		w.freeze(r, member)
+	}
+	w.stopAllBut(members)
+	w.decide(r, nodes, false)
+	w.record(r)
+	require(w.heals(nodes), "the shard never recovers after an override:\n%s", w.describe())
+}
+
+// heals reports whether the shard becomes whole by itself. A seat that is out is to go to one of nodes.
+func (w *walk) heals(nodes [raft.Size]raft.NodeID) bool {
+	settle := func() {
+		for _, r := range w.replicas {
+			w.consult(r, true)
+			w.apply(r)
+			w.greet(r)
+			for seat, id := range nodes {
+				if r.node != nil && w.hasRosters() {
+					r.node.Prefer(seat, id)
+				}
+			}
+		}
+		w.settle(func(_, _ *replica) bool { return true })
+	}
+	for attempt := range 4 * len(w.replicas) {
+		settle()
+		before := w.confirmed
+		w.write(nil)
+		settle()
+		if w.confirmed != before && w.isWhole() {
+			return true
+		}
+		if r := w.replicas[attempt%len(w.replicas)]; w.confirmed == before {
+			w.do(r, "campaigns", (*raft.Node).Campaign)
+		}
+	}
+	return false
+}
+
+func (w *walk) isWhole() bool {
+	for _, id := range votersOf(w.current.end().roster) {
+		if id == 0 {
+			return false
+		}
+		r := w.replica(id)
+		w.apply(r)
+		if _, ok := w.open(r); !ok || r.disk.store.applied != w.confirmed || r.disk.state.Version != raft.NamesNodes {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *walk) count() {
+	for _, l := range w.current.links {
+		if l.roster.Index == l.Index && l.Index > 0 {
+			seen[rosterChanges].Add(1)
+			if slices.Contains(l.roster.Nodes[:], maxNodes-1) && slices.Contains(l.roster.Nodes[:], maxNodes) {
+				seen[spareVoters].Add(1)
+			}
+		}
+	}
+	if w.past[0][0].state.Version < raft.NamesNodes && w.hasRosters() {
+		seen[upgrades].Add(1)
+	}
 }

@@ -144,7 +144,8 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		case best.Less(reply.Last):
 			best = reply.Last
 		}
-		sources, hasBadPeer = append(sources, reply), hasBadPeer || n.hasBadDisk(peer, reply)
+		lacksPair := committed.Out() == Third(n.self, peer) && reply.LastRoster.Index < committed.Index // it took both to commit
+		sources, hasBadPeer = append(sources, reply), hasBadPeer || n.hasBadDisk(peer, reply) || lacksPair
 		end, ahead = max(end, reply.Last.Index), max(ahead, reply.Ahead)
 	}
 	isCold := slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })

@@ -12,8 +12,7 @@ import (
 //  3. The map records the new history, if the revision is unchanged. A replica that thaws or starts raises it.
 //  4. Every replica that hears of the record joins the new history, or is given up.
 //
-// One of a committed pair holds every committed entry, and nothing is committed without it. So it can be the seed
-// all alone, beside a learner, and nothing is lost. In any other case an operator must accept a loss.
+// One of a pair loses nothing by that: see stand_in.go. In any other case an operator must accept a loss.
 
 // eraTerms separates the terms after a loss from any that an absent replica can have reached.
 const eraTerms = 1 << 32
@@ -49,6 +48,10 @@ type Disk struct {
 	// Store and Mended are as given to Stored and Mended. Saved is the last entry of which writers were told.
 	Store, Mended uint64
 	Saved         Position
+	// Salvages says that its store may have begun to give up samples for an earlier override, and has not ended.
+	Salvages bool
+	// HadRecovered says that it has forgotten nothing.
+	HadRecovered bool
 }
 
 // Freeze stops the replica for the reseed that would begin a history.
@@ -56,7 +59,10 @@ func (n *Node) Freeze(id HistoryID) Disk {
 	n.thawsRecovered = n.role != Recovering || n.state.Frozen != 0 && n.thawsRecovered
 	n.state.Frozen, n.role, n.leader, n.recovery.planned = id, Recovering, None, false
 	terms := slices.Concat([]Position{n.log.base.Position}, n.log.terms)
-	return Disk{Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.saved}
+	return Disk{
+		Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.saved,
+		Salvages: n.state.Salvages, HadRecovered: n.thawsRecovered,
+	}
 }
 
 // thaw follows a reseed that will never be recorded. A replica that had recovered has forgotten nothing since.
@@ -70,41 +76,6 @@ func (n *Node) thaw() {
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
 	}
-}
-
-// StandIn returns the seat whose learner could take the place of this replica's partner with no loss, or None.
-func (n *Node) StandIn() int {
-	seat := n.vouches()
-	if seat == None || !n.lastRoster().isNamed() { // the partner may still vouch for the pair, as version 4 does
-		return None
-	}
-	if s, heard := n.candidate(seat); !heard || s.Refills || s.Commit.Index < n.commit || n.Needed() > 0 {
-		return None
-	}
-	return seat
-}
-
-// FreezeAsSeed freezes a replica that has a StandIn, and returns the reseed that pairs the two.
-func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
-	seat := n.StandIn()
-	if seat == None {
-		return Reseed{}, false
-	}
-	learner, _ := n.candidate(seat)
-	last := n.log.last
-	roster := Roster{Term: leap(n.state.Term, uint64(id)), Index: last.Index + 1, Seat: n.partner(), Nodes: n.lastRoster().Nodes}
-	roster.Nodes[seat] = learner.Node
-	n.Freeze(id)
-	n.Greet(seat)
-	return Reseed{
-		History: n.state.History.named(id), Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
-	}, true
-}
-
-// IsCopied reports whether the learner of a seat has the frozen seed's log, so that the history begins on two disks.
-func (n *Node) IsCopied(seat int) bool {
-	s, heard := n.candidate(seat)
-	return heard && !s.Last.Less(n.log.last)
 }
 
 // Override returns the reseed that keeps the most of some frozen disks, and gives up whatever they lack.
@@ -126,13 +97,23 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 
 	first := (Era(latest) + 1) * eraTerms
 	seed, through := bestLog(present)
+	for !seed.hasStore() && (salvages || !slices.ContainsFunc(present, func(d Disk) bool { return d.canRefill(seed, through) })) {
+		useless := &present[slices.IndexFunc(present, func(d Disk) bool { return d.Node == seed.Node })]
+		useless.Terms, useless.Last, useless.Commit = []Position{{}}, Position{}, Position{}
+		seed, through = bestLog(present)
+	}
 	r.Seed, r.After, r.Through = seed.Node, seed.Last, through
 	if ahead := slices.MaxFunc(present, func(a, b Disk) int { return cmp.Compare(a.Store, b.Store) }); ahead.Store > seed.Last.Index {
 		seed = ahead
 		// No log has that entry, so a disk that is just as far could not show that it has the same.
 		r.Seed, r.After, r.Through = seed.Node, Position{first - 1, seed.Store}, seed.Store-1
 	}
-	r.Salvages = r.Salvages || seed.Mended > max(r.Through, seed.Store)
+	// Beyond the commit, a store that was refilled or mended may have other entries than the log beside it.
+	isBeyond := max(seed.Store, seed.Mended) > through
+	if r.After.IsAdopted() {
+		isBeyond = seed.Mended > seed.Store
+	}
+	r.Salvages = r.Salvages || seed.Salvages || isBeyond
 	r.Roster.Term, r.Roster.Index = leap(first, uint64(h.ID)), r.After.Index+1
 	return r, parent
 }
@@ -157,23 +138,28 @@ func (d Disk) compareHistory(other Disk, row Row) int {
 
 // bestLog returns the best of the logs that hold the last entry which any disk knows to be committed, and that entry's index.
 func bestLog(disks []Disk) (best Disk, committed uint64) {
-	best = slices.MaxFunc(disks, func(a, b Disk) int { return cmp.Compare(a.committed().Index, b.committed().Index) })
-	known := best.committed()
+	best = slices.MaxFunc(disks, func(a, b Disk) int { return cmp.Compare(a.Commit.Index, b.Commit.Index) })
+	known := best.Commit
 	for _, d := range disks {
-		if best.Last.Less(d.Last) && known.Index <= d.Last.Index && (known.Index == 0 || d.at(known.Index) == known) {
+		if best.Last.Less(d.Last) && (known.Index == 0 || d.holds(known)) {
 			best = d
 		}
 	}
 	return best, known.Index
 }
 
-// committed returns the last entry of the log that is known to be. A power cut may have left only the store to show that.
-func (d Disk) committed() Position {
-	if d.Commit.Index < d.Store && d.Store <= d.Last.Index {
-		return d.at(d.Store)
-	}
-	return d.Commit
+// hasStore reports whether the store reaches the log. If not, it is old or has been lost.
+func (d Disk) hasStore() bool { return d.Store >= d.Terms[0].Index }
+
+// canRefill reports whether the disk would be kept, and could then give the seed a store that reaches its log.
+// A seed that has to salvage needs its own.
+func (d Disk) canRefill(seed Disk, through uint64) bool {
+	base := seed.Terms[0]
+	reaches := d.Store >= base.Index || d.hasStore() && d.holds(base)
+	return reaches && max(d.Commit.Index, d.Store, d.Mended, seed.Mended) <= through && !seed.Salvages
 }
+
+func (d Disk) holds(p Position) bool { return p.Index <= d.Last.Index && d.at(p.Index) == p }
 
 // at returns the position of an index up to the end of the log, or zero if that is before the base.
 func (d Disk) at(index uint64) Position {
@@ -185,15 +171,23 @@ func (d Disk) at(index uint64) Position {
 	return Position{}
 }
 
-func (n *Node) isSeedOf(r Reseed) bool { return r.Seed == n.id && n.state.Frozen == r.History.ID }
+// isSeedOf reports whether only this disk can begin the history, and still has what it had when it froze.
+func (n *Node) isSeedOf(r Reseed) bool {
+	isIntact := n.log.last == r.After && n.stored <= r.After.Index || r.After.IsAdopted() && n.stored == r.After.Index
+	isNeeded := r.Salvages || r.After.IsAdopted() && n.mended <= r.After.Index
+	return r.Seed == n.id && n.state.Frozen == r.History.ID && isIntact && isNeeded
+}
 
 // join makes the disk one of the current history. Its uncommitted entries stay, and give way as a deposed leader's do.
 func (n *Node) join(r Reseed) {
 	if n.state.Frozen == r.History.ID && !r.Lossless {
 		n.state.Lost = false // it has promised nothing in this history
 	}
-	n.state.Seeds = n.isSeedOf(r) && (r.Salvages || r.After.IsAdopted())
+	n.state.Seeds = n.isSeedOf(r)
 	n.enter(r.History)
+	if n.state.Seeds && r.After.IsAdopted() {
+		n.reset(Base{Position: r.After})
+	}
 	n.state.Frozen, n.state.Version = 0, max(n.state.Version, NamesNodes)
 	n.state.Salvages = n.state.Seeds && r.Salvages
 	n.outcome = Restart
@@ -204,11 +198,6 @@ func (n *Node) join(r Reseed) {
 func (n *Node) begin(r Reseed) {
 	first := r.Roster.Position()
 	if first.Index <= n.commit || n.role != Recovering || !n.state.Seeds && (r.Salvages || r.After.IsAdopted()) {
-		return
-	}
-	if r.After.IsAdopted() && n.stored == r.After.Index && n.log.base.Position != r.After {
-		n.reset(Base{Position: r.After})
-		n.outcome = Restart // an Update has no room for the entry too
 		return
 	}
 	if !n.log.Holds(r.After) || n.commit > r.After.Index {

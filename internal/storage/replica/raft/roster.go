@@ -128,14 +128,21 @@ func (n *Node) Voters() [Size]NodeID {
 	return voters
 }
 
+// pairedOut returns the seat that is out, if the last roster is a committed pair, and otherwise None.
+func (n *Node) pairedOut() int {
+	if last := n.lastRoster(); last.Index <= n.commit {
+		return last.Out()
+	}
+	return None
+}
+
 // partner returns the other voter if the last roster is a committed pair with this replica, and otherwise None.
 // A replica that is recovering has none, since its disk may be a copy from before the pair ended.
 func (n *Node) partner() int {
-	last := n.lastRoster()
-	if last.Out() == None || last.Index > n.commit || n.role == Recovering || n.Excluded() == n.self {
+	if n.pairedOut() == None || n.role == Recovering || n.Excluded() == n.self {
 		return None
 	}
-	return Third(n.self, last.Out())
+	return Third(n.self, n.pairedOut())
 }
 
 func (n *Node) vouches() int {
@@ -182,7 +189,7 @@ type learner struct {
 
 // candidate returns the last status of the node that would fill a seat, unless that has not been heard.
 func (n *Node) candidate(seat int) (_ Status, heard bool) {
-	if l := n.learners[seat]; l.node != 0 && l.node != n.peers[seat].node {
+	if l := n.learners[seat]; l.node != 0 && l.node != n.peers[seat].node && n.pairedOut() == seat {
 		return l.status, l.status.Node != 0
 	}
 	p := &n.peers[seat]
