@@ -1,6 +1,6 @@
 # A disk that an override gave up can halt its shard
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that tested [the fix for two branches](a-disk-that-was-given-up-returned-with-a-higher-era.md) independently. That fix brought it.
 
@@ -9,7 +9,8 @@ All three halted, where B used to set its disk aside. Nothing is lost, but the s
 
 **Cause.** Each side has a leap that the other rules out, and no disk shows which came later. So a replica yields only if it starts and its peer runs. Here both start, or both run.
 
-**Fix.** None. With what the disks record today, the halt is the safe answer: the same disks can come from a history in which B has the last writes. The wall time of each override would tell the two apart, but a wrong clock would then discard a disk.
+**Fix.** At first none. With what the disks record today, the halt is the safe answer: the same disks can come from a history in which B has the last writes. The wall time of each override would tell the two apart, but a wrong clock would then discard a disk.
 
-**Test.** `TestADiskThatWasGivenUpHaltsNoShardThatStarts` and `TestAReplicaThatWasGivenUpWhileCutOffHaltsNoShard` in `internal/storage/replica` are expected to fail. Both pass on the code from before that fix.
-If B has an override of its own, each side has given up the other, and `TestTwoBranchesThatStartAtOnceHalt` asks for the halt.
+Histories ended it. The map records which one is current, so no disk has to show which came later.
+
+**Test.** `TestADiskThatWasGivenUpIsSetAside`, cases "whole" and "running on", in `internal/storage/replica`.

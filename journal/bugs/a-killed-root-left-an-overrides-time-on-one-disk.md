@@ -12,3 +12,4 @@ Had the second then gone away before any query, [warnings](exports-name-no-gap-a
 **Fix.** The replica that takes an override sends its time to both peers at once. The call by which peers ask for the time now carries it both ways. If that call is lost too, the next scan still asks.
 
 **Test.** `TestAnOverridesTimeReachesASecondDiskWithoutItsRoot` in `internal/dev/e2e/replicas`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideOutlastsACrashOfItsRoot`.

@@ -19,3 +19,4 @@ A hash of the latest leap of the term would have been simpler, but the term also
 **Cost.** A replacement that is unanswered across an override gets 503. While a shard has a replica of the last release, the number stays a bare index, since that one would take the larger number for an edit in the future.
 
 **Test.** `TestACallFromBeforeAnOverrideIsRefusedAtItsOwnIndex`, `TestOnlyAWriteMayFollowAnOverrideWithNoEditSince` and `TestACallFromAnOverrideThatWasGivenUpIsRefused` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestACallThatNamesAnEditWhichWasGivenUpIsRefused`.

@@ -12,3 +12,4 @@ A's store, the only one with the last writes, moved to `overridden`. After an ov
 **Fix.** A store also gets the term of each earlier override among the leaps of that commit. Messages already carried those. The cost is an empty file for each. [One case is open](a-refilled-store-does-not-show-a-forgotten-override.md).
 
 **Test.** `TestARefilledStoreShowsAnEarlierOverride`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog`.

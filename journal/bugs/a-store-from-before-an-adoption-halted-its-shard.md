@@ -11,3 +11,4 @@
 **Fix.** [An adopted store goes on in a later era](an-adopted-store-entered-its-eras-again.md).
 
 **Test.** `TestAStoreFromBeforeAnAdoptionHaltsNoShard`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestACopyFromBeforeAStoreWentOnAloneCostsNoWrite`.

@@ -12,3 +12,4 @@
 A first attempt looked at the era of the entry that the store had reached. It missed a store that ends before the shard's override.
 
 **Test.** `TestAStoreOfAnotherBranchIsSetAsideThoughItsReplicaWasNeverGivenUp`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestADiskThatWasGivenUpIsSetAside`.

@@ -15,3 +15,4 @@ Two simpler rules failed. With the era alone, the store of another branch in the
 Two cases were left, and one of them was this fix's cost. [The term in which an era began](a-store-without-its-log-does-not-show-its-branch.md) has mended them since.
 
 **Test.** `TestAStoreIsNotSetAsideForAnOverrideThatItHasRejoined`. `TestAStoreOfAnotherBranchIsSetAsideThoughItHasTheSameEra` and `TestAShorterStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined` fail with the simpler rules.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog` and `TestADiskThatWasGivenUpIsSetAside`.

@@ -19,3 +19,4 @@
 The cost: a store of another branch without its log halts a shard that starts with it. There is one more empty file for each override, and no change of format. [One case is open](a-store-does-not-show-an-earlier-releases-override.md).
 
 **Test.** `TestAStoreIsNotSetAsideForACopyThatHasMissedItsReturn`, `TestALongerStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined`, `TestAStoreOfAnotherBranchHaltsAShardThatStarts` and `TestARefilledStoreShowsItsBranchAtOnce`. `TestAStoreThatEntersItsErasAgainStays` fails with the stricter rules.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog` and `TestAReseedOutlastsACrashAtAnyStep` and `TestADiskThatWasGivenUpIsSetAside`.

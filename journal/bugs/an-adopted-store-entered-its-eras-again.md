@@ -13,3 +13,4 @@ Later A was emptied and C went back to the copy. B set its sound disk aside, and
 Choosing the era when that call arrives would not do: a peer's override can make the replica adopt its store before then. The cost is one more exchange of messages in such an override.
 
 **Test.** `TestAnAdoptedStoreGoesOnInALaterEra` and `TestACopyFromBeforeAnAdoptionSetsNoSoundDiskAside`. `TestAStoreThatEntersItsErasAgainStays` now removes the store's files of its eras, to reach its case.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog` and `TestACopyFromBeforeAStoreWentOnAloneCostsNoWrite`.

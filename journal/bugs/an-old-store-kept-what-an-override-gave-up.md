@@ -11,3 +11,4 @@
 **Fix.** [The check](../discarding-nothing-on-a-guess.md) also takes the era of the entry that the store claims to have applied, and the store's mark of its era is written before any such entry is applied. If that mark cannot be written until a restart, a good store is set aside and refilled.
 
 **Test.** `TestAStoreFromBeforeAnOverrideIsSetAsideBesideALogThatNamesNoEra` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestADiskThatWasGivenUpIsSetAside`.

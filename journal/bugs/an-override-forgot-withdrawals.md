@@ -1,6 +1,6 @@
 # An override forgot withdrawals, so a withdrawn deletion erased later writes
 
-**Class:** loss. **State:** open. It is fixed for attempts that name an epoch, as those of the commands and the Go client do.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that tested the store independently.
 
@@ -15,4 +15,6 @@ A clock that is behind that of an earlier override's leader leaves the gap as it
 It costs a client one round trip after each restart of such a shard's leader. Once upgraded, such a shard refuses query servers of the last release, which the manual has restarted first.
 A name without an epoch says nothing of its age, so only refusing all such attempts for ever would cover it. That would stop every program of the last release that names its own.
 
-**Test.** `TestAWithdrawalOutlastsAnOverride` in `internal/storage/replica`. `TestAWithdrawalWithoutAnEpochOutlastsAnOverride` is expected to fail.
+That price was paid later: after an override, a shard refuses every attempt that is named without an epoch. The first epoch that it takes now follows from the time in its history, and no longer from a start.
+
+**Test.** `TestAWithdrawalOutlastsAnOverride` in `internal/storage/replica`.

@@ -11,3 +11,4 @@
 **Fix.** The server first calls the roll. A replica runs if it answers the server or either peer, and the override names those, so that none is given up. That adds up to 3 s beside a silent node.
 
 **Test.** `TestAnOverrideGivesUpNoReplicaThatAnswersTheServer` in `internal/dev/e2e/replicas`, and `TestAnOverrideGivesUpNoPeerThatOthersHear` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideGivesUpNoReplicaThatRuns`.

@@ -11,3 +11,4 @@
 **Fix.** `wire.IsRunning` decides for the server and the replicas alike. A node also runs if either end of a link refuses the other's certificate, or if it is too busy for another link. A certificate that lacks the cluster's name does not count: another program may have got the address, and must not block an override.
 
 **Test.** `TestARefusedCertificateShowsThatANodeRuns` in `internal/link/transport`, `TestAShardIsLeftAloneBesideAnExpiredCertificate` in `internal/httpapi/admin`, and `TestAnOverrideGivesUpNoPeerThatRefusesALink` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnOverrideGivesUpNoReplicaThatRuns`.

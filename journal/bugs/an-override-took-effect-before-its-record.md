@@ -11,3 +11,4 @@
 **Fix.** The replica writes it in the step that takes the override, before that step is saved or sent. Writing it before the step would also record overrides that are then not taken.
 
 **Test.** `TestAnOverrideIsRecordedBeforeItHasAnyEffect` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAReseedOutlastsACrashAtAnyStep`.

@@ -45,3 +45,4 @@ The sound simulations require that some events happen. `TestRequestsThatGoWrongA
 
 **Afterwards** two more survived a run of CI, each just after a change nearby. Once replicas shared their lineage, a peer could supply the one that a mutant had not begun. And a refilled store that had no reserve passed its test in the shard's simulation, probably since a checkpoint had made one first.
 Both now have tests that look at the step itself: `TestAnOverrideIsRecordedBeforeItHasAnyEffect` and `TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAReseedOutlastsACrashAtAnyStep`.

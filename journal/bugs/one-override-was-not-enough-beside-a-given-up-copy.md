@@ -18,3 +18,4 @@ On real processes one override was then enough in 13 of 13 runs, 11 of them with
 **Test.** `TestOneOverrideGoesOnBesideAGivenUpCopyThatTheShardHasForgotten`, `TestOneOverrideKeepsNoWriteOfAGivenUpCopyThatTheShardHasForgotten` and `TestAGivenUpCopyThatTheShardHasForgottenIsNoSource` in `internal/storage/replica`.
 
 With this fix, A would override beside a C that ignored it, so `TestAnOverrideFollowsOneThatOnlyABlankDiskRemembers` no longer caught its mutant. It now also sends the overrides in the other order.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestOneOverrideGoesOnFromTheCurrentHistory` and `TestAnOverrideFollowsOneOfBlankDisks`.

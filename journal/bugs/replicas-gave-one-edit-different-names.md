@@ -13,3 +13,4 @@
 **Cost.** Without the leap, two overrides that begin the same era are told apart only by the index of their last edit.
 
 **Test.** `TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten` in `internal/storage/replica`.
+Histories have since replaced this mechanism and its tests. The promise is now checked by `TestAnEditKeepsItsNameUntilTheNextOverride`.

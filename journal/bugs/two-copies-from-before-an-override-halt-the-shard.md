@@ -1,6 +1,6 @@
 # Two copies from before an override halt a shard beside its good disk
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that reviewed [the halt for a disk that is alone in its era](a-disk-that-forgot-its-fork-won-at-a-start.md) independently. That fix brought it.
 
@@ -9,6 +9,8 @@ The operator must [empty the two that agree](../../docs/runbooks.md#sluicereplic
 
 **Cause.** B has forgotten the copies' last leap. So it looks like a disk that returns from another branch, after the shard has gone back to copies and saved writes on them.
 
-**Fix.** None. With what the disks record today, the halt is the safe answer: going on from B would lose those writes in the other case. Remembering more leaps only moves the limit.
+**Fix.** At first none. With what the disks record today, the halt is the safe answer: going on from B would lose those writes in the other case. Remembering more leaps only moves the limit.
 
-**Test.** `TestTwoCopiesFromBeforeAnOverrideHaltNoShard` in `internal/storage/replica` is expected to fail. It passes on the code from before that fix.
+Histories ended it. The map says that B's is current, so the copies join it or are set aside. If the map has gone back with the copies, [the other case](a-returning-disks-map-undoes-a-restore.md) is left.
+
+**Test.** `TestOneOverrideGoesOnFromTheCurrentHistory`, case "beside two copies", in `internal/storage/replica`.

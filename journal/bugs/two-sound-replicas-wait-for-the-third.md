@@ -8,6 +8,8 @@
 
 **Cause.** Any one disk may be an old copy. In the first two, B may only be cut off, and would still vouch for the fence; if A and C wrote without it, A could lose its disk and recover from B alone. In the third, A may have saved a write with C alone, and forgotten it.
 
-**Fix.** None keeps the promise about old disks: the replicas cannot tell these states from ones in which going on loses a write. [Lifting a fence](../lifting-a-fence.md) has the argument. A lease on vouching would let a clock decide an answer. A record in `/run` could prove a disk current after a crash without a reboot, and so end the third case for a killed process. It was not tried: it puts state outside the data folder, and cannot tell a disk from a copy of it that has run elsewhere meanwhile.
+**Fix.** At first none kept the promise about old disks: the replicas cannot tell these states from ones in which going on loses a write. [Lifting a fence](../lifting-a-fence.md) has the argument. A lease on vouching would let a clock decide an answer. A record in `/run` could prove a disk current after a crash without a reboot, and so end the third case for a killed process. It was not tried: it puts state outside the data folder, and cannot tell a disk from a copy of it that has run elsewhere meanwhile.
 
-**Test.** `TestAFencedReplicaThatReturnsStandsInForOneThatDies`, `TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp` and `TestAReplicaRestartsOnItsOwnDiskBesideADeadOne` in `internal/storage/replica`, expected to fail.
+The map ended the first two cases. A holds all that the pair has saved, so it reseeds the shard with C, and B can no longer recover in the history that has ended. The third case stays.
+
+**Test.** `TestAFencedReplicaThatReturnsStandsInForOneThatDies`, `TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp` and `TestAReplicaThatStandsInLosesNothing` in `internal/storage/replica`. `TestAReplicaRestartsOnItsOwnDiskBesideADeadOne` is expected to fail.

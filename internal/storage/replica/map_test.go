@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -92,4 +95,50 @@ func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// returnAfter has an override, which all disks and roots then forget. goOn starts the shard again from copies.
+// When the forgotten disk returns, each side may hold the last saved write, and the shard's must stay.
+func returnAfter(t *testing.T, goOn func(*story)) {
+	for seed, restarted := range [][]int{nil, {A, C}} {
+		inStory(t, options{seed: uint64(seed)}, func(s *story) {
+			s.goOnWithout(C)
+			s.writeInVain(A, B)
+			forgotten := s.backup(B)
+			s.crash(A, B)
+			s.restartRoots()
+			goOn(s)
+			s.write("new", 3, A, C)
+			s.restore(B, forgotten)
+			s.crash(restarted...)
+			s.start(A, B, C)
+			time.Sleep(time.Minute)
+			for i := range raft.Size {
+				if shown := s.read(i, 0); shown != nil && !maps.Equal(shown.values, s.want) {
+					s.t.Fatalf("%s %s", letter(i), showsTheForgotten)
+				} else if s.has(i, datadir.OverriddenDir) {
+					s.t.Fatalf("%s has set its disk aside", letter(i))
+				}
+			}
+		})
+	}
+}
+
+const showsTheForgotten = "shows the forgotten writes in place of the shard's"
+
+func TestADiskThatReturnsWithAnOverrideCostsALaterOneNoWrite(t *testing.T) {
+	returnAfter(t, func(s *story) {
+		s.wipe(A, B)
+		s.startAndOverride(A, C)
+	})
+}
+
+func TestADiskThatReturnsWithAnOverrideCostsARestoredShardNoWrite(t *testing.T) {
+	knownbug.Expect(t, showsTheForgotten, func(t *testing.T) {
+		returnAfter(t, func(s *story) {
+			s.restore(A, s.first[A])
+			s.restore(B, s.first[B])
+			s.start(A, B, C)
+		})
+	})
 }

@@ -271,6 +271,35 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 	})
 }
 
+func TestACopyFromBeforeAStoreWentOnAloneCostsNoWrite(t *testing.T) {
+	forEach(t, map[string]func(*story){
+		"whole":               func(*story) {},
+		"without its log":     func(s *story) { s.replaceFolder(C, datadir.LogDir, nil) },
+		"beside a blank disk": func(s *story) { s.wipe(A); s.startAndOverride(A, B, C) },
+	}, func(s *story, then func(*story)) {
+		s.write("last", 9, A, B, C)
+		old := s.backup(C)
+		s.keepOnlyTheStoreOfA(nil, nil)
+		s.crash(A, B, C)
+		s.restore(C, old)
+		then(s)
+		s.finish(C)
+	})
+}
+
+// The first override gives up C, and B is gone before it has ended.
+func TestAnOverrideFollowsOneOfBlankDisks(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.wipe(A, B, C)
+		clear(s.want)
+		s.start(A, B)
+		s.overrideOnceBlocked(A)
+		s.crash(A, B)
+		s.startAndOverride(A, C)
+		s.finish(raft.None)
+	})
+}
+
 func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		s.writeInVain(A, B, C)

@@ -42,7 +42,10 @@ func TestAReplicaThatStandsInLosesNothing(t *testing.T) {
 
 // The power of each replica that takes part fails at each of its syncs in turn.
 func TestAReseedOutlastsACrashAtAnyStep(t *testing.T) {
-	type reseed struct{ prepare, begin, recover func(*story) }
+	type reseed struct {
+		limits                  limits
+		prepare, begin, recover func(*story)
+	}
 	for name, r := range map[string]reseed{
 		"a replica stands in": {
 			prepare: func(s *story) { s.breakThePair(); s.start(C) },
@@ -50,16 +53,22 @@ func TestAReseedOutlastsACrashAtAnyStep(t *testing.T) {
 			recover: func(s *story) { s.start(A, B, C) },
 		},
 		"an override": {
-			prepare: func(s *story) { s.crash(A, B); s.wipe(C); s.start(A, C); time.Sleep(noticeTime) },
+			limits: tinyLimits, // so that C copies the store
+			prepare: func(s *story) {
+				s.write("more", 12, A, B, C)
+				s.crash(A, B)
+				s.wipe(C)
+				s.start(A, C)
+				time.Sleep(noticeTime)
+			},
 			begin:   func(s *story) { s.override() },
 			recover: func(s *story) { s.start(A, C); time.Sleep(time.Minute); s.override(); s.awaitReady(A, C) },
 		},
 		"an override from a store alone": {
 			prepare: func(s *story) {
-				s.crash(A, B)
-				s.wipe(C)
+				s.crash(A)
+				s.wipe(B, C)
 				s.replaceFolder(A, datadir.LogDir, nil)
-				s.wipe(B)
 				s.start(A, C)
 				time.Sleep(noticeTime)
 			},
@@ -71,7 +80,7 @@ func TestAReseedOutlastsACrashAtAnyStep(t *testing.T) {
 			t.Run(name+", "+letter(victim), func(t *testing.T) {
 				t.Parallel()
 				for sync, hasCrashed := int32(1), true; hasCrashed && !t.Failed(); sync++ {
-					inStory(t, options{seed: uint64(sync)}, func(s *story) {
+					inStory(t, options{seed: uint64(sync), limits: r.limits}, func(s *story) {
 						r.prepare(s)
 						s.machines[victim].faults.doomed.Store(sync)
 						r.begin(s)
