@@ -16,4 +16,4 @@ The cost: an old copy beside a disk that was given up now halts a shard that sta
 Beside a blank disk, or one known to be old or damaged, the later era still wins: that is two bad disks.
 
 **Test.** `TestADiskThatHasForgottenTheForkHaltsAShardThatStarts`, `TestADiskThatHasForgottenTheForkWaitsUntilItsPeersMeet`, `TestOneOldCopyHaltsNoShardThatHasForgottenIt` and `TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten` in `internal/storage/replica`, and `TestAReplicaDoesNotRecoverFromPeersThatDoubtItsEra` in its package `raft`.
-Histories have since replaced this mechanism and its tests. The promise is now checked by `TestADiskThatReturnsWithAnOverrideCostsARestoredShardNoWrite` and `TestOneOverrideGoesOnFromTheCurrentHistory`.
+Histories have since replaced this mechanism and its tests. The promise is [broken again](a-returning-disks-map-undoes-a-restore.md); see `TestADiskThatReturnsWithAnOverrideCostsARestoredShardNoWrite` and `TestOneOverrideGoesOnFromTheCurrentHistory`.
