@@ -403,7 +403,7 @@ func (n *Node) follow(leader int) {
 }
 
 func (n *Node) commitTo(index uint64) {
-	if index <= n.commit {
+	if index <= n.commit || n.state.Frozen != 0 { // a reseed keeps a disk by the commit that it has shown
 		return
 	}
 	// After a crash, a pair would otherwise wait for the replica that is out.

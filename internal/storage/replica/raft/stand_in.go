@@ -50,10 +50,10 @@ func (n *Node) BeginStandIn(id HistoryID) (_ Reseed, ok bool) {
 }
 
 // IsCopied reports whether the learner of a seat has the frozen seed's log, so that the history begins on two disks.
-// It never is once the seed has heard that the learner is a voter.
+// One that may be a voter must have no more than that.
 func (n *Node) IsCopied(seat int) bool {
 	s, heard := n.candidate(seat)
-	return heard && s.Node == n.standIn && n.Excluded() == seat && !s.Last.Less(n.log.last)
+	return heard && s.Node == n.standIn && (s.Last == n.log.last || n.log.last.Less(s.Last) && !n.NeedsFrozenLearner())
 }
 
 // NeedsFrozenLearner reports whether the learner may be a voter, for all that the seed knows.

@@ -1,0 +1,142 @@
+package placer
+
+import (
+	"errors"
+	"io"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// A faultyFS writes only the first part of the data, as a crash may, or lets no file grow.
+type faultyFS struct {
+	vfs.FS
+	tearsAt int
+	isFull  bool
+}
+
+type faultyFile struct {
+	vfs.File
+	fs *faultyFS
+}
+
+func (fs *faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, opts...)
+	return faultyFile{file, fs}, err
+}
+
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	info, err := f.Stat()
+	switch {
+	case err != nil:
+		return 0, err
+	case f.fs.tearsAt > 0:
+		data, err = data[:f.fs.tearsAt], io.ErrShortWrite
+	case f.fs.isFull && int64(len(data)) > info.Size():
+		data, err = data[:info.Size()], syscall.ENOSPC
+	}
+	n, writeErr := f.File.WriteAt(data, offset)
+	return n, errors.Join(err, writeErr)
+}
+
+func newFiles(fs vfs.FS, cluster string) *files {
+	return &files{fs: fs, dir: Dir, last: saved{Cluster: cluster}}
+}
+
+// numbered returns a state with about so many bytes of data.
+func numbered(number uint64, bytes int) register.State {
+	return register.State{Promised: register.Ballot{Number: number}, Accepted: register.Value{Data: []byte(strconv.Quote(strings.Repeat("x", bytes)))}}
+}
+
+func save(t *testing.T, f *files, numbers ...uint64) {
+	t.Helper()
+	for _, number := range numbers {
+		if err := f.save(numbered(number, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// reopen requires that a start finds the state with a number, or for 0 none.
+func reopen(t *testing.T, fs vfs.FS, want uint64) *files {
+	t.Helper()
+	f := newFiles(fs, "ours")
+	if state, found, err := f.load(); err != nil || found != (want > 0) || state.Promised.Number != want {
+		t.Fatalf("found %t, state %d and not %d: %v", found, state.Promised.Number, want, err)
+	}
+	return f
+}
+
+func TestASavedStateOutlastsAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	for number := range uint64(4) {
+		save(t, reopen(t, fs, number), number+1)
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+func TestATornWriteLeavesTheStateBefore(t *testing.T) {
+	for _, length := range []int{1, lengthBytes, 60, 150} {
+		fs := &faultyFS{FS: vfs.NewMem()}
+		f := reopen(t, fs, 0)
+		save(t, f, 1, 2)
+		fs.tearsAt = length
+		for range 2 { // the second attempt must not take the other file
+			if f.save(numbered(3, 300)) == nil {
+				t.Fatal("the write has passed")
+			}
+		}
+		fs.tearsAt = 0
+		save(t, reopen(t, fs, 2), 4)
+		reopen(t, fs, 4)
+	}
+}
+
+// The register takes the first for an old disk, and the second for an empty one.
+func TestDamageLeavesAnEarlierStateOrNone(t *testing.T) {
+	fs := vfs.NewMem()
+	f := reopen(t, fs, 0)
+	save(t, f, 1, 2)
+	for age, want := range []uint64{1, 0} {
+		file, err := fs.OpenReadWrite(f.path(f.last.Sequence-uint64(age)), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = file.WriteAt([]byte("y"), 200)
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		reopen(t, fs, want)
+	}
+}
+
+func TestAFullDiskStopsOnlyAMapThatOutgrowsItsFiles(t *testing.T) {
+	fs := &faultyFS{FS: vfs.NewMem()}
+	f := reopen(t, fs, 0)
+	save(t, f, 1)
+	fs.isFull = true
+	save(t, f, 2, 3)
+	large := numbered(4, 2*minFileBytes)
+	if f.save(large) == nil {
+		t.Fatal("the file has grown")
+	}
+	f, fs.isFull = reopen(t, fs, 3), false
+	if err := f.save(large); err != nil {
+		t.Fatal(err)
+	}
+	save(t, reopen(t, fs, 4), 5, 6)
+	reopen(t, fs, 6)
+}
+
+func TestTheMapOfAnotherClusterIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	save(t, newFiles(fs, "theirs"), 1)
+	if _, _, err := newFiles(fs, "ours").load(); err == nil || !strings.Contains(err.Error(), "theirs") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,98 @@
+package register
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+func TestWhichPromisesAreAQuorum(t *testing.T) {
+	// A letter for each member: sure, restarted on a disk, on an empty one or without any, or absent.
+	memories := map[rune]Memory{'d': Kept, 'e': Lost, 'v': Volatile}
+	for members, want := range map[string]bool{
+		"ss": true, "s-": false, "dd": true, "de": true, "ee": false,
+		"ss-": true, "sd-": false, "se-": false, "ddd": true, "dde": true, "dee": false,
+		"ssd-": true, "ssv-": true, "sse-": true, "sdv-": false, "ddd-": true, "ddv-": false, "dddv": true, "ss--": false,
+		"dddd--": true, "ddde--": true, "ddee--": false, "sss---": false,
+	} {
+		v, promises := Value{Incarnations: map[string]uint64{}}, map[string]Promise{}
+		for i, state := range members {
+			v.Members, v.Incarnations[names[i]] = append(v.Members, names[i]), 1
+			if memory, hasRestarted := memories[state]; hasRestarted {
+				promises[names[i]] = Promise{Incarnation: 2, Memory: memory}
+			} else if state == 's' {
+				promises[names[i]] = Promise{Incarnation: 1}
+			}
+		}
+		if isReadable(v, promises, false) != want {
+			t.Errorf("%s is a quorum: %t", members, !want)
+		}
+	}
+}
+
+// direct reaches the members that it holds.
+type direct map[string]*Member
+
+func (d direct) Prepare(_ context.Context, name string, ballot, have Ballot) (Promise, error) {
+	if d[name] == nil {
+		return Promise{}, errLost
+	}
+	return d[name].Prepare(ballot, have)
+}
+
+func (d direct) Accept(_ context.Context, name string, v Value) error {
+	if d[name] == nil {
+		return errLost
+	}
+	return d[name].Accept(v)
+}
+
+// run makes one round by a new proposer beside the member a.
+func (d direct) run(founders []string, c Change) (Value, error) {
+	defer synctest.Wait()
+	p := Proposer{Network: d, Founders: founders, Random: func() uint64 { return 1 }}
+	v, _ := d["a"].Accepted()
+	p.Hint(v)
+	return p.Run(context.Background(), c)
+}
+
+func TestAForcedRoundGoesOnWithTheDisksThatAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founders := []string{"a", "b", "c", volatile}
+		members := direct{volatile: NewMember(volatile, 1, State{}, nil)}
+		for _, name := range names[:3] {
+			members[name] = NewMember(name, 1, State{}, func(State) error { return nil })
+		}
+		if _, err := members.run(founders, Change{Data: func([]byte) ([]byte, error) { return []byte("kept"), nil }}); err != nil {
+			t.Fatal(err)
+		}
+		members["b"], members["c"] = nil, nil
+		if _, err := members.run(founders, Change{}); err == nil || !strings.Contains(err.Error(), "waits for b or c") {
+			t.Errorf("without two of four: %v", err)
+		}
+		if v, err := members.run(founders, Change{Force: true}); err != nil || string(v.Data) != "kept" || !slices.Equal(v.Everyone(), []string{"a"}) {
+			t.Errorf("the forced round has written %+v: %v", v, err)
+		}
+	})
+}
+
+func TestAMoveNeedsBothGroupsAndEndsBeforeTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := direct{}
+		for _, name := range names[:5] {
+			members[name] = NewMember(name, 1, State{}, func(State) error { return nil })
+		}
+		former, next := names[:2], names[2:4]
+		for _, c := range []Change{{From: former, Members: next}, {From: next, Members: names[3:5]}} {
+			if v, err := members.run(former, c); err != nil || !slices.Equal(v.Members, next) || !slices.Equal(v.Former, former) {
+				t.Fatalf("the move to %v has written %+v: %v", c.Members, v, err)
+			}
+		}
+		members["d"] = nil
+		if _, err := members.run(former, Change{}); err == nil {
+			t.Error("a round has passed without one of the new pair")
+		}
+	})
+}

@@ -1,0 +1,316 @@
+package register
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 500, "how many seeded schedules the simulation runs")
+	firstSeed = flag.Uint64("seed", 0, "the seed of the first schedule")
+)
+
+// The nodes. The last has no disk.
+var names = []string{"a", "b", "c", "d", "e", "f", "g", volatile}
+
+const volatile = "v"
+
+// TestSimulation has rivals append to a list, and move it between members, while messages are lost, late and repeated,
+// nodes restart, and one disk at a time is old or empty. Each list that a round returns ends in that round's own
+// element. So the register is linearizable if of any two such lists one begins with the other.
+func TestSimulation(t *testing.T) {
+	var taken atomic.Uint64
+	var seen counts
+	var failed atomic.Bool
+	t.Run("schedules", func(t *testing.T) {
+		for range runtime.GOMAXPROCS(0) {
+			t.Run("", func(t *testing.T) {
+				t.Parallel()
+				for n := taken.Add(1); n <= *schedules && !failed.Load(); n = taken.Add(1) {
+					var failure error
+					synctest.Test(t, func(*testing.T) { failure = newSimulation(*firstSeed+n-1, &seen).run() })
+					if failure != nil {
+						failed.Store(true)
+						t.Errorf("seed %d: broken promise: %v", *firstSeed+n-1, failure)
+					}
+				}
+			})
+		}
+	})
+	t.Logf("%d rounds passed and %d failed, with %d moves, %d restarts and %d bad disks; %d schedules ended with too many empty disks",
+		seen.passed.Load(), seen.failed.Load(), seen.moves.Load(), seen.restarts.Load(), seen.badDisks.Load(), seen.stuck.Load())
+	if *schedules >= 100 && !failed.Load() && min(seen.passed.Load(), seen.moves.Load(), seen.badDisks.Load()) < int64(*schedules)/4 {
+		t.Error("the schedules get nowhere")
+	}
+}
+
+type counts struct{ passed, failed, moves, restarts, badDisks, stuck atomic.Int64 }
+
+type simulation struct {
+	seed     uint64
+	seen     *counts
+	founders []string
+	// Of 100 messages, lossy are lost or repeated, and slow are late. Of 100 rounds, moving change the members.
+	lossy, slow, moving int
+
+	mu           sync.Mutex
+	nodes        map[string]*node
+	incarnations uint64
+	// bad is the node whose disk is old or empty. It may be a retired one, which then stays bad.
+	bad string
+	// list is the longest that a round has returned, and members are those of its value.
+	list    []byte
+	members []string
+	failure error
+}
+
+type node struct {
+	member *Member
+	// saved holds every state that its disk has had, the current one last.
+	saved []State
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// someMembers returns two, three, four or six nodes. One of four may have no disk.
+func someMembers(random *rand.Rand) []string {
+	members := slices.Clone(names[:pick(random, 4, len(names)-1)])
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	if members = members[:min(len(members), pick(random, 2, 3, 3, 4, 4, 6))]; len(members) == 4 && random.IntN(4) > 0 {
+		members[3] = volatile
+	}
+	return members
+}
+
+// stream returns random numbers for one goroutine, so that a seed gives the same schedule however they are run.
+func (s *simulation) stream(number uint64) *rand.Rand { return rand.New(rand.NewPCG(s.seed, number)) }
+
+func newSimulation(seed uint64, seen *counts) *simulation {
+	s := &simulation{seed: seed, seen: seen, nodes: map[string]*node{}}
+	random := s.stream(0)
+	s.founders, s.lossy, s.slow, s.moving = someMembers(random), pick(random, 0, 5, 20), pick(random, 10, 25, 50), pick(random, 0, 10, 50)
+	s.members = s.founders
+	othersAreLost := random.IntN(2) == 0
+	for _, name := range names {
+		s.nodes[name] = &node{saved: []State{{Lost: othersAreLost && !slices.Contains(s.founders, name)}}}
+		s.start(name)
+	}
+	return s
+}
+
+// start replaces a node's process. The caller holds the lock.
+func (s *simulation) start(name string) {
+	s.incarnations++
+	n, incarnation := s.nodes[name], s.incarnations
+	if name == volatile {
+		n.member = NewMember(name, incarnation, State{}, nil)
+		return
+	}
+	n.member = NewMember(name, incarnation, n.saved[len(n.saved)-1], func(state State) error {
+		time.Sleep(time.Millisecond)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if n.member.incarnation != incarnation {
+			return errLost
+		}
+		if n.saved = append(n.saved, state); s.bad == name && state.Accepted.Incarnations[name] == incarnation {
+			s.bad = ""
+		}
+		return nil
+	})
+}
+
+func (s *simulation) run() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 6*time.Second)
+	defer cancel()
+	for rival := range 2 + s.seed%3 {
+		go s.propose(ctx, s.stream(2+rival))
+	}
+	s.disturb(ctx, s.stream(1))
+	s.drain()
+	if s.failure != nil {
+		return s.failure
+	}
+	err := s.finish(s.stream(9))
+	s.drain()
+	return errors.Join(err, s.failure)
+}
+
+// drain waits until every call has ended.
+func (s *simulation) drain() {
+	time.Sleep(time.Minute)
+	synctest.Wait()
+}
+
+// disturb restarts nodes, some of them on bad disks.
+func (s *simulation) disturb(ctx context.Context, random *rand.Rand) {
+	for gap := pick[time.Duration](random, 30, 100, 300) * time.Millisecond; ctx.Err() == nil; {
+		time.Sleep(time.Duration(random.Int64N(int64(2 * gap))))
+		s.mu.Lock()
+		name := pick(random, pick(random, names...), pick(random, s.members...), pick(random, s.members...))
+		if n := s.nodes[name]; name != volatile && (s.bad == name || s.bad == "" && slices.Contains(s.members, name)) && random.IntN(3) > 0 {
+			recent := n.saved[max(0, len(n.saved)-2-random.IntN(4))]
+			s.bad, n.saved = name, append(n.saved, pick(random, State{Lost: true}, recent, recent, pick(random, n.saved...)))
+			s.seen.badDisks.Add(1)
+		}
+		s.start(name)
+		if random.IntN(3) == 0 {
+			s.start(volatile)
+		}
+		s.seen.restarts.Add(1)
+		s.mu.Unlock()
+	}
+}
+
+func (s *simulation) newProposer(random *rand.Rand) *Proposer {
+	return &Proposer{Network: &network{s, random.Uint64(), map[string]*rand.Rand{}}, Founders: s.founders, Random: random.Uint64}
+}
+
+// propose is one rival. Now and then it restarts, and knows only what one node has accepted, which may be a retired one.
+func (s *simulation) propose(ctx context.Context, random *rand.Rand) {
+	p, pause := s.newProposer(random), pick[time.Duration](random, 30, 200, 600)*time.Millisecond
+	for ctx.Err() == nil {
+		if random.IntN(10) == 0 {
+			p = s.newProposer(random)
+		}
+		if random.IntN(2) == 0 {
+			v, _ := s.member(pick(random, names...)).Accepted()
+			p.Hint(v)
+		}
+		var c Change
+		if random.IntN(100) < s.moving {
+			c.From, c.Members = (&round{Proposer: p}).latest().Members, someMembers(random)
+		}
+		if err := s.add(ctx, p, c, random); !errors.Is(err, ErrOvertaken) || random.IntN(2) == 0 {
+			time.Sleep(time.Duration(random.Int64N(int64(pause))))
+		}
+	}
+}
+
+// add runs a round that appends a new element.
+func (s *simulation) add(ctx context.Context, p *Proposer, c Change, random *rand.Rand) error {
+	element := random.Uint32()
+	c.Data = func(list []byte) ([]byte, error) { return fmt.Appendf(slices.Clip(list), "%08x ", element), nil }
+	v, err := p.Run(ctx, c)
+	if err != nil {
+		s.seen.failed.Add(1)
+		return err
+	}
+	s.seen.passed.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case bytes.HasPrefix(v.Data, s.list):
+		if !slices.Equal(s.members, v.Members) {
+			s.seen.moves.Add(1)
+		}
+		s.list, s.members = v.Data, v.Members
+	case !bytes.HasPrefix(s.list, v.Data) && s.failure == nil:
+		s.failure = fmt.Errorf("two rounds have returned lists that differ:\n%s\n%s", s.list, v.Data)
+	}
+	return nil
+}
+
+// finish requires that a newcomer's rounds pass once the faults have ended, and complete any move.
+func (s *simulation) finish(random *rand.Rand) (err error) {
+	s.lossy, s.slow = 0, 0
+	p := s.newProposer(random)
+	for range len(names) + 2 { // each node may show it a higher ballot
+		if err = s.add(context.Background(), p, Change{Consult: names}, random); err == nil && p.cached.Former == nil {
+			return nil
+		}
+	}
+	// Nodes that join have empty disks until they accept. If too many restart before that, an operator must step in.
+	isLost := func(name string) bool { return s.member(name).state.Load().Lost }
+	if empty := slices.DeleteFunc(p.cached.Everyone(), func(name string) bool { return !isLost(name) }); len(empty) > 1 {
+		s.seen.stuck.Add(1)
+		return nil
+	}
+	return fmt.Errorf("no round completes on %v and %v: %w", p.cached.Members, p.cached.Former, err)
+}
+
+func (s *simulation) member(name string) *Member {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nodes[name].member
+}
+
+var errLost = errors.New("no answer")
+
+// A network is one proposer's.
+type network struct {
+	*simulation
+	id    uint64
+	links map[string]*rand.Rand
+}
+
+// A fate is what becomes of a call.
+type fate struct {
+	there, back, again              time.Duration
+	isLost, isReplyLost, isRepeated bool
+}
+
+func (n *network) draw(name string) fate {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.links[name] == nil {
+		n.links[name] = n.stream(n.id + uint64(name[0]))
+	}
+	random := n.links[name]
+	delay := func() time.Duration {
+		if random.IntN(200) < n.slow {
+			return time.Duration(random.Int64N(int64(pick[time.Duration](random, 60, 300, 1500) * time.Millisecond)))
+		}
+		return time.Duration(random.Int64N(int64(3 * time.Millisecond)))
+	}
+	fails := func() bool { return random.IntN(200) < n.lossy }
+	return fate{delay(), delay(), 10 * delay(), fails(), fails(), fails()}
+}
+
+// call delivers a request to whichever process runs when it arrives, even if its caller has given up by then.
+func call[Reply any](ctx context.Context, n *network, name string, handle func(*Member) (Reply, error)) (Reply, error) {
+	type result struct {
+		reply Reply
+		err   error
+	}
+	f, results := n.draw(name), make(chan result, 1)
+	go func() {
+		r := result{err: errLost}
+		if time.Sleep(f.there); !f.isLost {
+			r.reply, r.err = handle(n.member(name))
+		}
+		if time.Sleep(f.back); f.isReplyLost {
+			r = result{err: errLost}
+		}
+		if results <- r; f.isRepeated {
+			time.Sleep(f.again)
+			_, _ = handle(n.member(name)) // nobody waits for this one
+		}
+	}()
+	select {
+	case r := <-results:
+		return r.reply, r.err
+	case <-ctx.Done():
+		return *new(Reply), ctx.Err()
+	}
+}
+
+func (n *network) Prepare(ctx context.Context, name string, ballot, have Ballot) (Promise, error) {
+	return call(ctx, n, name, func(m *Member) (Promise, error) { return m.Prepare(ballot, have) })
+}
+
+func (n *network) Accept(ctx context.Context, name string, v Value) error {
+	_, err := call(ctx, n, name, func(m *Member) (struct{}, error) { return struct{}{}, m.Accept(v) })
+	return err
+}
