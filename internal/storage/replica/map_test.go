@@ -83,12 +83,11 @@ func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
 				reseed(s)
 				s.replaceMaps(copies(s))
 				s.start(A, B, C)
-				before := s.count("map.prepare")
 				if time.Sleep(time.Minute); s.read(B, 0) != nil {
 					s.t.Error("the disk from before answers")
 				}
-				if calls := s.count("map.prepare") - before; calls > 5000 {
-					s.t.Errorf("the wait has cost the map %d calls in a minute", calls)
+				if reply, _ := s.roots[0].Do(s.t.Context(), placer.Request{}); reply.Row.Revision > 20 { // a lost map gives 0
+					s.t.Errorf("the replicas that wait have changed the map %d times", reply.Row.Revision)
 				}
 				s.override()
 				s.finish(B)

@@ -236,7 +236,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			" && !n.mapIsOlder:", ":"},
 		"two old overrides of one era mix": {"TestADiskThatAnEarlierReleaseGaveUpIsSetAside", "raft/version4.go",
 			"version < NamesNodes && id.isBranchOf(other)", "id.isBranchOf(other)"},
-		"an override prefers no history": {"TestOneOverrideGoesOnFromTheCurrentHistory", "raft/reseed.go",
+		"an override prefers no history": {"TestAMapFromBeforeAReseedCostsNoWrite", "raft/reseed.go",
 			"!d.History.ID.isBranchOf(parent)", "false"},
 		"a refused certificate counts as gone": {"TestAnOverrideGivesUpNoReplicaThatRuns", "../../link/wire/admin.go",
 			" fault.CertificateRefused,", ""},
