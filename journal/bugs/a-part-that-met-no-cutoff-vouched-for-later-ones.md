@@ -8,7 +8,6 @@
 
 **Cause.** [Parts without a record were refused](verify-joined-a-part-without-a-cutoff.md) only beside one that had met a cutoff.
 
-**Fix.** Such a part is also refused if it finished on a later day, in UTC, than the last one with a record began. That refuses some sound jobs during an upgrade; export the part again. To refuse it at any hour would fail every job with steps and mixed releases.
-This covers the cutoff's move at midnight. It does not cover [a change of the retention, as in the case above, within one day](parts-of-the-last-release-join-across-cutoffs.md).
+**Fix.** At first such a part was refused if it finished on a later day, in UTC, than the last one with a record began. That missed a change of the retention within one day, so [any such part is now "not proven"](parts-of-the-last-release-join-across-cutoffs.md).
 
 **Test.** `TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin` in `internal/transfer/upload`.
