@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,10 @@ func (f *serverFlags) settings(cmd *cobra.Command) fetch.Config {
 		config.Notify = func(message string) { cmd.PrintErrln("sluice:", message) }
 	}
 	return config
+}
+
+func (f *serverFlags) isSecure(cmd *cobra.Command) bool {
+	return slices.ContainsFunc(f.settings(cmd).Servers, func(url string) bool { return strings.HasPrefix(url, "https:") })
 }
 
 func (f *serverFlags) connect(cmd *cobra.Command) (*fetch.Client, error) {

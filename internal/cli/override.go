@@ -1,17 +1,13 @@
 package cli
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func newOverrideCommand() *cobra.Command {
@@ -90,26 +86,4 @@ func acknowledgeLosses(cmd *cobra.Command, servers *serverFlags, request admin.O
 		fmt.Fprintln(cmd.OutOrStdout(), "these shards have no loss to acknowledge")
 	}
 	return nil
-}
-
-// postAdmin makes one request to a route of package admin.
-func postAdmin[Reply any](cmd *cobra.Command, servers *serverFlags, path string, request any) (reply Reply, _ error) {
-	conn, err := servers.connect(cmd)
-	if err != nil {
-		return reply, err
-	}
-	defer conn.Close()
-	var body bytes.Buffer
-	if err := json.NewEncoder(&body).Encode(request); err != nil {
-		return reply, err
-	}
-	header := http.Header{"Content-Type": {"application/json"}}
-	response, err := conn.Do(cmd.Context(),
-		fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body.Bytes()})
-	if err != nil {
-		return reply, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&reply)
-	return reply, err
 }

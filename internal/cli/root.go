@@ -38,6 +38,8 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		newCertsCommand(),
 		newStatusCommand(),
 		newCancelCommand(),
+		newMachineCommand(),
+		newDrainCommand(),
 
 		// Data.
 		newExportCommand(),

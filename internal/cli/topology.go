@@ -25,7 +25,9 @@ records them as each node's "rack": 1, 2 or 3.`,
 		Example: `  sluice topology --shards 12 --leaves 6 --mids 2 --out fleet.json db1 db2 db3 db4 db5 db6`,
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, hosts []string) error {
-			fleet.Hosts = hosts
+			if fleet.Hosts = hosts; !cmd.Flags().Changed("spares") {
+				spec.Spares = fleet.DefaultSpares(spec)
+			}
 			t, err := fleet.Plan(spec)
 			if err != nil {
 				return usageError{err}
@@ -60,5 +62,6 @@ records them as each node's "rack": 1, 2 or 3.`,
 	flags.StringVar(&fleet.DataDir, "data-dir", "/var/lib/sluice",
 		"`folder` that holds the storage nodes' data on each machine")
 	flags.AddFlagSet(spec.Flags())
+	flags.Lookup("spares").Usage += " (default: 2%, and enough for any one machine)"
 	return cmd
 }

@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 )
 
 // DefaultDrainTimeout is how long running exports get after SIGTERM.
@@ -80,12 +81,33 @@ type node struct {
 	refusedWrites *refusalLog
 	role          role
 	draining      atomic.Bool
+	// end makes the node drain and close.
+	end context.CancelCauseFunc
 }
 
 // Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
-	n := &node{Config: cfg, topology: topology.Hold(cfg.Topology), mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
+	heap := fitRuntime(divide(cfg.Self))
+	for {
+		running, end := context.WithCancelCause(ctx)
+		err := run(running, end, cfg, heap)
+		if end(nil); err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errMoved) {
+			return err
+		}
+	}
+}
+
+// run is the node's life in one seat.
+func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *heapLimit) (err error) {
+	if cfg.Self.Role == topology.Storage {
+		if cfg.Topology, cfg.Self, err = heal.Recall(cfg.dataDir(), cfg.Topology, cfg.Self); err != nil {
+			return err
+		}
+	}
+	n := &node{
+		Config: cfg, topology: topology.Hold(cfg.Topology), mux: http.NewServeMux(), metrics: prometheus.NewRegistry(), end: end,
+	}
 	n.handler = n.mux
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
 	var serverTLS, peerTLS *tls.Config
@@ -107,7 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 	budget := divide(cfg.Self)
 	n.ledger = flow.NewLedger(budget.ledger)
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,
-		Displace: fitRuntime(budget).displace})
+		Displace: heap.displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
 		TLS: peerTLS, Operator: n.guard.Operator, Log: cfg.Log})

@@ -12,15 +12,17 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
 	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 // A queryServer is a root, a mid or a leaf.
 type queryServer struct {
-	engine *query.Engine
-	writer *write.Coordinator
-	placer *placer.Placer
+	engine        *query.Engine
+	writer        *write.Coordinator
+	placer        *placer.Placer
+	stopSpreading context.CancelFunc
 }
 
 func newQueryServer(n *node) (*queryServer, error) {
@@ -36,6 +38,11 @@ func newQueryServer(n *node) (*queryServer, error) {
 		}),
 		writer: write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
+	spreader := heal.Spreader{Placers: p.Client, Self: n.Self}
+	spreader.Register()
+	ctx, stop := context.WithCancel(context.Background())
+	q.stopSpreading = stop
+	go spreader.Run(ctx)
 	q.registerMetrics(n)
 	n.metrics.MustRegister(p)
 	cancelled := new(export.Cancellations)
@@ -56,7 +63,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 		Report: func() status.Report { return q.report(n.state()) },
 	})
 	admin.Register(n.mux, admin.Config{
-		Topology: n.topology, Network: n.network, Placer: p, Ledger: n.ledger, Log: n.Log, Gather: service.Gather,
+		Topology: n.topology, Network: n.network, Placer: p, Spreader: spreader, Ledger: n.ledger, Log: n.Log, Gather: service.Gather,
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)
@@ -106,6 +113,7 @@ func (q *queryServer) drain()       { q.engine.Drain() }
 func (q *queryServer) cut()         { q.engine.Close() }
 
 func (q *queryServer) close() error {
+	q.stopSpreading()
 	q.writer.Close()
 	q.placer.Close()
 	return nil

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -17,7 +17,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
-	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
@@ -25,13 +24,10 @@ import (
 // settleTimeout is how long a node that is otherwise ready waits to count for the map, which may be down.
 const settleTimeout = 300 * time.Millisecond
 
-// placersNote is the file in which a node remembers who keeps the map.
-const placersNote = "placers"
-
 // A storageNode holds one replica of one shard.
 type storageNode struct {
-	replica     *replica.Replica
-	placer      *placer.Placer
+	replica *replica.Replica
+	*tenancy
 	server      *storage.Server
 	lineage     *lineage.Record
 	stopKeeping context.CancelFunc
@@ -46,25 +42,23 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		err := record.Learn(theirs)
 		return record.Times(), err
 	})
-	dir := datadir.Dir{FS: vfs.Default, Root: n.Self.DataDir, Log: n.Log}
-	placers := &placer.Client{Topology: n.topology, Network: n.network, OnMove: func(names []string) { dir.JotNote(placersNote, names) }}
-	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
+	placers := newPlacerClient(n)
 	r, err := replica.Open(replica.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
+		Nodes: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
 		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate,
 	})
 	if err != nil {
 		return nil, err
 	}
-	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: r.IsUnused})
+	t, err := openTenancy(n, placers, r)
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	n.network.OnBreak(r.Suspect)
-	n.metrics.MustRegister(r, p)
+	n.metrics.MustRegister(r)
 	ctx, stop := context.WithCancel(context.Background())
 	go record.Keep(ctx, placers, n.Self.Shard, n.Log)
-	s := &storageNode{replica: r, placer: p, lineage: record, stopKeeping: stop}
+	s := &storageNode{replica: r, tenancy: t, lineage: record, stopKeeping: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network,
@@ -100,6 +94,8 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 
 func (s *storageNode) health() (status.State, string) {
 	switch replica := s.replica.Status(); {
+	case !replica.Ready && s.tenant.Refusal() != nil:
+		return status.CatchingUp, replica.Waiting + "; " + strings.ReplaceAll(s.tenant.Refusal().Error(), "\n", "; ")
 	case !replica.Ready:
 		return status.CatchingUp, replica.Waiting
 	case replica.Blocked:
@@ -151,6 +147,5 @@ func (*storageNode) cut()           {} // drain has left none
 
 func (s *storageNode) close() error {
 	s.stopKeeping()
-	s.placer.Close()
-	return s.replica.Close()
+	return s.tenancy.close(s.replica.Close)
 }

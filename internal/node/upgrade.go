@@ -11,6 +11,9 @@ import (
 
 // newStorage returns the role of a storage node, which first upgrades its disk if that is of an older format.
 func newStorage(n *node, storeBytes int64) (role, error) {
+	if n.Self.IsSpare() {
+		return newSpare(n)
+	}
 	cfg := migrate.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Log: n.Log, Memory: storeBytes,
 		StartLog: func(index uint64, fenced int) error { return replica.Adopt(n.Topology, n.Self, index, fenced) },

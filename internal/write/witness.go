@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -28,12 +29,13 @@ type inquiries struct {
 
 // witness answers wire.Witness. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (c *Coordinator) witness(from *topology.Node, _ struct{}) (wire.Position, error) {
-	if from.Role != topology.Storage {
+func (c *Coordinator) witness(from *topology.Node, req wire.WitnessRequest) (wire.Position, error) {
+	shard := *cmp.Or(req.Shard, &from.Shard)
+	if shard < 0 || shard >= len(c.shards) {
 		return wire.Position{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
 	}
-	last := c.confirmedBelow()[from.Shard]
-	if own := c.shards[from.Shard].lastSaved(); last.Less(own) {
+	last := c.confirmedBelow()[shard]
+	if own := c.shards[shard].lastSaved(); last.Less(own) {
 		last = own
 	}
 	return last, nil

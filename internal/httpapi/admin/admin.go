@@ -1,4 +1,4 @@
-// Package admin serves an operator's way to overrule a shard's replicas. It runs on query servers.
+// Package admin serves an operator's ways to overrule a shard's replicas, and to change the machines. It runs on query servers.
 package admin
 
 import (
@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -27,6 +28,7 @@ type Config struct {
 	Topology *topology.Holder
 	Network  wire.Network
 	Placer   *placer.Placer
+	Spreader heal.Spreader
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	// Gather returns the state of the cluster.
@@ -37,6 +39,10 @@ type Config struct {
 func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
 	mux.Handle("POST "+AcknowledgePath, handle(cfg.Ledger, cfg.acknowledge))
+	mux.Handle("POST "+AddMachinePath, handle(cfg.Ledger, cfg.addMachine))
+	mux.Handle("POST "+RemoveMachinePath, handle(cfg.Ledger, cfg.removeMachine))
+	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
+	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))
 }
 
 func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {

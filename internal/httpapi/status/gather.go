@@ -96,22 +96,21 @@ func (q question) limit() time.Duration { return cmp.Or(q.Limit, answerLimit) }
 func (s *Service) Gather(ctx context.Context) *Cluster {
 	var (
 		looking sync.WaitGroup
-		state   *MapState
+		view    placer.View
+		err     error
 	)
-	looking.Go(func() {
-		if view, err := s.cfg.LookAtMap(ctx); err == nil {
-			state = new(stateOf(view))
-		}
-	})
-	c := s.gatherNodes(ctx)
-	looking.Wait()
-	c.Map = state
+	looking.Go(func() { view, err = s.cfg.LookAtMap(ctx) })
+	t := s.cfg.Topology.Snapshot()
+	c := s.gatherNodes(ctx, t)
+	if looking.Wait(); err == nil {
+		c.Map = new(stateOf(view))
+	}
+	c.addMachines(t, &view.Map, c.Time)
 	c.Remedy = c.remedy()
 	return c
 }
 
-func (s *Service) gatherNodes(ctx context.Context) *Cluster {
-	t := s.cfg.Topology.Snapshot()
+func (s *Service) gatherNodes(ctx context.Context, t *topology.Topology) *Cluster {
 	reports, added := s.gatherAll(ctx, t, question{})
 	return summarise(t, added, s.cfg.Self, reports)
 }

@@ -19,7 +19,7 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	reports := s.gather(ctx, t, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
 	if lineage.Partial {
-		again := lineageOf(s.gatherNodes(ctx))
+		again := lineageOf(s.gatherNodes(ctx, t))
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
 	lineage.Now, lineage.ShardBy, lineage.Generated = now, t.ShardBy, t.Synthetic.Series > 0
@@ -31,7 +31,7 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 	answers := make([]int, c.Shards)
 	lineage.Logs = make([]result.Log, c.Shards)
 	for _, n := range c.Nodes {
-		if n.Disk != nil {
+		if n.Disk != nil && n.Shard != nil {
 			lineage.Began = max(lineage.Began, n.Disk.Lineage)
 			answers[*n.Shard]++
 			log := &lineage.Logs[*n.Shard]

@@ -83,7 +83,10 @@ func (s *Service) serveMap(w http.ResponseWriter, r *http.Request) {
 }
 
 func mapOf(t *topology.Topology, view placer.View) Map {
-	m := Map{MapState: stateOf(view), Spares: []string{}}
+	m, t := Map{MapState: stateOf(view), Spares: []string{}}, t.With(view.Layout)
+	for _, spare := range t.Spares() {
+		m.Spares = append(m.Spares, spare.Name)
+	}
 	for shard := range t.Shards {
 		seats := Seats{Shard: shard, Learners: []string{}}
 		for seat, node := range t.Replicas(shard) {
@@ -92,6 +95,9 @@ func mapOf(t *topology.Topology, view placer.View) Map {
 			} else {
 				seats.Voters = append(seats.Voters, node.Name)
 			}
+		}
+		if learner := t.Learner(shard); learner != nil {
+			seats.Learners = append(seats.Learners, learner.Name)
 		}
 		m.Shards = append(m.Shards, seats)
 	}

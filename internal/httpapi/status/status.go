@@ -32,8 +32,9 @@ type Node struct {
 	Role topology.Role `json:"role"`
 	// Parent is the server above this one in the default tree.
 	Parent string `json:"parent,omitempty"`
-	Shard  *int   `json:"shard,omitempty"`
-	State  State  `json:"state"`
+	// Shard is set for a storage node that has a seat.
+	Shard *int  `json:"shard,omitempty"`
+	State State `json:"state"`
 	// Reason says what the node waits for. A ready node may have one too.
 	Reason string `json:"reason,omitempty"`
 	// IsBlocked says that its wait needs a peer that is away, or an override.
@@ -152,6 +153,8 @@ type Cluster struct {
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.
 	UnknownRacks []string  `json:"unknown_racks,omitempty"`
+	Machines     []Machine `json:"machines"`
+	Copies       []Copy    `json:"copies,omitempty"`
 	Suspects     []Suspect `json:"suspects"`
 	Queries      []Query   `json:"queries"`
 	MoreQueries  int       `json:"more_queries,omitempty"`
@@ -180,7 +183,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 		node := byName[n.Name]
 		node.Name, node.Role, node.BudgetBytes = n.Name, n.Role, n.Memory
 		node.State = cmp.Or(node.State, Unreachable)
-		if n.Role == topology.Storage {
+		if n.Role == topology.Storage && !n.IsSpare() && !n.Is(t.Learner(n.Shard)) {
 			node.Shard = &n.Shard
 		}
 		byName[n.Name] = node

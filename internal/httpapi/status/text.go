@@ -55,6 +55,12 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))
 	}
+	if len(c.Copies) > 0 {
+		section("Copies", columns("SHARD", "REPLACES", "LEARNER", "PROGRESS"), c.copyRows())
+	}
+	if rows := c.machineRows(); len(rows) > 0 {
+		section("Machines that are not simply up", columns("HOST", "RACK", "REPLICAS", "SPARES", "STATE"), rows)
+	}
 	if len(c.Losses) > 0 {
 		section("Losses that queries warn of", columns("SHARD", "OVERRIDDEN AT"), c.lossRows())
 		fmt.Fprintln(&text, "  Once they are restored or accepted: sluice override --server URL --all --acknowledge")

@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
 // FormatDisks prepares the disks of those nodes that have one, for a new cluster.
@@ -20,15 +26,24 @@ func FormatDisks(ctx context.Context, t *topology.Topology, nodes []*topology.No
 		if n.Role != topology.Storage {
 			return nil
 		}
-		err := replica.Init(t, n)
-		if err == nil {
-			err = lineage.In(n.DataDir).Begin()
-		}
-		if err != nil {
+		if err := formatDisk(t, n); err != nil {
 			return fmt.Errorf("formatting the disk of %s: %w", n.Name, err)
 		}
 		return nil
 	})
+}
+
+func formatDisk(t *topology.Topology, n *topology.Node) error {
+	if err := heal.Format(datadir.Dir{FS: vfs.Default, Root: n.DataDir}, n); err != nil {
+		return err
+	}
+	if n.IsSpare() {
+		return os.RemoveAll(filepath.Join(n.DataDir, placer.Dir))
+	}
+	if err := replica.Init(t, n); err != nil {
+		return err
+	}
+	return lineage.In(n.DataDir).Begin()
 }
 
 // placeDisks puts every storage node's data in the folder, and returns the paths.

@@ -24,7 +24,7 @@ func RequireNewShards(ctx context.Context, t *topology.Topology, nodes []*topolo
 	// Metrics are public, and `sluice init` has no credentials. A forged answer can only cause a refusal.
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, n := range nodes {
+	for _, n := range slices.DeleteFunc(slices.Clone(nodes), (*topology.Node).IsSpare) {
 		replicas := t.Replicas(n.Shard)
 		for _, peer := range slices.DeleteFunc(replicas[:], n.Is) {
 			for _, scheme := range []string{"http://", "https://"} {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 )
 
 // maxTierServers catches a slip of the finger before it fills memory.
@@ -21,14 +22,15 @@ const maxTierServers = 1 << 16
 
 // The flags that a restart may change.
 const (
-	lookbackFlag = "lookback"
-	colocateFlag = "colocate"
-	exportToFlag = "export-to"
+	lookbackFlag  = "lookback"
+	healAfterFlag = "heal-after"
+	colocateFlag  = "colocate"
+	exportToFlag  = "export-to"
 )
 
 // A Spec is what a user chooses about a cluster.
 type Spec struct {
-	Shards int
+	Shards, Spares int
 	// The query servers of each tier. A tier below the roots may be left out.
 	Leaves, Mids, UpperMids, Roots int
 	// The budget of each query server, and of each storage node.
@@ -37,8 +39,8 @@ type Spec struct {
 	Retention             time.Duration
 	ShardBy               string
 	// These may change at any restart. A zero value keeps what the cluster has.
-	Lookback           time.Duration
-	Colocate, ExportTo []string
+	Lookback, HealAfter time.Duration
+	Colocate, ExportTo  []string
 }
 
 // DefaultSpec returns a small cluster with three tiers.
@@ -55,6 +57,7 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f := pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	f.SortFlags = false
 	f.IntVar(&s.Shards, "shards", s.Shards, "number of shards, each on 3 storage nodes")
+	f.IntVar(&s.Spares, "spares", s.Spares, "number of storage nodes that wait to replace a replica")
 	f.IntVar(&s.Leaves, "leaves", s.Leaves, "number of leaf servers")
 	f.IntVar(&s.Mids, "mids", s.Mids, "number of mid-tier servers")
 	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids,
@@ -73,6 +76,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.Var((*model.Duration)(&s.Lookback), lookbackFlag,
 		"how long a sample counts in queries that set no look-back; a little above the slowest meter's interval")
 	f.Lookup(lookbackFlag).DefValue = "5m" // which zero stands for
+	f.Var((*model.Duration)(&s.HealAfter), healAfterFlag, "how long a replica is away before a spare replaces it")
+	f.Lookup(healAfterFlag).DefValue = model.Duration(heal.DefaultAfter).String()
 	f.StringArrayVar(&s.Colocate, colocateFlag, s.Colocate,
 		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
@@ -85,7 +90,7 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
-			if has.Name == lookbackFlag || has.Name == colocateFlag || has.Name == exportToFlag {
+			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag}, has.Name) {
 				return // These amend the cluster, so they contradict nothing.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
@@ -113,6 +118,8 @@ func (s *Spec) firstMistake() error {
 	switch {
 	case s.Shards < 1 || s.Shards > topology.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", topology.MaxShards)
+	case s.Spares < 0 || s.Spares > topology.MaxShards:
+		return fmt.Errorf("--spares must be from 0 to %d", topology.MaxShards)
 	case slices.Min(tiers) < 0 || slices.Max(tiers) > maxTierServers:
 		return fmt.Errorf("--leaves, --mids, --upper-mids and --roots must be from 0 to %d", maxTierServers)
 	case s.Roots == 0:
@@ -145,6 +152,9 @@ func (s *Spec) amend(t *topology.Topology) (changed bool) {
 	if s.Lookback != 0 {
 		changed, t.Lookback = t.Lookback != s.Lookback, s.Lookback
 	}
+	if s.HealAfter != 0 {
+		changed, t.HealAfter = changed || t.HealAfter != s.HealAfter, s.HealAfter
+	}
 	replace(&t.Colocate, s.Colocate)
 	replace(&t.ExportTo, s.ExportTo)
 	return changed
@@ -155,7 +165,7 @@ func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roo
 // newTopology returns a cluster's topology, still without addresses and folders.
 func (s *Spec) newTopology() *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
-	t := topology.New(topology.Shape{Shards: s.Shards, Tiers: tiers})
+	t := topology.New(topology.Shape{Shards: s.Shards, Spares: s.Spares, Tiers: tiers})
 	t.Synthetic, t.Retention, t.ShardBy = s.Synthetic, s.Retention, s.ShardBy
 	s.amend(t)
 	for _, n := range t.Nodes {
@@ -171,9 +181,9 @@ func (s *Spec) newTopology() *topology.Topology {
 func SpecOf(t *topology.Topology) Spec {
 	roots := t.Tier(t.Height())
 	s := Spec{
-		Shards: t.Shards, Roots: len(roots),
+		Shards: t.Shards, Spares: len(t.Spares()), Roots: len(roots),
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
-		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback,
+		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback, HealAfter: t.HealAfter,
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
@@ -184,6 +194,9 @@ func SpecOf(t *topology.Topology) Spec {
 	return s
 }
 
+// SizeFlag returns a flag that sets a number of bytes.
+func SizeFlag(bytes *int64) pflag.Value { return (*sizeValue)(bytes) }
+
 // A sizeValue is a flag that holds a number of bytes.
 type sizeValue int64
 
@@ -192,9 +205,9 @@ func (sizeValue) Type() string { return "size" }
 // String is exact, so that two sizes are equal if their texts are.
 func (v sizeValue) String() string {
 	switch {
-	case v%humanize.GiByte == 0:
+	case v != 0 && v%humanize.GiByte == 0:
 		return fmt.Sprintf("%dGiB", v/humanize.GiByte)
-	case v%humanize.MiByte == 0:
+	case v != 0 && v%humanize.MiByte == 0:
 		return fmt.Sprintf("%dMiB", v/humanize.MiByte)
 	default:
 		return strconv.FormatInt(int64(v), 10)

@@ -237,7 +237,7 @@ func (f *folder) describe(n *topology.Node, state *State) Node {
 		Name: n.Name, Role: n.Role, URL: state.urlOf(n), DataDir: n.DataDir,
 		Log: filepath.Join(f.path, logsDir, n.Name+".log"),
 	}
-	if n.Role == topology.Storage {
+	if n.Role == topology.Storage && !n.IsSpare() {
 		node.Shard = &n.Shard
 	}
 	return node

@@ -35,6 +35,42 @@ const (
 // its node's host or an alias, has expired or is of another authority is replaced too,
 // and every replacement keeps the old names.
 func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) error {
+	return fill(dir, t, t.Nodes, renew, aliases)
+}
+
+// IssueNodes is Issue for some nodes of a cluster whose authority is in dir.
+func IssueNodes(dir string, t *topology.Topology, nodes []*topology.Node) error {
+	if absent(filepath.Join(dir, caKeyFile)) {
+		return fmt.Errorf("%s has no %s; give the folder that `sluice certs` made", dir, caKeyFile)
+	}
+	return fill(dir, t, nodes, false, nil)
+}
+
+// Hand calls IssueNodes, and copies what those nodes need, and no more, into another folder.
+func Hand(dir, into string, t *topology.Topology, nodes []*topology.Node) error {
+	if err := IssueNodes(dir, t, nodes); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(filepath.Join(into, NodeFile(""))), 0o700); err != nil {
+		return err
+	}
+	files := []string{CAFile, GrantsFile}
+	for _, node := range nodes {
+		files = append(files, NodeFile(node.Name))
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(filepath.Join(dir, file))
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(filepath.Join(into, file), text, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func fill(dir string, t *topology.Topology, nodes []*topology.Node, renew bool, aliases []string) error {
 	if err := os.MkdirAll(filepath.Dir(filepath.Join(dir, NodeFile(""))), 0o700); err != nil {
 		return err
 	}
@@ -60,7 +96,7 @@ func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) erro
 			return err
 		}
 	}
-	for _, node := range t.Nodes {
+	for _, node := range nodes {
 		file := filepath.Join(dir, NodeFile(node.Name))
 		hosts := []string{peerName(t), node.Host(), "localhost", "127.0.0.1", "::1"}
 		if node.Role != topology.Storage {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -105,7 +106,8 @@ func (n *Network) identify(node *topology.Node) identity {
 	if t.ShardBy != "" { // a field of its own would not do: a release that lacks it would ignore it, and agree
 		cluster += fmt.Sprintf(" with shard_by %q", t.ShardBy)
 	}
-	return identity{cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
+	filed := cmp.Or(t.File().Node(node.Name), topology.NewSpare(0)) // seats move, and not all nodes hear of that at once
+	return identity{cluster, t.Shards, t.Synthetic, node.Name, filed.Shard, filed.Replica}
 }
 
 // dial makes one connection for l, and has the peer agree to it.

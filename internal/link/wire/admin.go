@@ -4,6 +4,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
+// A WitnessRequest names the asker's shard. A replica of release fd531f7c has the one that the file gives it.
+type WitnessRequest struct{ Shard *int }
+
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {
 	Taken   bool   `json:"taken"`

@@ -24,6 +24,7 @@ type file struct {
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
 	Retention  model.Duration `json:"retention,omitempty"`
 	Lookback   model.Duration `json:"lookback,omitempty"`
+	HealAfter  model.Duration `json:"heal_after,omitempty"`
 	ShardBy    string         `json:"shard_by,omitempty"`
 	Colocate   []string       `json:"colocate,omitempty"`
 	ExportTo   []string       `json:"export_to,omitempty"`
@@ -64,7 +65,7 @@ func Parse(text []byte) (*Topology, error) {
 	}
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
-		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback),
+		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
 		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
 		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
@@ -94,7 +95,7 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback),
+		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 		NoRacks: t.NoRacks,
 	}, "", "  ")

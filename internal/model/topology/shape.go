@@ -8,6 +8,7 @@ import (
 // A Shape is the size of a cluster.
 type Shape struct {
 	Shards int
+	Spares int
 	// Tiers counts the query servers of each tier, from the leaves up to the roots.
 	Tiers []int
 }
@@ -32,6 +33,14 @@ func New(shape Shape) *Topology {
 			t.Nodes = append(t.Nodes, &Node{Name: name, Role: Storage, Shard: shard, Replica: replica})
 		}
 	}
+	for i := range shape.Spares {
+		t.Nodes = append(t.Nodes, NewSpare(i))
+	}
 	t.index()
 	return t
+}
+
+// NewSpare returns a spare with the usual name for its number.
+func NewSpare(number int) *Node {
+	return &Node{Name: fmt.Sprintf("spare-%d", number), Role: Storage, Shard: NoShard}
 }

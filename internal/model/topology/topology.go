@@ -35,7 +35,7 @@ type Node struct {
 	// Tier is a query server's height: 1 for leaves, 2 or more for mids, and one more for roots.
 	Tier int `json:"tier,omitempty"`
 
-	// For storage nodes.
+	// For storage nodes. A spare has NoShard.
 	Shard   int    `json:"shard,omitempty"`
 	Replica int    `json:"replica,omitempty"` // 0, 1 or 2
 	DataDir string `json:"data_dir,omitempty"`
@@ -89,11 +89,18 @@ type Topology struct {
 	Colocate []string
 	// ExportTo holds the addresses below which query servers may write exports.
 	ExportTo []string
+	// HealAfter, unless it is zero, is how long a replica is away before a spare replaces it.
+	HealAfter time.Duration
 	// NoRacks says that the machines fail independently, so that no replica needs a Move.
 	NoRacks bool
 	Nodes   []*Node
 
+	// file is nil, unless a layout has changed it.
+	file   *Topology
+	layout Layout
+
 	byName   map[string]*Node
+	byID     map[uint64]*Node
 	replicas [][Replicas]*Node
 	tiers    [][]*Node
 }
@@ -131,14 +138,22 @@ func (t *Topology) Owner(tier, shard int) int {
 	return index
 }
 
+func (t *Topology) indexNames() {
+	t.byName, t.byID = make(map[string]*Node, len(t.Nodes)), make(map[uint64]*Node, len(t.Nodes))
+	for _, n := range t.Nodes {
+		t.byName[n.Name], t.byID[n.ID()] = n, n
+	}
+}
+
 func (t *Topology) index() {
-	t.byName = make(map[string]*Node, len(t.Nodes))
+	t.indexNames()
 	t.replicas = make([][Replicas]*Node, t.Shards)
 	t.tiers = nil
 	for _, n := range t.Nodes {
-		t.byName[n.Name] = n
 		if n.Role == Storage {
-			t.replicas[n.Shard][n.Replica] = n
+			if !n.IsSpare() {
+				t.replicas[n.Shard][n.Replica] = n
+			}
 			continue
 		}
 		for len(t.tiers) < n.Tier {

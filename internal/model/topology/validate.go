@@ -37,6 +37,8 @@ func (t *Topology) Validate() error {
 	case t.Synthetic.Series < 0 || t.Synthetic.Series > MaxSyntheticSeries:
 		return fmt.Errorf("the number of synthetic series is %d, but must be from 0 to %d",
 			t.Synthetic.Series, MaxSyntheticSeries)
+	case t.HealAfter < 0:
+		return errors.New(`"heal_after" is negative`)
 	case t.Retention != 0 && t.Retention < MinRetention:
 		return fmt.Errorf(`"retention" is %v, but must be at least 1d, or 0 to keep all; "m" is minutes, so write `+
 			`months as days, such as 180d`, t.Retention)
@@ -87,8 +89,8 @@ func (n *Node) validate(shards int) error {
 		switch {
 		case n.Tier != 0:
 			return errors.New(`storage nodes have no "tier"`)
-		case n.Shard < 0 || n.Shard >= shards:
-			return fmt.Errorf(`"shard" is %d, but the cluster has shards 0 to %d`, n.Shard, shards-1)
+		case n.Shard < NoShard || n.Shard >= shards:
+			return fmt.Errorf(`"shard" is %d, but the cluster has shards 0 to %d, and a spare has -1`, n.Shard, shards-1)
 		case n.Replica < 0 || n.Replica >= Replicas:
 			return fmt.Errorf(`"replica" is %d, but must be 0, 1 or 2`, n.Replica)
 		case !filepath.IsAbs(n.DataDir):
@@ -124,10 +126,13 @@ func (t *Topology) validateClaims() error {
 		if other := folders[disk]; other != nil {
 			return fmt.Errorf("%s and %s have the same data_dir, %s on %s", other.Name, n.Name, disk.path, disk.host)
 		}
+		if folders[disk] = n; n.IsSpare() {
+			continue
+		}
 		if other := replicas[n.Shard][n.Replica]; other != nil {
 			return fmt.Errorf("%s and %s are both replica %d of shard %d", other.Name, n.Name, n.Replica, n.Shard)
 		}
-		folders[disk], replicas[n.Shard][n.Replica] = n, n
+		replicas[n.Shard][n.Replica] = n
 	}
 	for shard, nodes := range replicas {
 		for replica, n := range nodes {

@@ -127,3 +127,6 @@ func (r *Record) Await(ctx context.Context) {
 	case <-ctx.Done():
 	}
 }
+
+// Forget deletes the file, when the folder is emptied for another shard.
+func (r *Record) Forget() error { return os.RemoveAll(r.path) }

@@ -60,9 +60,7 @@ type spread struct {
 }
 
 func newSpread(t *topology.Topology, current []string) *spread {
-	host := t.Replicas(0)[0].Host()
-	isElsewhere := func(n *topology.Node) bool { return n.Role == topology.Storage && n.Host() != host }
-	return &spread{t: t, current: current, isLocal: !slices.ContainsFunc(t.Nodes, isElsewhere)}
+	return &spread{t: t, current: current, isLocal: t.IsLocal()}
 }
 
 func (s *spread) machine(n *topology.Node) string {

@@ -88,12 +88,24 @@ func (c *Client) order() (names []string) {
 	return names
 }
 
+// Known returns the nodes that keep the map or may know who does, the likeliest first.
+func (c *Client) Known() (nodes []*topology.Node) {
+	t := c.Topology.Snapshot()
+	for _, name := range c.order() {
+		if node := t.Node(name); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // Do makes a request. After an error it may have had its effect, or have it later.
 func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	names := c.order()
 	first := names[0]
+	req.Layout = c.Topology.Snapshot().Layout().Revision
 	if t := c.Topology.Snapshot(); req.Detours {
 		slices.SortStableFunc(names, func(a, b string) int { return nearness(t, a, req.Shard) - nearness(t, b, req.Shard) })
 	}
@@ -107,6 +119,9 @@ func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 		select {
 		case a := <-answers:
 			if pending--; a.err == nil {
+				if a.Layout != nil {
+					c.Adopt(*a.Layout)
+				}
 				c.learn(a.from, a.from != first, a.Placers)
 				return a.Reply, nil
 			}

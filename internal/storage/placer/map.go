@@ -9,6 +9,7 @@ package placer
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -19,8 +20,13 @@ const mapVersion = 1
 type Map struct {
 	Version int
 	// IsOpen says that no query server of release fd531f7c was running, so that shards may go on to version 5.
-	IsOpen bool        `json:",omitzero"`
-	Rows   map[int]Row `json:",omitempty"`
+	IsOpen bool            `json:",omitzero"`
+	Rows   map[int]Row     `json:",omitempty"`
+	Layout topology.Layout `json:",omitzero"`
+	// Drained names the nodes that are to hold no replica.
+	Drained []string `json:",omitempty"`
+	// Holds has the time, in milliseconds, until which each host's replicas are not replaced.
+	Holds map[string]int64 `json:",omitempty"`
 }
 
 // A Row is a shard's.
@@ -53,6 +59,10 @@ type Request struct {
 	Voids  bool    `json:",omitzero"`
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
+	// Spare is one that may be new to the cluster.
+	Spare *topology.Node `json:",omitzero"`
+	// Layout is the revision that the asker has. The Client sets it.
+	Layout uint64 `json:",omitzero"`
 	// Lineage raises the row's.
 	Lineage Lineage `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
@@ -79,10 +89,15 @@ type Reply struct {
 	Row     Row
 	IsOpen  bool
 	Placers []string
+	// Layout is set if it is later than the asker's.
+	Layout *topology.Layout `json:",omitzero"`
 }
 
 // Apply makes a request's changes.
 func (m *Map) Apply(req Request) {
+	if req.Spare != nil {
+		m.admit(req.Spare)
+	}
 	if !req.Voids && req.Report == nil && req.Record == nil && req.Lineage == (Lineage{}) {
 		return
 	}

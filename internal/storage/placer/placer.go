@@ -116,7 +116,7 @@ func (p *Placer) openMember() error {
 
 // founders are the placers of a cluster that has no map yet. Every release's topology file names them.
 func founders(t *topology.Topology) (names []string) {
-	for _, node := range t.Replicas(0) {
+	for _, node := range t.File().Replicas(0) {
 		names = append(names, node.Name)
 	}
 	return names
@@ -213,7 +213,11 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	if <-b.done; b.err != nil {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
-	return Reply{Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}, nil
+	reply := Reply{Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
+	if b.outcome.Layout.Revision > req.Layout {
+		reply.Layout = &b.outcome.Layout
+	}
+	return reply, nil
 }
 
 // run takes a batch through a round, with all the requests that have joined it when its turn comes.
@@ -255,9 +259,11 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if o.Version > mapVersion {
 			return nil, errors.New("the map was written by a newer version of Sluice")
 		}
-		if edit != nil {
+		known := p.Topology.Snapshot()
+		if o.catchUp(known); edit != nil {
 			edit(&o.Map)
 		}
+		o.followMarks(known)
 		return json.Marshal(o.Map)
 	}
 	for attempt := 0; ; attempt++ {
@@ -268,6 +274,9 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		p.proposer.Hint(accepted)
 		began := time.Now()
 		v, err := p.proposer.Run(ctx, c)
+		if err == nil {
+			p.Adopt(o.Layout)
+		}
 		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err
 		}

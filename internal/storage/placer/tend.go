@@ -1,11 +1,13 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -35,6 +37,9 @@ var noValue = register.Ballot{Number: math.MaxUint64}
 type tender struct {
 	*Placer
 	wake chan struct{}
+	// leads says that the node is the first placer that answers, and has a quorum.
+	leads      atomic.Bool
+	cameToLead chan struct{}
 
 	mu sync.Mutex
 	// silent holds since when nodes have not answered, and when they were last called.
@@ -52,7 +57,7 @@ type tender struct {
 type silence struct{ since, called time.Time }
 
 func newTender(p *Placer) tender {
-	return tender{Placer: p, wake: make(chan struct{}, 1), silent: map[string]silence{}}
+	return tender{Placer: p, wake: make(chan struct{}, 1), cameToLead: make(chan struct{}, 1), silent: map[string]silence{}}
 }
 
 // hear says that a node runs.
@@ -141,12 +146,15 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	}
 	isPlacer := slices.Contains(v.Everyone(), self)
 	t.noteQuorum(isPlacer && v.Ballot != register.Ballot{}, v.HasQuorum(promises))
+	// Rivals slow each other, so only the first placer that answers runs rounds. It is the one that clients ask.
+	first := slices.IndexFunc(v.Members, func(name string) bool { _, ok := promises[name]; return ok })
+	if t.leads.Store(first >= 0 && v.Members[first] == self && v.HasQuorum(promises)); t.leads.Load() {
+		flow.Signal(t.cameToLead)
+	}
 	if !isPlacer {
 		t.noteMembers(v.Everyone())
 		return false
 	}
-	// Rivals slow each other, so only the first placer that answers runs rounds. It is the one that clients ask.
-	first := slices.IndexFunc(v.Members, func(name string) bool { _, ok := promises[name]; return ok })
 	switch {
 	case first >= 0 && v.Members[first] != self && !isLeaving:
 		if slices.Contains(unsure, self) {
@@ -214,7 +222,7 @@ func (t *tender) peek(ctx context.Context, name string, have register.Ballot) (r
 
 // move gives the map to the nodes that should keep it, once they have all answered.
 func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
-	patience := moveAfter
+	patience := min(moveAfter, cmp.Or(t.Topology.Snapshot().HealAfter, moveAfter)) // the map is to heal no later than the shards
 	switch {
 	case len(current) != topology.Replicas:
 	case isLeaving:
@@ -222,7 +230,11 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 	default:
 		patience = pairAfter
 	}
+	accepted, _ := t.Accepted()
 	chosen := choose(t.cfg.Topology.Snapshot(), current, func(name string) bool {
+		if slices.Contains(accepted.Drained, name) {
+			return false
+		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		s, isSilent := t.silent[name]

@@ -150,7 +150,7 @@ func (r *Replica) remount(ctx context.Context, cause error) error {
 
 // openLog opens the log. One that is blank or cannot be opened becomes an empty one that knows that it is lost.
 func (r *Replica) openLog() (log *wal.Log, contents wal.Contents, _ error) {
-	opts := logOptions(r.cfg.fs, r.cfg.Topology, r.cfg.Self)
+	opts := logOptions(r.cfg.fs, r.cfg.Nodes.Snapshot(), r.cfg.Self)
 	opts.SegmentBytes, opts.HeldBackBytes = r.cfg.limits.segmentBytes, r.cfg.limits.heldBackBytes
 	open := func() (err error) {
 		log, contents, err = wal.Open(opts)

@@ -16,6 +16,8 @@ type envelope struct {
 	notes
 	// to is the receiver. Only the sender knows it.
 	to int
+	// shard is the sender's. Version 4 sends neither that nor its seat.
+	shard int
 }
 
 // extendedKind is added to the kind of an envelope that has an extension. Release fd531f7c leaves that out
@@ -98,6 +100,8 @@ func (e *envelope) extension(outer *codec) {
 		c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
 	}
 	if e.Knows >= raft.NamesNodes {
+		codeNumber(&c, &e.shard, math.MaxInt32)
+		codeNumber(&c, &e.From, raft.Size-1)
 		codeNumber(&c, &e.History.ID, math.MaxUint64)
 		codeNumber(&c, &e.History.LostAt, math.MaxInt64)
 		codeNumber(&c, &e.History.LostBy, math.MaxUint64)
@@ -125,14 +129,13 @@ func (e *envelope) encode() []byte {
 var errMalformed = fault.New(fault.BadRequest, "malformed message from a peer")
 
 // parseEnvelope reads what a peer has encoded. The entries share src's memory.
-func parseEnvelope(from int, src []byte) (envelope, error) {
+func parseEnvelope(src []byte) (envelope, error) {
 	var e envelope
 	c := codec{buf: src, decoding: true}
 	e.code(&c)
 	if c.bad {
 		return envelope{}, errMalformed
 	}
-	e.From = from
 	if e.Knows < raft.NamesNodes {
 		e.History.ID = raft.FoundingHistory(raft.Era(e.Override.Term))
 	}

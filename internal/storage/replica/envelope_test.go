@@ -36,7 +36,7 @@ func fullEnvelope(t testing.TB) envelope {
 		Leaving: true, Absent: 1, Benched: true, Damaged: true, Slow: leadership.Slowness{Replica: 2, Cause: leadership.SlowLink},
 		Sync: leadership.Delay{Mean: 1, Peak: 2}, Apply: leadership.Delay{Mean: 3, Peak: 4},
 	}}
-	e.to = 1
+	e.to, e.shard = 1, 7
 	requireNoZero(t, reflect.ValueOf(e), "envelope")
 	e.to, e.Node = 0, 0 // they do not travel
 	return e
@@ -55,17 +55,17 @@ func requireNoZero(t testing.TB, v reflect.Value, path string) {
 
 func FuzzEnvelope(f *testing.F) {
 	full := fullEnvelope(f)
-	if got, err := parseEnvelope(full.From, full.encode()); err != nil || !reflect.DeepEqual(got, full) {
+	if got, err := parseEnvelope(full.encode()); err != nil || !reflect.DeepEqual(got, full) {
 		f.Fatalf("got %+v, %v; want %+v", got, err, full)
 	}
 	f.Add(full.encode())
 	f.Add(full.encode()[:20])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		e, err := parseEnvelope(1, encoded)
+		e, err := parseEnvelope(encoded)
 		if err != nil {
 			return
 		}
-		if again, err := parseEnvelope(1, e.encode()); err != nil || !reflect.DeepEqual(again, e) {
+		if again, err := parseEnvelope(e.encode()); err != nil || !reflect.DeepEqual(again, e) {
 			t.Errorf("%+v became %+v, %v", e, again, err)
 		}
 	})

@@ -8,7 +8,9 @@ import (
 )
 
 // dueCutoff returns the cutoff by this replica's own clock and setting.
-func (r *Replica) dueCutoff() int64 { return retention.Due(r.cfg.now(), r.cfg.Topology.Retention) }
+func (r *Replica) dueCutoff() int64 {
+	return retention.Due(r.cfg.now(), r.cfg.Nodes.Snapshot().Retention)
+}
 
 // expire makes a leader move the cutoff, or make it final. That comes before any further samples.
 func (s *session) expire() {

@@ -27,8 +27,12 @@ func (s *session) recognise(ctx context.Context, sender raft.Header) error {
 	defer cancel()
 	answering, err := s.identify(ctx, sender.From)
 	if err != nil { // if it has moved, its next request is taken
+		address := "an unknown address"
+		if node := s.peers.node(sender.From); node != nil {
+			address = s.cfg.Locate(node)
+		}
 		return fault.New(fault.Unavailable, "%s cannot call this node back at %s, its address there: %s",
-			s.cfg.Self.Name, s.cfg.Locate(s.nodes[sender.From]), fault.From(err).Message)
+			s.cfg.Self.Name, address, fault.From(err).Message)
 	}
 	known.Store(answering)
 	if answering != sender.Incarnation {
@@ -68,7 +72,7 @@ func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) 
 	if err != nil {
 		return raft.Status{}, err
 	}
-	reply, err := s.decode(peer, encoded)
+	reply, err := s.decode(s.view.Load().occupants[peer], encoded)
 	return reply.Status, err
 }
 

@@ -17,6 +17,9 @@ func (s *session) lead() {
 		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Fitness: s.fitness(),
 		Proposing: s.applier.IsExpecting(), Applying: s.applier.IsBusy(), Unmended: s.mender.LacksRoom(),
 	}
+	if learner, seat := learnerOf(s.cfg.Nodes.Snapshot(), s.cfg.Self.Shard); learner != nil {
+		shard.Moving[seat] = raft.NodeID(learner.ID()) != s.view.Load().occupants[seat]
+	}
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
 		status, reachable := s.node.Peer(peer)
@@ -34,7 +37,7 @@ func (s *session) lead() {
 
 func (s *session) act(do *leadership.Actions) {
 	if do.Event != "" {
-		s.cfg.Log.Info(do.Event, "leader", s.name(s.node.Leader()))
+		s.cfg.Log.Info(do.Event, "leader", s.name(s.view.Load(), s.node.Leader()))
 	}
 	for _, peer := range raft.Peers(s.self) {
 		if do.Miss[peer] {

@@ -40,6 +40,8 @@ type liaison struct {
 	reseed raft.Reseed
 	// mark is the last roster that the map is known to have.
 	mark uint64
+	// wantedMark is one of which a retired node waits to hear that.
+	wantedMark uint64
 	// thawAt is when a replica that is frozen gives its reseed up. After a start that is at once.
 	thawAt time.Time
 }
@@ -60,6 +62,8 @@ func (l *liaison) step() {
 	case req.Voids, req.Report != nil:
 	case status.Frozen, hasQuestion && l.node.MeetsStranger():
 		wait = max(wait, frozenPollEvery)
+	case l.wantedMark > l.mark:
+		wait = max(wait, pollEvery/4)
 	case hasQuestion, l.wantsUpgrade():
 		wait = pollEvery
 	default:

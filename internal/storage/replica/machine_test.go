@@ -123,7 +123,7 @@ func (s *shard) boot(m *machine) error {
 		placers = &placer.Client{Topology: topology.Hold(&own), Network: e}
 	)
 	r, err := Open(Config{
-		Topology: &own, Self: e.claims, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
+		Nodes: placers.Topology, Self: e.claims, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
 		Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
 		fs:     fs,
 		now:    func() time.Time { return time.Now().Add(clockError) },

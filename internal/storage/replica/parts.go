@@ -67,7 +67,7 @@ func newParts(s *session) (p parts, err error) {
 
 func newStore(s *session) (*datadir.Store, error) {
 	cfg := &s.cfg
-	selectors, err := selector.Parse(cfg.Topology.Colocate...)
+	selectors, err := selector.Parse(cfg.Nodes.Snapshot().Colocate...)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func newStore(s *session) (*datadir.Store, error) {
 		return nil, err
 	}
 	return &datadir.Store{
-		Dir: s.dir, Identity: identity(cfg.Topology, cfg.Self), OnCorrupt: s.noteDamage,
+		Dir: s.dir, Identity: identity(cfg.Nodes.Snapshot(), cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log, Colocate: colocate,
 			OnDurable: s.wakeLoop, Replicated: s.replicated,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,15 +20,35 @@ var errUnknownStore = errors.New("its store is not known to be of this shard's h
 // A peerSet is a session's peer.Set. Every call to a peer goes through it.
 type peerSet struct {
 	network Network
-	nodes   [raft.Size]*topology.Node
+	nodes   *topology.Holder
 	view    *atomic.Pointer[view]
 }
 
 func (p *peerSet) Call(ctx context.Context, slot int, method string, request []byte) ([]byte, error) {
-	return p.network.Call(ctx, p.nodes[slot], method, request)
+	return p.callNode(ctx, p.view.Load().occupants[slot], method, request)
 }
 
-func (p *peerSet) Name(slot int) string { return p.nodes[slot].Name }
+func (p *peerSet) callNode(ctx context.Context, id raft.NodeID, method string, request []byte) ([]byte, error) {
+	node := p.nodes.Snapshot().NodeByID(uint64(id))
+	if node == nil {
+		return nil, fault.New(fault.Unavailable, "it has been added to the cluster, and the map has yet to say where it is")
+	}
+	return p.network.Call(ctx, node, method, request)
+}
+
+// node returns the occupant of a seat, or nil if the topology lacks it.
+func (p *peerSet) node(slot int) *topology.Node {
+	return p.nodes.Snapshot().NodeByID(uint64(p.view.Load().occupants[slot]))
+}
+
+func (p *peerSet) Name(slot int) string { return nameOf(p.nodes, p.view.Load().occupants[slot]) }
+
+func nameOf(nodes *topology.Holder, id raft.NodeID) string {
+	if node := nodes.Snapshot().NodeByID(uint64(id)); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("node %x", uint64(id))
+}
 
 func (p *peerSet) Sources() []int {
 	sources := p.view.Load().sources
@@ -74,4 +95,9 @@ func (r *Replica) handleStore(method string, h peerHandler) {
 }
 
 // lastReceipt returns when a peer was last known to be reading calls.
-func (p *peerSet) lastReceipt(slot int) time.Time { return p.network.LastReceipt(p.nodes[slot]) }
+func (p *peerSet) lastReceipt(slot int) time.Time {
+	if node := p.node(slot); node != nil {
+		return p.network.LastReceipt(node)
+	}
+	return time.Time{}
+}

@@ -3,11 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -36,6 +38,8 @@ var errStranger = errors.New("its disk is of another history of the shard")
 
 // A contact is the state of the calls to one peer. It decides when things are tried, never whether they are safe.
 type contact struct {
+	// node is the seat's occupant.
+	node raft.NodeID
 	// calling says that a call is in flight. It is the latest request, and began at called.
 	calling bool
 	latest  request
@@ -72,9 +76,20 @@ type request struct {
 
 // Suspect makes the replica greet a node at once, if that is a peer. So an idle shard soon fences one that has crashed.
 func (r *Replica) Suspect(node *topology.Node) {
-	if s := r.session.Load(); node.Is(r.nodes[node.Replica]) {
-		s.suspected[node.Replica].Store(true)
+	s := r.session.Load()
+	if seat := s.seatOf(node); seat != raft.None && s.view.Load().occupants[seat] == raft.NodeID(node.ID()) {
+		s.suspected[seat].Store(true)
 		s.wakeLoop()
+	}
+}
+
+// forgetLeavers drops what is known of a peer whose seat has gone to another node.
+func (s *session) forgetLeavers() {
+	for _, peer := range raft.Peers(s.self) {
+		if node := s.node.Occupant(peer); node != s.contacts[peer].node {
+			s.contacts[peer] = contact{node: node, notes: notes{Report: leadership.Report{Absent: raft.None}}}
+			s.incarnations[peer].Store(0)
+		}
 	}
 }
 
@@ -150,7 +165,8 @@ func (s *session) callPeers() {
 		}
 		timeout := callTimeout + time.Duration(bytes)*time.Second/slowestLink
 		c.isLong = timeout > longCall
-		s.workers.Go(func() { s.call(peer, encoded, timeout) })
+		node := c.node
+		s.workers.Go(func() { s.call(peer, node, encoded, timeout) })
 	}
 }
 
@@ -163,41 +179,60 @@ func (s *session) isFetchingFrom(peer int) bool {
 // encode returns a message with its entries and this replica's notes.
 func (s *session) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
-		e.Entries = s.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
+		halvings := s.contacts[e.to].halvings
+		if e.Guest {
+			halvings = 0
+		}
+		e.Entries = s.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>halvings))
 	}
 	if !e.Trimmed && e.Override.Term == 0 {
 		e.Leaps = raft.Leaps{} // the peer has no use for them
 	}
+	e.From, e.shard = s.self, s.cfg.Self.Shard
 	e.notes = notes{
 		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room(),
-		spare: len(e.Entries) > 0 && s.room.isSpare(e.to, &e),
+		spare: len(e.Entries) > 0 && !e.Guest && s.room.isSpare(e.to, &e),
 	}
 	e.Fitness, e.Damaged = s.fitness(), s.mender.IsBusy()
 	return e.encode()
 }
 
-// decode reads a peer's message, and refuses it if the peer's release is too old.
-func (s *session) decode(from int, encoded []byte) (envelope, error) {
-	e, err := parseEnvelope(from, encoded)
+// decode reads a node's message. It refuses one of another shard, or of a release that is too old.
+func (s *session) decode(from raft.NodeID, encoded []byte) (envelope, error) {
+	e, err := parseEnvelope(encoded)
 	if err != nil {
 		return envelope{}, err
 	}
-	e.Node = raft.NodeID(s.nodes[from].ID())
+	if e.Node = from; e.Knows < raft.NamesNodes { // it has the seat that the file gives it
+		founders := s.founders()
+		e.From, e.shard = slices.Index(founders[:], from), s.cfg.Self.Shard
+	}
+	if e.From == raft.None || e.shard != s.cfg.Self.Shard {
+		return envelope{}, fault.New(fault.Unavailable, "%s holds shard %d, and %s another", s.cfg.Self.Name, s.cfg.Self.Shard, nameOf(s.cfg.Nodes, from))
+	}
 	return e, s.checkVersion(e)
 }
 
-func (s *session) call(peer int, request []byte, timeout time.Duration) {
+func (s *session) call(peer int, node raft.NodeID, request []byte, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	var reply envelope
-	encoded, err := s.peers.Call(ctx, peer, wire.Raft, request)
+	encoded, err := s.peers.callNode(ctx, node, wire.Raft, request)
 	if err == nil {
-		reply, err = s.decode(peer, encoded)
+		reply, err = s.decode(node, encoded)
 	}
-	if err == nil {
-		s.incarnations[peer].Store(reply.Incarnation)
+	if err == nil && reply.From != peer {
+		err = errors.New("it has another seat")
 	}
-	s.tell(func() { s.endCall(peer, reply, err) })
+	s.tell(func() {
+		if s.contacts[peer].node != node {
+			return
+		}
+		if err == nil {
+			s.incarnations[peer].Store(reply.Incarnation)
+		}
+		s.endCall(peer, reply, err)
+	})
 }
 
 func (s *session) endCall(peer int, reply envelope, err error) {
@@ -278,15 +313,26 @@ func (s *session) hear(e *envelope) {
 	}
 }
 
-func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]byte, error) {
-	e, err := s.decode(from, request)
-	if err == nil {
-		err = s.recognise(ctx, e.Header)
-	}
+// answerRaft answers any node that holds this shard, so that one which is retired hears of that.
+func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request []byte) ([]byte, error) {
+	s := r.session.Load()
+	e, err := s.decode(raft.NodeID(sender.ID()), request)
 	if err != nil {
 		return nil, err
 	}
+	from := e.From
+	isPeer := from != s.self && s.view.Load().occupants[from] == e.Node
+	if isPeer {
+		if err := s.recognise(ctx, e.Header); err != nil {
+			return nil, err
+		}
+	}
 	return ask(ctx, s.loop, func() func() []byte {
+		if !isPeer || s.node.Occupant(from) != e.Node {
+			s.guests.hear(e.Node)
+			reply := envelope{Message: s.node.AnswerGuest(e.Message), to: from}
+			return func() []byte { return s.encode(reply, true) }
+		}
 		if e.Leaving && e.Kind == raft.Hello && e.Absent != raft.Third(s.self, from) { // a fence will try the disk
 			s.timeDisk() // the peer will need this disk to recover, so it must not take a hung one for present
 		}

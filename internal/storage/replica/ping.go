@@ -143,7 +143,7 @@ func (p *pinger) pingLeader(leader int) {
 
 // pingFollower tries the link that the leader's is held against. If that follower is out, the writer stands in for it.
 func (p *pinger) pingFollower(peer int) {
-	to, request := p.peers.nodes[peer], pingPadding[:]
+	to, request := p.peers.node(peer), pingPadding[:]
 	if p.view.Load().excluded == peer {
 		to, request = p.writer.Load(), nil
 	}

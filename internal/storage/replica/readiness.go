@@ -20,7 +20,7 @@ func (s *session) isReady() bool {
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.
 func (s *session) isCurrent() bool {
 	v := s.view.Load()
-	if !v.caughtUp || v.behind || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refiller.Progress() != nil {
+	if !v.caughtUp || v.behind || v.isGuest || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refiller.Progress() != nil {
 		return false
 	}
 	applied := s.store.Load().Applied()

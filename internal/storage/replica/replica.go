@@ -38,12 +38,14 @@ type Network interface {
 
 // Config is what a Replica needs.
 type Config struct {
-	Topology *topology.Topology
-	Self     *topology.Node
-	Network  Network
-	Placers  Placers
-	Ledger   *flow.Ledger
-	Log      *slog.Logger
+	// Nodes has the cluster's settings, and the layout as the map changes it.
+	Nodes *topology.Holder
+	// Self has the seat that the replica has, or is to take.
+	Self    *topology.Node
+	Network Network
+	Placers Placers
+	Ledger  *flow.Ledger
+	Log     *slog.Logger
 	// Memory is for the store and the log. It is not on the ledger.
 	Memory int64
 	// OnUpgrade, if set, is called when the replica opens a log from before version 4.
@@ -93,10 +95,9 @@ const remountPause = time.Second
 
 // A Replica is one copy of one shard.
 type Replica struct {
-	cfg   Config
-	dir   datadir.Dir
-	self  int
-	nodes [raft.Size]*topology.Node
+	cfg  Config
+	dir  datadir.Dir
+	self int
 
 	// session is the latest one. It may have ended.
 	session atomic.Pointer[session]
@@ -118,7 +119,7 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.limits = cmp.Or(cfg.limits, limitsFor(cfg.Memory))
 	cfg.knows = cmp.Or(cfg.knows, newestVersion)
 	if cfg.preferred == nil {
-		cfg.preferred = new(leadership.Preferred(cfg.Topology, cfg.Self.Shard))
+		cfg.preferred = new(leadership.Preferred(cfg.Nodes.Snapshot().File(), cfg.Self.Shard))
 	}
 	if cfg.Locate == nil {
 		cfg.Locate = func(peer *topology.Node) string { return peer.Address }
@@ -130,7 +131,7 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.random = rand.Uint64
 	}
 	r := &Replica{
-		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard), done: make(chan error, 1), opened: time.Now(),
+		cfg: cfg, self: cfg.Self.Replica, done: make(chan error, 1), opened: time.Now(),
 		dir: datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -142,7 +143,8 @@ func Open(cfg Config) (*Replica, error) {
 	v := r.session.Load().view.Load()
 	r.wasUnused = !v.Lost && (v.Version < raft.NamesNodes || v.Last.Index == 0)
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
-	r.handlePeer(wire.Raft, (*session).answerPeer)
+	cfg.Network.Handle(wire.Raft, r.answerRaft)
+	wire.HandleJSON(cfg.Network, releaseCall, r.answerRelease)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return s.pinger.answer(request)
@@ -174,13 +176,15 @@ func Open(cfg Config) (*Replica, error) {
 // A peerHandler answers the peer in a seat.
 type peerHandler func(s *session, ctx context.Context, from int, request []byte) ([]byte, error)
 
-// handlePeer registers a call that only the other two replicas may make.
+// handlePeer registers a call that only the other two replicas and the learner may make.
 func (r *Replica) handlePeer(method string, h peerHandler) {
 	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
-		if from.Role != topology.Storage || from.Shard != r.cfg.Self.Shard || from.Replica == r.self {
-			return nil, fault.New(fault.BadRequest, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
+		s := r.session.Load()
+		seat := s.seatOf(from)
+		if seat == raft.None {
+			return nil, fault.New(fault.Unavailable, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
 		}
-		return h(r.session.Load(), ctx, from.Replica, request)
+		return h(s, ctx, seat, request)
 	})
 }
 
@@ -229,15 +233,16 @@ func (r *Replica) Close() error {
 
 // founders returns the nodes that the topology file has for the shard.
 func (r *Replica) founders() (ids [raft.Size]raft.NodeID) {
-	for seat, node := range r.nodes {
+	for seat, node := range r.cfg.Nodes.Snapshot().File().Replicas(r.cfg.Self.Shard) {
 		ids[seat] = raft.NodeID(node.ID())
 	}
 	return ids
 }
 
-func (r *Replica) name(replica int) string {
-	if replica == raft.None {
+// name returns that of the node in a seat, or nothing for raft.None.
+func (r *Replica) name(v *view, seat int) string {
+	if seat == raft.None {
 		return ""
 	}
-	return r.nodes[replica].Name
+	return nameOf(r.cfg.Nodes, v.occupants[seat])
 }

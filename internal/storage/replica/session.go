@@ -51,6 +51,7 @@ type session struct {
 	sweeping  job
 	liaison   *liaison
 	standIn   *standIn
+	guests    *guestList
 	borrowers borrowers
 	logScrub  scrub.Log
 	readiness readiness
@@ -59,7 +60,7 @@ type session struct {
 // newSession returns one whose store is open.
 func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	s = &session{Replica: r, loop: newLoop(ctx, r.cfg.Log)}
-	s.peers = &peerSet{network: r.cfg.Network, nodes: r.nodes, view: &s.view}
+	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, view: &s.view}
 	if s.parts, err = newParts(s); err == nil {
 		err = s.store.Open()
 	}
@@ -82,6 +83,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
 		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.stopBorrowing,
 	}
+	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard}
 	s.standIn = &standIn{loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, liaison: s.liaison, random: s.cfg.random}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.retention = retention.NewKeeper(log)
@@ -99,9 +101,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		node: s.node, leadership: s.leadership, contacts: &s.contacts, miss: s.miss,
 	}
 	s.room.check()
-	for i := range s.contacts {
-		s.contacts[i].notes.Absent = raft.None
-	}
+	s.forgetLeavers()
 	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.ctx), errRestart) {
 		for _, peer := range raft.Peers(s.self) {
 			if before.contacts[peer].isAway() { // recovery would wait for another call to fail
@@ -153,6 +153,7 @@ func (s *session) step(event func()) {
 	s.now, s.wakeAt = began, began.Add(greetEvery)
 
 	s.noteStore()
+	s.guests.step()
 	s.node.SetRoom(s.room.fitsATerm())
 	if event != nil {
 		event()
@@ -200,6 +201,7 @@ func (s *session) persistAndPublish() bool {
 		s.synced(began)
 		s.noteWrites(update.Entries)
 	}
+	s.forgetLeavers()
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
 	s.publish()

@@ -87,7 +87,7 @@ func (r *Replica) Status() Status {
 	stats := source.Stats()
 	status := Status{
 		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked && s.ctx.Err() == nil, Halted: s.isHalted(),
-		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
+		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
@@ -119,18 +119,20 @@ func (s *session) waiting() string {
 		return "a write to its disk has not finished"
 	case refill != nil && refill.Size == 0:
 		return fmt.Sprintf("checking the %s that it has copied from %s",
-			humanize.IBytes(uint64(refill.Done)), s.name(refill.Source))
+			humanize.IBytes(uint64(refill.Done)), s.name(v, refill.Source))
 	case refill != nil:
 		done, size := humanize.IBytes(uint64(refill.Done)), humanize.IBytes(uint64(refill.Size))
-		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.Source), done, size)
+		return fmt.Sprintf("copying from %s: %s of %s", s.name(v, refill.Source), done, size)
 	case v.Frozen:
 		return "frozen for a reseed"
 	case v.salvages:
 		return s.explainSalvage()
+	case v.isGuest:
+		return s.explainGuest(v)
 	case v.blocked:
 		return s.explain(v)
 	case v.awaitedSeed != raft.None:
-		return "waits for " + s.name(v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
+		return "waits for " + s.name(v, v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
 	case s.mender.Unmendable() != "":
@@ -138,7 +140,7 @@ func (s *session) waiting() string {
 	case failure != nil:
 		return failure.Error()
 	case v.leader == raft.None && v.lacksRoom != raft.None:
-		return "waits for " + s.name(v.lacksRoom) + ", whose disk is too full for it to catch up"
+		return "waits for " + s.name(v, v.lacksRoom) + ", whose disk is too full for it to catch up"
 	case v.obstacle == raft.MapAway:
 		return "asking the map"
 	case v.obstacle == raft.PeerAway:
@@ -180,12 +182,13 @@ func (r *Replica) slowAt(v *view) string {
 // explain says why a replica is blocked.
 func (r *Replica) explain(v *view) string {
 	var away, lost []string
-	for replica, node := range r.nodes {
+	for replica := range raft.Size {
+		name := r.name(v, replica)
 		if err := v.away[replica]; err != nil {
-			away = append(away, fmt.Sprintf("%s (%s)", node.Name, fault.From(err).Message))
+			away = append(away, fmt.Sprintf("%s (%s)", name, fault.From(err).Message))
 		}
 		if v.lost[replica] {
-			lost = append(lost, node.Name)
+			lost = append(lost, name)
 		}
 	}
 	absent := strings.Join(away, " and ")
@@ -204,10 +207,10 @@ func (r *Replica) explain(v *view) string {
 	case v.obstacle == raft.MapOlder:
 		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
 	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0:
-		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place", absent, r.name(v.excluded))
+		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place", absent, r.name(v, v.excluded))
 	case v.obstacle == raft.PartnerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
-			r.name(v.excluded), absent)
+			r.name(v, v.excluded), absent)
 	default:
 		return "waits for " + absent +
 			", which may hold the only copy of a saved write; if that is gone for good, see `sluice override`"

@@ -70,6 +70,9 @@ func (t *trimmer) trim() bool {
 			held = min(held, status.Commit.Index)
 		}
 	}
+	if commit, ok := t.node.LearnerCommit(); ok {
+		held = min(held, commit)
+	}
 	through := t.log.Boundary(held)
 	if t.keepsTooMuch(t.log.FreedBy(unneeded) - t.log.FreedBy(held) + t.lender.ReplacedBytes()) {
 		through = max(through, t.giveWay(held, limit))

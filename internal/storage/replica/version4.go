@@ -28,7 +28,7 @@ func (r *Replica) HasRoster() bool { return r.session.Load().view.Load().Version
 func (s *session) checkVersion(peer envelope) error {
 	if version := s.view.Load().Version; peer.Knows < version {
 		return fault.New(fault.Unavailable, "%s knows only version %d, and its shard uses %d; upgrade it",
-			s.name(peer.From), peer.Knows, version)
+			nameOf(s.cfg.Nodes, peer.Node), peer.Knows, version)
 	}
 	return nil
 }

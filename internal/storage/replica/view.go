@@ -12,7 +12,11 @@ import (
 type view struct {
 	raft.Status
 	leader, excluded int
-	voters           [raft.Size]raft.NodeID
+	// occupants holds the node that is called for each seat, and this one in its own.
+	occupants [raft.Size]raft.NodeID
+	// isGuest says that the shard is known to have another node in this replica's seat.
+	isGuest bool
+	voters  [raft.Size]raft.NodeID
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peerCommit is the highest commit index that a peer has been known to have.
@@ -76,6 +80,7 @@ func (s *session) publish() {
 		voters: s.node.Voters(), confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
 		salvages: s.node.State().Salvages, reseed: s.liaison.reseed,
 	}
+	v.occupants[s.self], v.isGuest = v.Node, s.node.IsGuest()
 	old := s.view.Load()
 	if old != nil {
 		v.peerCommit = old.peerCommit
@@ -85,6 +90,7 @@ func (s *session) publish() {
 	v.blocked, v.alone = v.obstacle != raft.NoObstacle, v.leader == s.self
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
+		v.occupants[peer] = s.node.Occupant(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
 		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0 && status.Ahead == 0
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
@@ -120,6 +126,7 @@ func (s *session) publish() {
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
+	v.blocked = v.blocked && !v.isGuest
 	v.caughtUp, v.behind = s.isCaughtUp(&v), s.isBehind(&v)
 
 	if old != nil && *old == v {
@@ -148,17 +155,17 @@ func (s *session) logChanges(old, v *view) {
 		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)
 	}
 	if v.leader != old.leader && v.leader != raft.None {
-		log.Info("the shard has a leader", "leader", s.name(v.leader), "term", v.Term)
+		log.Info("the shard has a leader", "leader", s.name(v, v.leader), "term", v.Term)
 	}
 	switch {
 	case v.excluded == old.excluded || !v.caughtUp:
 	case v.excluded != raft.None:
-		log.Warn("a replica is fenced", "replica", s.name(v.excluded))
+		log.Warn("a replica is fenced", "replica", s.name(v, v.excluded))
 	default:
-		log.Info("the fence is lifted", "replica", s.name(old.excluded))
+		log.Info("the fence is lifted", "replica", s.name(v, old.excluded))
 	}
 	if v.slow != old.slow && v.slow.Cause != leadership.NotSlow && v.leader == s.self {
-		log.Warn("a replica is much slower than its peers", "replica", s.name(v.slow.Replica), "at", v.slow.Cause.String())
+		log.Warn("a replica is much slower than its peers", "replica", s.name(v, v.slow.Replica), "at", v.slow.Cause.String())
 	}
 	if v.full && !old.full {
 		log.Error("the disk is full")

@@ -13,11 +13,13 @@ import (
 func (s *session) askWitnesses() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	roots := s.cfg.Topology.Tier(s.cfg.Topology.Height())
+	roots := s.cfg.Nodes.Snapshot().Tier(s.cfg.Nodes.Snapshot().Height())
 	saved := make([]wire.Position, len(roots))
 	var calls sync.WaitGroup
 	for i, root := range roots {
-		calls.Go(func() { saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.Witness, struct{}{}) })
+		calls.Go(func() {
+			saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.Witness, wire.WitnessRequest{Shard: &s.cfg.Self.Shard})
+		})
 	}
 	calls.Wait()
 	var last raft.Position

@@ -29,6 +29,7 @@ type motive int
 const (
 	noMotive motive = iota
 	forBalance
+	forMoving
 	forSlowness
 	forDamage
 	forUnfitness
@@ -37,7 +38,7 @@ const (
 
 func (m motive) String() string {
 	return [...]string{
-		"", "to spread the leaders evenly", "since it is much slower than a follower", "since it has no room to mend its store",
+		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower", "since it has no room to mend its store",
 		"since it cannot take samples", "since it is stopping",
 	}[m]
 }
@@ -112,6 +113,8 @@ func (m *Machine) findMotive() motive {
 		return forDamage
 	case m.pace.lost > m.pace.bearable:
 		return forSlowness
+	case m.shard.Moving[m.Self]:
+		return forMoving
 	case m.isTimeToReturn():
 		return forBalance
 	default:
@@ -143,10 +146,10 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return true
 	case motive == forUnfitness:
 		return p.exceeds(m.shard.Fitness)
-	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness:
+	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness || m.shard.Moving[peer] && motive == forBalance:
 		return false
 	default:
-		return motive == forDamage || !p.Benched && (motive != forBalance || peer == m.Preferred)
+		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.Preferred)
 	}
 }
 

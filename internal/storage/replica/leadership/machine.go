@@ -29,7 +29,9 @@ type Shard struct {
 	Proposing, Applying bool
 	// Unmended says that the store has damage, and the disk no room to mend that.
 	Unmended bool
-	Peers    [raft.Size]Peer
+	// Moving marks the seat that a learner is to take from its voter.
+	Moving [raft.Size]bool
+	Peers  [raft.Size]Peer
 }
 
 // A Peer is what is known of another replica.

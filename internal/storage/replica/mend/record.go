@@ -7,19 +7,17 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
-const damageFile = "damage"
-
 // A record lists the store's files that are known to be damaged. Without it, a replica would be ready after a
 // restart until its scrub came to them, and an operator might empty the disk with the last sound copy.
 type record struct {
 	store *datadir.Store
-	// saved is what the damageFile holds, unless the last write of it has failed.
+	// saved is what the note holds, unless the last write of it has failed.
 	saved     []tree.Extent
 	hasFailed bool
 }
 
 func (r *record) recall() {
-	r.saved = datadir.ReadNote[[]tree.Extent](r.store.Dir, damageFile)
+	r.saved = datadir.ReadNote[[]tree.Extent](r.store.Dir, datadir.DamageNote)
 	for _, extent := range r.saved {
 		r.store.Load().Suspect(extent, "it was damaged before the restart")
 	}
@@ -30,7 +28,7 @@ func (r *record) save() error {
 	if slices.Equal(damaged, r.saved) && !r.hasFailed {
 		return nil
 	}
-	err := r.store.Dir.SaveNote(damageFile, damaged)
+	err := r.store.Dir.SaveNote(datadir.DamageNote, damaged)
 	r.saved, r.hasFailed = damaged, err != nil
 	return err
 }

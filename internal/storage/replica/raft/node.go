@@ -235,9 +235,11 @@ func (n *Node) Request(to int) (Message, bool) {
 func (n *Node) Answer(m Message) Message {
 	var reply Message
 	switch {
-	case !n.admits(m):
 	case m.From == n.self || m.Node != n.peers[m.From].node:
-		reply = n.answerGuest(m)
+		return n.AnswerGuest(m)
+	case !n.admits(m):
+	case m.Node != n.peers[m.From].node: // by its own word
+		reply.Guest = true
 	default:
 		reply = n.answerPeer(m)
 	}
@@ -263,22 +265,6 @@ func (n *Node) answerPeer(m Message) (reply Message) {
 	}
 	n.reseat()
 	n.recover()
-	return reply
-}
-
-// answerGuest serves a node that does not occupy its seat: a learner, or one that has been retired.
-func (n *Node) answerGuest(m Message) (reply Message) {
-	if m.Kind == Fetch {
-		reply = n.answerFetch(m)
-	}
-	if l := &n.learners[m.From]; l.node == m.Node {
-		isNew := l.status.Incarnation != m.Incarnation
-		if l.status = m.Status; isNew && m.From == n.vouches() {
-			n.noteReturn()
-		}
-		n.tend()
-	}
-	reply.Guest = true
 	return reply
 }
 

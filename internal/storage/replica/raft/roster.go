@@ -174,60 +174,6 @@ func (n *Node) Fence(peer int) {
 	}
 }
 
-// Prefer names the node that should fill a seat once that is out. By default it is the one that last had the seat.
-func (n *Node) Prefer(seat int, node NodeID) {
-	if l := &n.learners[seat]; l.node != node {
-		*l = learner{node: node}
-	}
-}
-
-// A learner is a node that is to take a seat from another, as far as its requests show.
-type learner struct {
-	node   NodeID
-	status Status
-}
-
-// candidate returns the last status of the node that would fill a seat, unless that has not been heard.
-func (n *Node) candidate(seat int) (_ Status, heard bool) {
-	if l := n.learners[seat]; l.node != 0 && l.node != n.peers[seat].node && n.pairedOut() == seat {
-		return l.status, l.status.Node != 0
-	}
-	p := &n.peers[seat]
-	return p.status, p.answered
-}
-
-// hasCaughtUp reports whether a learner could count at once. Until then a pair is worth more than a third voter.
-func (n *Node) hasCaughtUp(s Status) bool { return !s.Refills && s.Commit.Index >= n.goal }
-
-// tend makes a leader fill the seat that is out, and name the nodes once the shard's version allows that.
-//
-// If the partner is away, the addition could not be committed, and would only end the pair. If it is slow, the addition
-// would wait behind any entries that it lacks, and rule out the reseed that does without it.
-func (n *Node) tend() {
-	last, seat := n.lastRoster(), n.vouches()
-	switch {
-	case n.role != Leader:
-	case seat != None && n.commit == n.log.last.Index:
-		s, heard := n.candidate(seat)
-		if partner := n.partner(); heard && n.hasCaughtUp(s) && n.peers[partner].answered && n.follows(partner) {
-			nodes := n.nodesOf(last)
-			nodes[seat] = s.Node
-			n.change(seat, true, nodes)
-		}
-	case last.Out() == None && !last.isNamed() && n.state.Version >= NamesNodes:
-		n.change(None, true, n.founders)
-	}
-}
-
-// noteReturn sets the goal for the candidate of a seat that is out, which is heard again.
-// A leader also asks whether its partner is still there.
-func (n *Node) noteReturn() {
-	n.goal = n.commit
-	if partner := &n.peers[n.partner()]; n.role == Leader {
-		partner.answered, partner.hello = false, true
-	}
-}
-
 // follows reports whether a peer takes this leader's entries, as far as is known.
 func (n *Node) follows(peer int) bool {
 	p := &n.peers[peer]

@@ -23,7 +23,7 @@ const (
 )
 
 // These notes keep a filePass and a comparison. They are not synced: without one, a pass begins again.
-const filesNote, compareNote = "scrub", "compare"
+const filesNote, compareNote = datadir.ScrubNote, datadir.CompareNote
 
 // A filePass checks all files against their checksums.
 type filePass struct {

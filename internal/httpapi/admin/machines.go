@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// The routes that change the cluster's machines. Each may be repeated.
+const (
+	AddMachinePath    = "/api/v1/admin/machines/add"    // heal.Machine → Added
+	RemoveMachinePath = "/api/v1/admin/machines/remove" // Removal → Awaited
+	HoldPath          = "/api/v1/admin/machines/hold"   // Hold → nothing
+	DrainPath         = "/api/v1/admin/drain"           // Drain → Awaited
+)
+
+// Added has the topology file for the machine's nodes.
+type Added struct {
+	Topology json.RawMessage `json:"topology"`
+}
+
+// A Removal names a machine that holds no replica.
+type Removal struct {
+	Host string `json:"host"`
+}
+
+// A Hold keeps machines' replicas from being replaced for a while. One of 0 ends an earlier one.
+type Hold struct {
+	Hosts []string `json:"hosts"`
+	ForMS int64    `json:"for_ms"`
+}
+
+// A Drain names storage nodes or their hosts. With Undo they may hold replicas again.
+type Drain struct {
+	Names []string `json:"names"`
+	Undo  bool     `json:"undo,omitempty"`
+}
+
+// Awaited has a line for each node that may not be switched off yet.
+type Awaited struct {
+	WaitsFor []string `json:"waits_for"`
+}
+
+func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, placer.Map, error) {
+	m, err := cfg.Spreader.Give(ctx, cfg.Placer, order)
+	return cfg.Topology.Snapshot().With(m.Layout), m, err
+}
+
+func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
+	t, _, err := cfg.give(ctx, heal.Add(machine))
+	if err != nil {
+		return Added{}, err
+	}
+	cfg.Log.Info("an operator has added a machine", "host", machine.Host)
+	text, err := t.Flattened().Format()
+	return Added{text}, err
+}
+
+// removeMachine first has the map move away, since a placer that is removed cannot be called.
+func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
+	var nodes []*topology.Node
+	_, _, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
+		nodes = t.StorageOn(req.Host)
+		return heal.Vacate(req.Host)(t, m)
+	})
+	if err != nil {
+		return Awaited{}, err
+	}
+	if awaited := cfg.awaited(ctx, nodes); len(awaited.WaitsFor) > 0 {
+		return awaited, nil
+	}
+	if _, _, err = cfg.give(ctx, heal.Remove(req.Host)); err == nil {
+		cfg.Log.Info("an operator has removed a machine", "host", req.Host)
+	}
+	return Awaited{}, err
+}
+
+func (cfg Config) hold(ctx context.Context, req Hold) (struct{}, error) {
+	now := time.Now()
+	_, _, err := cfg.give(ctx, heal.Hold(req.Hosts, now, now.Add(time.Duration(req.ForMS)*time.Millisecond)))
+	return struct{}{}, err
+}
+
+func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
+	if req.Undo {
+		_, _, err := cfg.give(ctx, heal.Undrain(req.Names))
+		return Awaited{}, err
+	}
+	t, _, err := cfg.give(ctx, heal.Drain(req.Names))
+	if err != nil {
+		return Awaited{}, err
+	}
+	nodes, err := heal.Named(t, req.Names)
+	return cfg.awaited(ctx, nodes), err
+}
+
+// awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk, unless it is silent.
+func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaited) {
+	holds, t := cfg.Spreader.ExchangeAll(ctx, nodes), cfg.Topology.Snapshot()
+	reasonOf := cfg.reasons(ctx)
+	view, err := cfg.Placer.Look(ctx)
+	if err != nil || view.Lack != nil {
+		a.WaitsFor = append(a.WaitsFor, "the map does not answer")
+	}
+	for _, n := range nodes {
+		var waits string
+		switch held := holds[n.Name]; {
+		case !n.IsSpare() && t.Learner(n.Shard) != nil:
+			waits = " waits for " + t.Learner(n.Shard).Name + ", which is " + reasonOf(t.Learner(n.Shard))
+		case !n.IsSpare():
+			waits = " waits for its turn, and a spare that answers"
+		case held != nil && *held != topology.NoSeat:
+			waits = " is " + reasonOf(n)
+		case slices.Contains(view.Placers, n.Name):
+			waits = " still keeps the map"
+		default:
+			continue
+		}
+		a.WaitsFor = append(a.WaitsFor, n.Name+waits)
+	}
+	return a
+}
+
+// reasons returns a function that describes a node's state. It gathers that of the cluster when it is first called.
+func (cfg Config) reasons(ctx context.Context) func(*topology.Node) string {
+	gather := sync.OnceValue(func() *status.Cluster { return cfg.Gather(ctx) })
+	return func(n *topology.Node) string {
+		nodes := gather().Nodes
+		if i := slices.IndexFunc(nodes, func(s status.Node) bool { return s.Name == n.Name }); i >= 0 {
+			return nodes[i].Describe()
+		}
+		return string(status.Unreachable)
+	}
+}

@@ -1,0 +1,112 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// A Machine is a host of storage nodes.
+type Machine struct {
+	Host string `json:"host"`
+	Rack string `json:"rack,omitempty"`
+	// These count its storage nodes. Unreachable and Drained ones are also among the first three.
+	Replicas    int `json:"replicas"`
+	Learners    int `json:"learners"`
+	Spares      int `json:"spares"`
+	Unreachable int `json:"unreachable"`
+	Drained     int `json:"drained"`
+	// HeldUntil is set while its replicas are not replaced.
+	HeldUntil *time.Time `json:"held_until,omitempty"`
+}
+
+const machineUp = "up"
+
+// Describe returns the machine's state in a few words.
+func (m Machine) Describe() string {
+	var words []string
+	for _, some := range []struct {
+		count int
+		state string
+	}{{m.Unreachable, string(Unreachable)}, {m.Drained, "drained"}} {
+		if all := m.Replicas + m.Learners + m.Spares; some.count == all {
+			words = append(words, some.state)
+		} else if some.count > 0 {
+			words = append(words, fmt.Sprintf("%d of %d %s", some.count, all, some.state))
+		}
+	}
+	if m.HeldUntil != nil {
+		words = append(words, "held until "+m.HeldUntil.Format(time.RFC3339))
+	}
+	if len(words) == 0 {
+		return machineUp
+	}
+	return strings.Join(words, ", ")
+}
+
+// A Copy is a replica that is being made on a spare.
+type Copy struct {
+	Shard    int    `json:"shard"`
+	Replaces string `json:"replaces"`
+	Learner  string `json:"learner"`
+	// Progress is the learner's state.
+	Progress string `json:"progress"`
+}
+
+// addMachines fills in the machines and the copies.
+func (c *Cluster) addMachines(t *topology.Topology, m *placer.Map, now time.Time) {
+	states, places := map[string]Node{}, map[string]int{}
+	for _, n := range c.Nodes {
+		states[n.Name] = n
+	}
+	for _, n := range t.Nodes {
+		if n.Role != topology.Storage {
+			continue
+		}
+		if _, isKnown := places[n.Host()]; !isKnown {
+			places[n.Host()], c.Machines = len(c.Machines), append(c.Machines, Machine{Host: n.Host(), Rack: n.Rack})
+		}
+		machine := &c.Machines[places[n.Host()]]
+		switch {
+		case n.IsSpare():
+			machine.Spares++
+		case n.Is(t.Learner(n.Shard)):
+			machine.Learners++
+			c.Copies = append(c.Copies, Copy{n.Shard, t.Replicas(n.Shard)[n.Replica].Name, n.Name, states[n.Name].Describe()})
+		default:
+			machine.Replicas++
+		}
+		if states[n.Name].State == Unreachable {
+			machine.Unreachable++
+		}
+		if slices.Contains(m.Drained, n.Name) {
+			machine.Drained++
+		}
+		if until := time.UnixMilli(m.Holds[n.Host()]).UTC(); until.After(now) {
+			machine.HeldUntil = &until
+		}
+	}
+}
+
+func (c *Cluster) copyRows() (rows [][]string) {
+	for _, copying := range c.Copies {
+		rows = append(rows, []string{strconv.Itoa(copying.Shard), copying.Replaces, copying.Learner, copying.Progress})
+	}
+	return rows
+}
+
+// machineRows leaves out the machines that are up, and the only one of a trial.
+func (c *Cluster) machineRows() (rows [][]string) {
+	for _, m := range c.Machines {
+		if state := m.Describe(); state != machineUp && len(c.Machines) > 1 {
+			rows = append(rows, []string{m.Host, cmp.Or(m.Rack, "-"), strconv.Itoa(m.Replicas), strconv.Itoa(m.Spares), state})
+		}
+	}
+	return rows
+}

@@ -1,0 +1,152 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+)
+
+// NoShard is the Shard of a spare: a storage node that waits to be given one.
+const NoShard = -1
+
+// IsSpare reports whether n is a storage node without a shard.
+func (n *Node) IsSpare() bool { return n.Role == Storage && n.Shard == NoShard }
+
+// A Seat is a place in a shard.
+type Seat struct{ Shard, Replica int }
+
+// NoSeat is a spare's.
+var NoSeat = Seat{Shard: NoShard}
+
+// Seat returns the one that a storage node has, or is to take.
+func (n *Node) Seat() Seat { return Seat{n.Shard, n.Replica} }
+
+// In returns a copy of n that has a seat.
+func (n *Node) In(seat Seat) *Node {
+	seated := *n
+	seated.Shard, seated.Replica = seat.Shard, seat.Replica
+	return &seated
+}
+
+// A Layout is how a running cluster differs from its topology file. The map has the current one. A node that knows
+// only an earlier one may be slow to find a shard's replicas, but is never misled: those say themselves who votes.
+type Layout struct {
+	// Revision rises with each change.
+	Revision uint64 `json:",omitzero"`
+	// Added holds the spares that have joined, and Removed names the nodes that have left.
+	Added   []*Node  `json:",omitempty"`
+	Removed []string `json:",omitempty"`
+	// Seats names the nodes of the shards that have moved, and Learners those that are being filled.
+	Seats    map[int][Replicas]string `json:",omitempty"`
+	Learners map[int]Learner          `json:",omitempty"`
+}
+
+// A Learner is a node that is to take a seat, once it has caught up.
+type Learner struct {
+	Node string
+	Seat int
+}
+
+// Clone returns a copy that may be changed, but for its nodes.
+func (l Layout) Clone() Layout {
+	c := Layout{l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}}
+	maps.Copy(c.Seats, l.Seats)
+	maps.Copy(c.Learners, l.Learners)
+	return c
+}
+
+// File returns the topology as its file has it.
+func (t *Topology) File() *Topology {
+	if t.file != nil {
+		return t.file
+	}
+	return t
+}
+
+// Layout returns how t differs from its file.
+func (t *Topology) Layout() Layout { return t.layout }
+
+// With returns the file's topology as a layout has changed it. A node's Shard and Replica are then the seat that it
+// has or is to take. Where the file lists a node that was added, the file's address holds.
+func (t *Topology) With(l Layout) *Topology {
+	file := t.File()
+	next := *file
+	next.file, next.layout, next.Nodes = file, l, nil
+	isNew := func(n *Node) bool { return file.Node(n.Name) == nil }
+	for _, n := range file.Nodes {
+		next.Nodes = append(next.Nodes, new(*n))
+	}
+	for _, n := range l.Added {
+		if isNew(n) {
+			next.Nodes = append(next.Nodes, new(*n))
+		}
+	}
+	next.index()
+	for shard, names := range l.Seats {
+		for seat, name := range names {
+			if n := next.Node(name); n != nil && shard < next.Shards {
+				next.replicas[shard][seat] = n
+			}
+		}
+	}
+	next.seat()
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool { return n.IsSpare() && slices.Contains(l.Removed, n.Name) })
+	next.indexNames()
+	return &next
+}
+
+// seat gives each storage node its Shard and Replica.
+func (t *Topology) seat() {
+	for _, n := range t.Nodes {
+		if n.Role == Storage {
+			n.Shard, n.Replica = NoShard, 0
+		}
+	}
+	for shard, l := range t.layout.Learners {
+		if n := t.Node(l.Node); n != nil {
+			n.Shard, n.Replica = shard, l.Seat
+		}
+	}
+	for shard, nodes := range t.replicas {
+		for seat, n := range nodes {
+			n.Shard, n.Replica = shard, seat
+		}
+	}
+}
+
+// Learner returns the node that is being filled for a shard, or nil.
+func (t *Topology) Learner(shard int) *Node { return t.Node(t.layout.Learners[shard].Node) }
+
+// Spares returns the storage nodes that have no shard, in the file's order.
+func (t *Topology) Spares() []*Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *Node) bool { return !n.IsSpare() })
+}
+
+// NodeByID returns the node that has an ID, or nil.
+func (t *Topology) NodeByID(id uint64) *Node { return t.byID[id] }
+
+// IsLocal reports whether all storage is on one host, as in a trial.
+func (t *Topology) IsLocal() bool {
+	host := t.replicas[0][0].Host()
+	return !slices.ContainsFunc(t.Nodes, func(n *Node) bool { return n.Role == Storage && n.Host() != host })
+}
+
+// StorageOn returns a machine's storage nodes.
+func (t *Topology) StorageOn(host string) []*Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *Node) bool { return n.Role != Storage || n.Host() != host })
+}
+
+// Flattened returns the topology file that a new machine needs: the nodes in their first seats, and all that were added as spares.
+func (t *Topology) Flattened() *Topology {
+	flat := t.With(Layout{Added: t.layout.Added})
+	flat.file, flat.layout = nil, Layout{}
+	return flat
+}
+
+// NextSpare returns a spare with the first of the usual names that neither a node has, nor one of some former nodes had.
+func (t *Topology) NextSpare(former []string) *Node {
+	for number := 0; ; number++ {
+		if spare := NewSpare(number); t.Node(spare.Name) == nil && !slices.Contains(former, spare.Name) {
+			return spare
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+)
+
+// errMoved ends a run of a storage node that takes or leaves a seat. The process then starts it anew,
+// so that no link, stream or metric outlives the shard that it was for.
+var errMoved = errors.New("its seat changes")
+
+// placersNote is the file in which a node remembers who keeps the map.
+const placersNote = "placers"
+
+func (c Config) dataDir() datadir.Dir {
+	return datadir.Dir{FS: vfs.Default, Root: c.Self.DataDir, Log: c.Log}
+}
+
+func newPlacerClient(n *node) *placer.Client {
+	dir := n.dataDir()
+	placers := &placer.Client{Topology: n.topology, Network: n.network, OnMove: func(names []string) { dir.JotNote(placersNote, names) }}
+	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
+	return placers
+}
+
+// A tenancy is what every storage node does, with or without a replica: it helps to keep the map, and takes the seat
+// that the map gives it.
+type tenancy struct {
+	placer *placer.Placer
+	tenant *heal.Tenant
+	// next is the seat that the node is to have, once it has ended its run for that.
+	next    *topology.Seat
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// openTenancy takes the node's replica, or nil for a spare.
+func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy, error) {
+	spreader := heal.Spreader{Placers: placers, Self: n.Self, Holds: new(n.Self.Seat())}
+	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
+	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}
+	if r != nil {
+		cfg.IsUnused, t.tenant.AskToLeave = r.IsUnused, r.AskToLeave
+	}
+	var err error
+	if t.placer, err = placer.Open(cfg); err != nil {
+		return nil, err
+	}
+	n.metrics.MustRegister(t.placer)
+	spreader.Register()
+	ctx, stop := context.WithCancel(context.Background())
+	t.stop = stop
+	t.workers.Go(func() { (&heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}).Run(ctx) })
+	t.workers.Go(func() {
+		if next, ok := t.tenant.Await(ctx); ok {
+			t.next = &next
+			n.end(errMoved)
+		}
+	})
+	return t, nil
+}
+
+// close calls closeReplica before it empties the folder for another seat.
+func (t *tenancy) close(closeReplica func() error) error {
+	t.stop()
+	t.workers.Wait()
+	t.placer.Close()
+	if err := closeReplica(); err != nil || t.next == nil {
+		return err
+	}
+	if err := lineage.In(t.tenant.Dir.Root).Forget(); err != nil {
+		return err
+	}
+	return t.tenant.Move(*t.next)
+}
+
+// A spare is a storage node without a replica.
+type spare struct{ *tenancy }
+
+func newSpare(n *node) (role, error) {
+	if err := vfs.Default.MkdirAll(n.Self.DataDir, 0o755); err != nil {
+		return nil, err
+	}
+	t, err := openTenancy(n, newPlacerClient(n), nil)
+	if err != nil {
+		return nil, err
+	}
+	status.New(status.Config{
+		Topology: n.topology, Self: n.Self, Network: n.network,
+		Report: func() status.Report { return status.Report{Node: n.state()} },
+	})
+	return spare{t}, nil
+}
+
+func (s spare) health() (status.State, string) {
+	switch {
+	case !s.tenant.HasAsked():
+		return status.CatchingUp, "waits for the map, which may have a seat for it"
+	case s.placer.Topology.Snapshot().Node(s.tenant.Self.Name) == nil:
+		return status.Ready, "it has been removed from the cluster"
+	default:
+		return status.Ready, ""
+	}
+}
+
+func (s spare) confirm(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	s.placer.Settle(ctx)
+	return ""
+}
+
+func (spare) streams() int   { return 0 }
+func (s spare) drain()       { s.placer.Leave() }
+func (spare) cut()           {}
+func (s spare) close() error { return s.tenancy.close(func() error { return nil }) }

@@ -1,0 +1,198 @@
+// Package heal gives a shard a spare in place of a replica that stays away, or that an operator drains.
+//
+// It only chooses learners. Each shard's leader then changes its roster when the learner has caught up, and the node
+// that has left empties its disk on the word of the three voters. So no decision here can lose a write.
+package heal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// DefaultAfter is how long a replica is away before it is replaced, unless the topology says otherwise.
+const DefaultAfter = 15 * time.Minute
+
+const (
+	// At most one shard in copyShare is copied at once, but in any case minCopies are.
+	copyShare, minCopies = 50, 4
+	// Machines of one rack that fall silent together are likely to return together, so they get rackPatience times as long.
+	rackPatience = 8
+	// If more than one machine in stormShare is silent, and more than one, nothing is replaced. Only an operator
+	// can tell a partition from a disaster.
+	stormShare = 20
+	// learnerPatience is the most that a learner may be silent before another is chosen.
+	learnerPatience = 2 * time.Minute
+)
+
+// A Sighting is what the calls to a node have shown.
+type Sighting struct {
+	// SilentFor is how long it has not answered, or 0 if it has answered the last call.
+	SilentFor time.Duration
+	// Holds is the seat whose data it has, if it has answered and can take part.
+	Holds *topology.Seat
+}
+
+// A Scene is all that a plan depends on.
+type Scene struct {
+	// Topology has the Map's layout.
+	Topology *topology.Topology
+	Map      *placer.Map
+	// Seen holds at least the nodes that Watched returns.
+	Seen map[string]Sighting
+	Now  time.Time
+}
+
+// A Plan changes the learners of some shards. One without a Node cancels that shard's.
+type Plan map[int]topology.Learner
+
+// Watched returns the nodes of which a plan needs to know.
+func Watched(t *topology.Topology, m *placer.Map) []*topology.Node {
+	nodes := t.Spares()
+	for shard := range t.Shards {
+		replicas := t.Replicas(shard)
+		if learner := t.Learner(shard); learner != nil {
+			nodes = append(append(nodes, learner), replicas[:]...)
+		} else if out := m.Out(shard); out != raft.None {
+			nodes = append(nodes, replicas[out])
+		}
+	}
+	return nodes
+}
+
+// Plan returns the changes that are due.
+func (s Scene) Plan() Plan {
+	plan, t := Plan{}, s.Topology
+	learners := maps.Clone(t.Layout().Learners)
+	for shard, l := range learners {
+		if !s.isStillWanted(shard, l) {
+			plan[shard] = topology.Learner{}
+		}
+	}
+	spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
+	incoming := map[string]int{}
+	for shard := range learners {
+		if learner := t.Learner(shard); learner != nil {
+			incoming[learner.Host()]++
+		}
+	}
+	room := max(minCopies, t.Shards/copyShare) - len(learners)
+	for _, leaver := range s.leavers() {
+		if _, isMoving := learners[leaver.Shard]; isMoving || plan[leaver.Shard].Node != "" || room <= 0 {
+			continue
+		}
+		// One that has been copying this seat cannot empty its disk until the seat is filled.
+		spare := Successor(t, leaver, s.holding(leaver.Seat(), spares), incoming)
+		if spare = cmp.Or(spare, Successor(t, leaver, s.holding(topology.NoSeat, spares), incoming)); spare != nil {
+			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica}
+			spares = slices.DeleteFunc(spares, spare.Is)
+			incoming[spare.Host()]++
+			room--
+		}
+	}
+	return plan
+}
+
+func (s Scene) healAfter() time.Duration { return cmp.Or(s.Topology.HealAfter, DefaultAfter) }
+
+func (s Scene) isDrained(n *topology.Node) bool { return slices.Contains(s.Map.Drained, n.Name) }
+
+func (s Scene) isHeld(n *topology.Node) bool { return s.Now.UnixMilli() < s.Map.Holds[n.Host()] }
+
+func (s Scene) mayTake(spare *topology.Node) bool { return !s.isDrained(spare) && !s.isHeld(spare) }
+
+// holding returns those of the nodes that have answered, and have a seat's data.
+func (s Scene) holding(seat topology.Seat, nodes []*topology.Node) []*topology.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Node) bool {
+		holds := s.Seen[n.Name].Holds
+		return holds == nil || *holds != seat
+	})
+}
+
+// isStillWanted reports whether a learner is there, and the node that it is to replace is still to go.
+// A drain gives way to a seat that is out, since only that one can be filled.
+func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
+	learner, leaver, out := s.Topology.Node(l.Node), s.Topology.Replicas(shard)[l.Seat], s.Map.Out(shard)
+	switch {
+	case learner == nil || s.isDrained(learner) || s.Seen[l.Node].SilentFor > min(s.healAfter(), learnerPatience):
+		return false
+	case out != raft.None && out != l.Seat:
+		return s.Seen[s.Topology.Replicas(shard)[out].Name].SilentFor < s.healAfter()
+	default:
+		return out == l.Seat || s.isDrained(leaver)
+	}
+}
+
+// leavers returns the replicas that are to be replaced, the most urgent first.
+func (s Scene) leavers() []*topology.Node {
+	var away, drained []*topology.Node
+	for shard := range s.Topology.Shards {
+		replicas, out := s.Topology.Replicas(shard), s.Map.Out(shard)
+		if out != raft.None {
+			away = append(away, replicas[out])
+		} else if i := slices.IndexFunc(replicas[:], s.isDrained); i >= 0 {
+			drained = append(drained, replicas[i])
+		}
+	}
+	silent := s.silentMachines(away)
+	isStorm := len(silent) > max(1, s.countMachines()/stormShare)
+	away = slices.DeleteFunc(away, func(n *topology.Node) bool {
+		patience := s.healAfter()
+		for host, rack := range silent {
+			if rack != "" && rack == n.Rack && host != n.Host() {
+				patience = rackPatience * s.healAfter()
+			}
+		}
+		return !s.isDrained(n) && (isStorm || s.isHeld(n) || s.Seen[n.Name].SilentFor < patience)
+	})
+	slices.SortStableFunc(away, func(a, b *topology.Node) int { return cmp.Compare(s.Seen[b.Name].SilentFor, s.Seen[a.Name].SilentFor) })
+	return append(away, drained...)
+}
+
+// silentMachines returns the rack of each machine that has a silent node among some, and that nobody has accounted for.
+func (s Scene) silentMachines(nodes []*topology.Node) map[string]string {
+	silent := map[string]string{}
+	for _, n := range nodes {
+		if s.Seen[n.Name].SilentFor > 0 && !s.isHeld(n) && !s.isDrained(n) {
+			silent[n.Host()] = n.Rack
+		}
+	}
+	return silent
+}
+
+func (s Scene) countMachines() int {
+	hosts := map[string]bool{}
+	for _, n := range s.Topology.Nodes {
+		if n.Role == topology.Storage {
+			hosts[n.Host()] = true
+		}
+	}
+	return len(hosts)
+}
+
+// Successor returns the best of some spares for a replica's seat, or nil if none will do. It shares no machine with the
+// shard's other replicas, and no rack if that can be. incoming counts the copies that each machine is receiving.
+func Successor(t *topology.Topology, leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
+	replicas, isLocal := t.Replicas(leaver.Shard), t.IsLocal()
+	peers := slices.DeleteFunc(replicas[:], leaver.Is)
+	count := func(shares func(peer *topology.Node) bool) int {
+		return len(peers) - len(slices.DeleteFunc(slices.Clone(peers), shares))
+	}
+	spares = slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool {
+		return !isLocal && count(func(peer *topology.Node) bool { return peer.Host() == n.Host() }) > 0
+	})
+	if len(spares) == 0 {
+		return nil
+	}
+	inRack := func(n *topology.Node) int {
+		return count(func(peer *topology.Node) bool { return n.Rack != "" && peer.Rack == n.Rack })
+	}
+	return slices.MinFunc(spares, func(a, b *topology.Node) int {
+		return cmp.Or(cmp.Compare(inRack(a), inRack(b)), cmp.Compare(incoming[a.Host()], incoming[b.Host()]))
+	})
+}

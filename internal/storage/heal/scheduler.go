@@ -1,0 +1,117 @@
+package heal
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// tickEvery is how often the scheduler looks at the nodes that it watches.
+const tickEvery = 500 * time.Millisecond
+
+// A Scheduler carries out the plans, while its node is the first placer that answers.
+type Scheduler struct {
+	Spreader
+	Placer *placer.Placer
+	Log    *slog.Logger
+
+	// silent holds since when each watched node has not answered. A placer that comes to lead counts anew.
+	silent map[string]time.Time
+	// told is the last layout that the scheduler has sent out.
+	told topology.Layout
+}
+
+// Run returns when ctx ends.
+func (s *Scheduler) Run(ctx context.Context) {
+	for s.Placer.AwaitLead(ctx) {
+		s.silent = map[string]time.Time{}
+		for s.Placer.Leads() && ctx.Err() == nil {
+			changed := s.Placers.Topology.Changed()
+			var next <-chan time.Time
+			if s.tick(ctx) {
+				next = time.After(tickEvery)
+			}
+			select {
+			case <-next:
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// tick reports whether the cluster has or has had spares. Otherwise there is nothing to do until its layout changes.
+func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
+	t := s.Placers.Topology.Snapshot()
+	if t.Layout().Revision == 0 && len(t.Spares()) == 0 {
+		return false
+	}
+	accepted, ok := s.Placer.Accepted()
+	if !ok {
+		return true
+	}
+	seen := s.look(ctx, t, &accepted)
+	scene := func(m *placer.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
+	if accepted.Layout.Revision == t.Layout().Revision && len(Scene{t, &accepted, seen, time.Now()}.Plan()) == 0 {
+		return true
+	}
+	var plan Plan
+	_, err := s.Placer.Change(ctx, func(m *placer.Map) {
+		if plan = scene(m).Plan(); len(plan) > 0 {
+			m.Relayout(plan.apply)
+		}
+	})
+	if err != nil {
+		s.Log.Debug("the map has not taken a plan", "error", err)
+		return true
+	}
+	for _, shard := range slices.Sorted(maps.Keys(plan)) {
+		if l := plan[shard]; l.Node == "" {
+			s.Log.Info("a copy is cancelled", "shard", shard)
+		} else {
+			s.Log.Info("a spare takes a replica's place", "shard", shard, "replica", t.Replicas(shard)[l.Seat].Name, "spare", l.Node)
+		}
+	}
+	return true
+}
+
+func (p Plan) apply(l *topology.Layout) {
+	for shard, learner := range p {
+		if l.Learners[shard] = learner; learner.Node == "" {
+			delete(l.Learners, shard)
+		}
+	}
+}
+
+// look calls the nodes that are watched, the roots, and the replicas of each shard that has changed since the last time.
+func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Map) map[string]Sighting {
+	watched, layout := Watched(t, m), t.Layout()
+	nodes := slices.Concat(watched, t.Tier(t.Height()))
+	for shard := range t.Shards {
+		if layout.Seats[shard] != s.told.Seats[shard] || layout.Learners[shard] != s.told.Learners[shard] {
+			replicas := t.Replicas(shard)
+			nodes = append(nodes, replicas[:]...)
+		}
+	}
+	began := time.Now()
+	answers := s.ExchangeAll(ctx, nodes)
+	seen, silent := map[string]Sighting{}, map[string]time.Time{}
+	for _, n := range watched {
+		holds, hasAnswered := answers[n.Name]
+		if seen[n.Name] = (Sighting{Holds: holds}); hasAnswered {
+			continue
+		}
+		since, wasSilent := s.silent[n.Name]
+		if !wasSilent {
+			since = began
+		}
+		silent[n.Name], seen[n.Name] = since, Sighting{SilentFor: max(time.Since(since), 1)}
+	}
+	s.silent, s.told = silent, layout
+	return seen
+}

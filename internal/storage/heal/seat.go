@@ -1,0 +1,156 @@
+package heal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+)
+
+// The notes in a storage node's folder.
+const (
+	// seatNote says whose data the folder has, once that differs from the topology file's word.
+	seatNote = "seat"
+	// layoutNote is the last layout that the node has heard of, so that it finds its peers while the map is down.
+	layoutNote = "layout"
+)
+
+// askEvery is how often a node asks to leave a seat, and how often one that has never heard from the map asks that.
+const askEvery = time.Second
+
+// A seatRecord is the seatNote.
+type seatRecord struct {
+	Cluster, Node string
+	Seat          topology.Seat
+}
+
+// A savedLayout is the layoutNote.
+type savedLayout struct {
+	Cluster string
+	Layout  topology.Layout
+}
+
+// Recall returns the topology and the node as a storage node's folder has them. The node has the seat whose data is there.
+func Recall(dir datadir.Dir, file *topology.Topology, self *topology.Node) (*topology.Topology, *topology.Node, error) {
+	t := file
+	if saved := datadir.ReadNote[savedLayout](dir, layoutNote); saved.Cluster == file.Cluster && saved.Layout.Revision > 0 {
+		t = file.With(saved.Layout)
+	}
+	switch record := datadir.ReadNote[*seatRecord](dir, seatNote); {
+	case record == nil && self.IsSpare() && holdsReplica(dir):
+		return nil, nil, fmt.Errorf("%s is a spare, but %s holds a replica; start it on an empty folder", self.Name, dir.Root)
+	case record == nil:
+		return t, self, nil
+	case record.Cluster != file.Cluster || record.Node != self.Name:
+		return nil, nil, fmt.Errorf("%s belongs to %s of cluster %s", dir.Root, record.Node, record.Cluster)
+	default:
+		return t, self.In(record.Seat), nil
+	}
+}
+
+// Format makes a folder forget an earlier cluster's layout, for `sluice init`. It refuses one that has had another seat.
+func Format(dir datadir.Dir, node *topology.Node) error {
+	if _, err := dir.FS.Stat(dir.Path(seatNote)); err == nil || node.IsSpare() && holdsReplica(dir) {
+		return fmt.Errorf("%s has been in use: %w", dir.Root, os.ErrExist)
+	}
+	return dir.FS.RemoveAll(dir.Path(layoutNote))
+}
+
+func holdsReplica(dir datadir.Dir) bool {
+	for _, folder := range []string{datadir.StoreDir, datadir.LogDir} {
+		if _, err := dir.FS.Stat(dir.Path(folder)); !errors.Is(err, os.ErrNotExist) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Tenant finds out when a storage node is to take a seat, or to leave its own.
+type Tenant struct {
+	Spreader
+	Dir datadir.Dir
+	// AskToLeave returns nil if the node's shard can do without its disk. A spare has none.
+	AskToLeave func(context.Context) error
+
+	refusal  atomic.Pointer[error]
+	hasAsked atomic.Bool
+}
+
+// Await returns the seat that the node is to have next, once it may, or false if ctx ends first.
+// The caller then closes its replica, if it has one, and calls Move.
+func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
+	holder := t.Placers.Topology
+	for saved := holder.Snapshot().Layout().Revision; ; {
+		changed := holder.Changed()
+		hasAsked := t.HasAsked() || t.askMap(ctx)
+		now, wanted := holder.Snapshot(), topology.NoSeat
+		if layout := now.Layout(); layout.Revision > saved && t.Dir.SaveNote(layoutNote, savedLayout{now.Cluster, layout}) == nil {
+			saved = layout.Revision
+		}
+		if self := now.Node(t.Self.Name); self != nil {
+			wanted = self.Seat()
+		}
+		switch {
+		case wanted == t.Self.Seat():
+			t.refusal.Store(nil)
+		case t.Self.IsSpare():
+			return wanted, true
+		case t.mayLeave(ctx, now):
+			return topology.NoSeat, true
+		}
+		var retry <-chan time.Time
+		if !hasAsked || wanted != t.Self.Seat() {
+			retry = time.After(askEvery)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+			return topology.Seat{}, false
+		}
+	}
+}
+
+// askMap brings the layout, which may have changed while the node was away. A spare also introduces itself.
+func (t *Tenant) askMap(ctx context.Context) (hasAnswered bool) {
+	req := placer.Request{Shard: topology.NoShard}
+	if filed := t.Placers.Topology.Snapshot().File().Node(t.Self.Name); filed.IsSpare() {
+		req.Spare = filed
+	}
+	_, err := t.Placers.Do(ctx, req)
+	t.hasAsked.Store(err == nil)
+	return err == nil
+}
+
+// HasAsked reports whether the map has answered since the node's start.
+func (t *Tenant) HasAsked() bool { return t.hasAsked.Load() }
+
+func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology) bool {
+	voters := now.Replicas(t.Self.Shard)
+	t.ExchangeAll(ctx, voters[:])
+	err := t.AskToLeave(ctx)
+	t.refusal.Store(&err)
+	return err == nil
+}
+
+// Refusal returns why the node may not yet leave a seat that has gone to another, or nil.
+func (t *Tenant) Refusal() error {
+	if err := t.refusal.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
+func (t *Tenant) Move(next topology.Seat) error {
+	if err := t.Dir.Erase(); err != nil {
+		return err
+	}
+	return t.Dir.SaveNote(seatNote, seatRecord{t.Placers.Topology.Snapshot().Cluster, t.Self.Name, next})
+}

@@ -1,0 +1,162 @@
+package heal
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// A layout reaches the nodes that need it in three ways. The scheduler gives it to the roots, and to the storage nodes
+// that it watches. Each query server passes it down the tree, and asks for it now and then in case it has missed one.
+// Any other storage node gets it with the map's next reply, as at its start.
+
+// layoutCall takes an exchange, and returns one.
+const layoutCall = "map.layout"
+
+const (
+	callTimeout = time.Second
+	// refreshEvery is how often a query server asks.
+	refreshEvery = 10 * time.Second
+	// strangers is how many storage nodes it then asks if its parent is silent, in case all the placers that it knows are gone.
+	strangers = 3
+)
+
+// An exchange leaves both ends with the later of their layouts.
+type exchange struct {
+	Revision uint64
+	// Layout is set if the other end may lack it.
+	Layout *topology.Layout `json:",omitzero"`
+	// A reply also has the placers that the node knows, and a storage node's Holds.
+	Placers []string       `json:",omitempty"`
+	Holds   *topology.Seat `json:",omitzero"`
+}
+
+// A Spreader is one node's part in that.
+type Spreader struct {
+	Placers *placer.Client
+	Self    *topology.Node
+	// Holds is the seat whose data a storage node has. It is nil if the node can take none.
+	Holds *topology.Seat
+}
+
+// Register starts answering.
+func (s Spreader) Register() {
+	wire.HandleJSON(s.Placers.Network, layoutCall, func(_ *topology.Node, theirs exchange) (exchange, error) {
+		reply := s.take(theirs)
+		reply.Placers, reply.Holds = s.Placers.Placers(), s.Holds
+		return reply, nil
+	})
+}
+
+// take adopts the other end's layout, and returns what that end needs.
+func (s Spreader) take(theirs exchange) exchange {
+	if theirs.Layout != nil {
+		s.Placers.Adopt(*theirs.Layout)
+	}
+	own := s.Placers.Topology.Snapshot().Layout()
+	if own.Revision > theirs.Revision {
+		return exchange{Revision: own.Revision, Layout: &own}
+	}
+	return exchange{Revision: own.Revision}
+}
+
+// Exchange leaves this node and another with the later of their layouts, and returns what that one Holds.
+func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := exchange{Revision: s.Placers.Topology.Snapshot().Layout().Revision}
+	for {
+		reply, err := wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, request)
+		if err != nil {
+			return nil, err
+		}
+		if reply.Placers != nil && (s.Placers.Placers() == nil || reply.Layout != nil) {
+			s.Placers.Remember(reply.Placers)
+		}
+		if request = s.take(reply); request.Layout == nil {
+			return reply.Holds, nil
+		}
+	}
+}
+
+// ExchangeAll exchanges with nodes at once, and tells of each that has answered what it Holds.
+func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
+	var (
+		calls   sync.WaitGroup
+		mu      sync.Mutex
+		answers = map[string]*topology.Seat{}
+	)
+	for _, node := range nodes {
+		calls.Go(func() {
+			holds, err := s.Holds, error(nil)
+			if !node.Is(s.Self) {
+				holds, err = s.Exchange(ctx, node)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				answers[node.Name] = holds
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// Run keeps a query server's layout, and those of the servers below it, until ctx ends.
+func (s Spreader) Run(ctx context.Context) {
+	holder := s.Placers.Topology
+	changed := holder.Changed()
+	s.refresh(ctx)
+	for {
+		select {
+		case <-changed:
+			changed = holder.Changed()
+			s.ExchangeAll(ctx, s.children())
+		case <-time.After(refreshEvery):
+			s.refresh(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// refresh asks the server's parent, or for a root the first placer. If that is silent or brings news, it asks around.
+func (s Spreader) refresh(ctx context.Context) {
+	before := s.Placers.Topology.Snapshot()
+	known := s.Placers.Known()
+	first := known[0]
+	if s.Self.Tier < before.Height() {
+		first = s.parentOf(before, s.Self)
+	}
+	if !first.Is(s.Self) && s.Placers.Placers() != nil {
+		if _, err := s.Exchange(ctx, first); err == nil {
+			return
+		}
+	}
+	for range strangers {
+		known = append(known, before.Replicas(rand.N(before.Shards))[rand.N(topology.Replicas)])
+	}
+	if s.ExchangeAll(ctx, append(known, first)); s.Placers.Topology.Snapshot() != before {
+		s.ExchangeAll(ctx, s.Placers.Known())
+	}
+}
+
+func (Spreader) parentOf(t *topology.Topology, n *topology.Node) *topology.Node {
+	tier, above := t.Tier(n.Tier), t.Tier(n.Tier+1)
+	return above[max(0, slices.IndexFunc(tier, n.Is))*len(above)/len(tier)]
+}
+
+func (s Spreader) children() []*topology.Node {
+	t := s.Placers.Topology.Snapshot()
+	if s.Self.Tier == 1 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Tier(s.Self.Tier-1)), func(n *topology.Node) bool { return !s.parentOf(t, n).Is(s.Self) })
+}

@@ -1,0 +1,104 @@
+package placer
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// Adopt makes a layout from the map the node's own, unless it has a later one.
+func (c *Client) Adopt(l topology.Layout) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t := c.Topology.Snapshot(); l.Revision > t.Layout().Revision {
+		_ = c.Topology.Replace(t.With(l)) // it has the same settings
+	}
+}
+
+// Relayout changes the layout.
+func (m *Map) Relayout(change func(*topology.Layout)) {
+	m.Layout = m.Layout.Clone()
+	m.Layout.Revision++
+	change(&m.Layout)
+}
+
+// admit adds a spare to the layout, unless that has had one of its name. Other nodes' files may lack it.
+func (m *Map) admit(spare *topology.Node) {
+	if !slices.ContainsFunc(m.Layout.Added, spare.Is) && !slices.Contains(m.Layout.Removed, spare.Name) {
+		m.Relayout(func(l *topology.Layout) { l.Added = append(l.Added, spare) })
+	}
+}
+
+// catchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
+func (m *Map) catchUp(known *topology.Topology) {
+	if known.Layout().Revision > m.Layout.Revision {
+		m.Layout = known.Layout()
+	}
+}
+
+// followMarks gives each seat to the node that its shard has last reported there.
+func (m *Map) followMarks(t *topology.Topology) {
+	if t.Layout().Revision != m.Layout.Revision {
+		t = t.With(m.Layout)
+	}
+	for shard, row := range m.Rows {
+		if row.Mark.Term == 0 || shard >= t.Shards {
+			continue
+		}
+		var names [topology.Replicas]string
+		hasMoved := false
+		for seat, node := range t.Replicas(shard) {
+			if reported := t.NodeByID(uint64(row.Mark.Nodes[seat])); reported != nil && !reported.Is(node) {
+				node, hasMoved = reported, true
+			}
+			names[seat] = node.Name
+		}
+		if hasMoved {
+			m.Relayout(func(l *topology.Layout) {
+				if l.Seats[shard] = names; slices.Contains(names[:], l.Learners[shard].Node) {
+					delete(l.Learners, shard)
+				}
+			})
+		}
+	}
+}
+
+// Out returns the seat that the shard has last reported to be out, or raft.None.
+func (m *Map) Out(shard int) int {
+	if row, ok := m.Rows[shard]; ok {
+		return row.Mark.Out()
+	}
+	return raft.None
+}
+
+// Change takes edit through a round of this node's, and returns the map as that has left it.
+// edit may be called more than once, each time on a new copy.
+func (p *Placer) Change(ctx context.Context, edit func(*Map)) (Map, error) {
+	o, err := p.change(ctx, register.Change{}, edit)
+	return o.Map, err
+}
+
+// Accepted returns the last map that this node has accepted, if any. It may never be chosen, so only a Change may act on it.
+func (p *Placer) Accepted() (m Map, ok bool) {
+	v, _ := p.member.Accepted()
+	ok = len(v.Data) > 0 && json.Unmarshal(v.Data, &m) == nil
+	return m, ok
+}
+
+// AwaitLead returns true once the node Leads, or false if ctx ends first.
+func (p *Placer) AwaitLead(ctx context.Context) bool {
+	for !p.Leads() && ctx.Err() == nil {
+		select {
+		case <-p.tender.cameToLead:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Leads reports whether this node is the first placer that answers.
+func (p *Placer) Leads() bool { return p.tender.leads.Load() }

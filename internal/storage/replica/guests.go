@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A guest is a node that has a seat's data and not the seat: the learner that the layout names, or one that is retired.
+
+// learnerTimeout is how long a learner's last request is taken to show how it stands. It calls every maxPause at least.
+const learnerTimeout = 3 * maxPause
+
+// A guestList tells the Raft node of the learner. It belongs to the loop.
+type guestList struct {
+	loop  *loop
+	node  *raft.Node
+	nodes *topology.Holder
+	shard int
+	// heard is when the learner last called.
+	heard time.Time
+}
+
+// learnerOf returns the node that the layout has for a seat, or nil.
+func learnerOf(t *topology.Topology, shard int) (node *topology.Node, seat int) {
+	return t.Learner(shard), t.Layout().Learners[shard].Seat
+}
+
+func (g *guestList) step() {
+	learner, wanted := learnerOf(g.nodes.Snapshot(), g.shard)
+	isSilent := !g.heard.IsZero() && g.loop.due(g.heard.Add(learnerTimeout))
+	for seat := range raft.Size {
+		if learner == nil || seat != wanted || isSilent {
+			g.node.Prefer(seat, 0)
+		}
+		if learner != nil && seat == wanted {
+			g.node.Prefer(seat, raft.NodeID(learner.ID()))
+		}
+	}
+	if isSilent {
+		g.heard = time.Time{}
+	}
+}
+
+// hear comes before the node gets a guest's request.
+func (g *guestList) hear(from raft.NodeID) {
+	if learner, _ := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == from {
+		g.heard = g.loop.now
+	}
+}
+
+// seatOf returns the seat of a peer or of the learner, and raft.None for any other node.
+func (s *session) seatOf(node *topology.Node) int {
+	id := raft.NodeID(node.ID())
+	for _, seat := range raft.Peers(s.self) {
+		if s.view.Load().occupants[seat] == id {
+			return seat
+		}
+	}
+	if learner, seat := learnerOf(s.cfg.Nodes.Snapshot(), s.cfg.Self.Shard); node.Is(learner) && seat != s.self {
+		return seat
+	}
+	return raft.None
+}
+
+// explainGuest says what a replica that is no voter waits for.
+func (s *session) explainGuest(v *view) string {
+	if learner := s.cfg.Nodes.Snapshot().Learner(s.cfg.Self.Shard); !s.cfg.Self.Is(learner) {
+		return fmt.Sprintf("another node has its seat in shard %d; it empties its disk once all three voters are whole", s.cfg.Self.Shard)
+	}
+	return fmt.Sprintf("is to take a seat in shard %d, and is at entry %d of %d", s.cfg.Self.Shard, v.Commit.Index, v.peerCommit)
+}
+
+// releaseCall takes the shard's number, and succeeds if the shard can do without the caller's disk.
+const releaseCall = "shard.release"
+
+// answerRelease consents only if this replica is whole, and the map has a roster of three without the caller.
+func (r *Replica) answerRelease(from *topology.Node, shard int) (struct{}, error) {
+	s := r.session.Load()
+	id := raft.NodeID(from.ID())
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	isNeedless, err := ask(ctx, s.loop, func() func() bool {
+		s.guests.step()
+		s.liaison.wantedMark = s.node.Roster().Index
+		return func() bool { return s.node.CanDoWithout(id) && s.liaison.mark >= s.node.Roster().Index }
+	})
+	switch {
+	case err != nil:
+		return struct{}{}, err
+	case shard != r.cfg.Self.Shard:
+		return struct{}{}, fault.New(fault.Unavailable, "it holds shard %d", r.cfg.Self.Shard)
+	case !s.isReady():
+		return struct{}{}, s.notReady()
+	case !isNeedless:
+		return struct{}{}, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
+	default:
+		return struct{}{}, nil
+	}
+}
+
+// AskToLeave returns nil once each of the shard's three voters has said that it can do without this replica's disk.
+// Only their word counts, since the map may have gone back to a copy. Until then that disk may be the only sound one.
+func (r *Replica) AskToLeave(ctx context.Context) (failures error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	for _, voter := range r.cfg.Nodes.Snapshot().Replicas(r.cfg.Self.Shard) {
+		if _, err := wire.CallJSON[struct{}](ctx, r.cfg.Network, voter, releaseCall, r.cfg.Self.Shard); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %s", voter.Name, fault.From(err).Message))
+		}
+	}
+	return failures
+}
