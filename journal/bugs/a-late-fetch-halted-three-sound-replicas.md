@@ -9,6 +9,6 @@ Meanwhile it gets a short batch of committed entries from the other peer. When t
 
 **Cause.** The dead tail had a later term than the end of the short batch, so it looked like the better log. It then contradicted a committed entry, which passed for a fork.
 
-**Fix.** Entries of a fetch that their sender does not know to be committed are ignored where they contradict a commit.
+**Fix.** Entries of a fetch that their sender does not know to be committed are ignored where they contradict a commit. The first fix missed the position that they follow, which a new fetch from that tail can contradict too. Random walks on five nodes found that after 32,000 seeds.
 
-**Test.** `late_fetch` in `internal/storage/replica/raft/testdata`.
+**Test.** `late_fetch` and `short_batch` in `internal/storage/replica/raft/testdata`.

@@ -24,7 +24,10 @@ var (
 // The nodes. The last has no disk.
 var names = []string{"a", "b", "c", "d", "e", "f", "g", volatile}
 
-const volatile = "v"
+const (
+	volatile = "v"
+	ms       = time.Millisecond
+)
 
 // TestSimulation has rivals append to a list, and move it between members, while messages are lost, late and repeated,
 // nodes restart, and one disk at a time is old or empty. Each list that a round returns ends in that round's own
@@ -155,7 +158,7 @@ func (s *simulation) drain() {
 
 // disturb restarts nodes, some of them on bad disks.
 func (s *simulation) disturb(ctx context.Context, random *rand.Rand) {
-	for gap := pick[time.Duration](random, 30, 100, 300) * time.Millisecond; ctx.Err() == nil; {
+	for gap := pick(random, 30*ms, 100*ms, 300*ms); ctx.Err() == nil; {
 		time.Sleep(time.Duration(random.Int64N(int64(2 * gap))))
 		s.mu.Lock()
 		name := pick(random, pick(random, names...), pick(random, s.members...), pick(random, s.members...))
@@ -179,7 +182,7 @@ func (s *simulation) newProposer(random *rand.Rand) *Proposer {
 
 // propose is one rival. Now and then it restarts, and knows only what one node has accepted, which may be a retired one.
 func (s *simulation) propose(ctx context.Context, random *rand.Rand) {
-	p, pause := s.newProposer(random), pick[time.Duration](random, 30, 200, 600)*time.Millisecond
+	p, pause := s.newProposer(random), pick(random, 30*ms, 200*ms, 600*ms)
 	for ctx.Err() == nil {
 		if random.IntN(10) == 0 {
 			p = s.newProposer(random)
@@ -270,7 +273,7 @@ func (n *network) draw(name string) fate {
 	random := n.links[name]
 	delay := func() time.Duration {
 		if random.IntN(200) < n.slow {
-			return time.Duration(random.Int64N(int64(pick[time.Duration](random, 60, 300, 1500) * time.Millisecond)))
+			return time.Duration(random.Int64N(int64(pick(random, 60*ms, 300*ms, 1500*ms))))
 		}
 		return time.Duration(random.Int64N(int64(3 * time.Millisecond)))
 	}

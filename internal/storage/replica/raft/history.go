@@ -118,6 +118,8 @@ func (n *Node) Placed(q Question, row Row) {
 		if q.thaws != 0 && q.thaws == n.state.Frozen {
 			n.thaw()
 		}
+	case n.state.Salvages && !n.state.Seeds && !n.isSeedOf(row.Reseed): // its store is not what its entries make
+		n.outcome = GivenUp
 	case n.reach() <= through && n.mayHoldLostTail(row.Reseed, through):
 		n.outcome = LogGivenUp
 	case n.reach() <= through || n.isSeedOf(row.Reseed):

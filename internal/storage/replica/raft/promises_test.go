@@ -205,7 +205,7 @@ func (l *line) checkStore(r *replica) {
 
 // checkGivenUp requires that no disk is set aside for a reseed that has lost nothing.
 func (s *shard) checkGivenUp(r *replica) {
-	if id := r.disk.state.History.ID; !s.mayFork && (!id.IsFounding() || id == 0) {
+	if id := r.disk.state.History.ID; !s.mayFork && !r.disk.state.Salvages && (!id.IsFounding() || id == 0) {
 		require(s.lineOf(id).losses < s.current.losses, "the disk of %v is given up, though nothing was lost", r)
 	}
 }

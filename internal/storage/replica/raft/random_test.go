@@ -161,6 +161,9 @@ func (w *walk) run() {
 	w.group = w.replicas[:raft.Size]
 	for range 20 {
 		for range 1 + w.IntN(80) {
+			if w.hasForgottenTheMap() {
+				return
+			}
 			switch r := pick(w, w.group...); {
 			case w.oneIn(calm):
 				pick(w, faults...)(r)
@@ -180,7 +183,9 @@ func (w *walk) run() {
 			pick(w, faults...)(pick(w, w.group...))
 		}
 	}
-	w.end()
+	if !w.hasForgottenTheMap() {
+		w.end()
+	}
 }
 
 // regroup chooses the next group. It often holds the voters, or those of some earlier time.
@@ -216,6 +221,17 @@ func (w *walk) regroup() {
 
 // hasRosters reports whether the shard has gone on to version 5. Spares and operators wait for that.
 func (w *walk) hasRosters() bool { return w.current.end().roster.Term > 0 }
+
+func (w *walk) isUpgraded() bool {
+	return w.past[0][0].state.Version < raft.NamesNodes && w.hasRosters()
+}
+
+// hasForgottenTheMap reports whether the disks of all three founders are blank or from before version 5.
+// They would then ask no map, and nothing is promised.
+func (w *walk) hasForgottenTheMap() bool {
+	knowsOfIt := func(r *replica) bool { return r.disk.state.Version >= raft.NamesNodes }
+	return w.isUpgraded() && !slices.ContainsFunc(w.replicas[:raft.Size], knowsOfIt)
+}
 
 func (w *walk) meet(a, b *replica) bool {
 	return slices.Contains(w.group, a) == slices.Contains(w.group, b)
@@ -443,21 +459,13 @@ func (w *walk) countBad(r *replica) (count int) {
 // tryDisk starts a replica on another disk, if the promises allow that.
 func (w *walk) tryDisk(r *replica, d disk) {
 	isCounted := w.counted()[r.id]
-	if w.countBad(r) > 0 && isCounted || w.leavesOnlyVersion4(r, d) {
+	if w.countBad(r) > 0 && isCounted {
 		return
 	}
 	seen[badDisks].Add(1)
 	w.replaceDisk(r, d)
 	w.bad[r.id] = isCounted
 	w.restart(r)
-}
-
-// leavesOnlyVersion4 reports whether no founder's disk would know of version 5 any more, and so of the map.
-func (w *walk) leavesOnlyVersion4(r *replica, d disk) bool {
-	d.matchHistories()
-	return w.hasRosters() && d.state.Version < raft.NamesNodes && !slices.ContainsFunc(w.replicas[:raft.Size], func(o *replica) bool {
-		return o != r && o.disk.state.Version >= raft.NamesNodes
-	})
 }
 
 func (w *walk) spoil(r *replica) { w.tryDisk(r, w.someDisk(r)) }
@@ -604,8 +612,8 @@ func (w *walk) disaster(*replica) {
 	}
 	r := w.newReseed()
 	for _, member := range members {
-		if d := w.someDisk(member); !w.oneIn(3) && !w.leavesOnlyVersion4(member, d) {
-			w.replaceDisk(member, d)
+		if !w.oneIn(3) {
+			w.replaceDisk(member, w.someDisk(member))
 			w.restart(member)
 		}
 		w.freeze(r, member)
@@ -733,7 +741,7 @@ func (w *walk) count() {
 			}
 		}
 	}
-	if w.past[0][0].state.Version < raft.NamesNodes && w.hasRosters() {
+	if w.isUpgraded() {
 		seen[upgrades].Add(1)
 	}
 }
