@@ -50,6 +50,20 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 	return names
 }
 
+// neighbours returns all nodes on the machines of those that are named.
+func neighbours(t *topology.Topology, names []string) (all []string) {
+	s, machines := newSpread(t, nil), map[string]bool{}
+	for _, name := range names {
+		machines[s.machine(t.Node(name))] = true
+	}
+	for _, n := range t.Nodes {
+		if machines[s.machine(n)] {
+			all = append(all, n.Name)
+		}
+	}
+	return all
+}
+
 // A spread is a choice of nodes that fail apart.
 type spread struct {
 	t       *topology.Topology

@@ -26,6 +26,8 @@ const (
 	leaveTimeout         = 4 * time.Second
 	// retryAfter is how long a node that is no placer, and has not answered, is passed over.
 	retryAfter = 5 * time.Second
+	// searches is how often one round chooses anew, after nodes that it had chosen have not answered.
+	searches = 3
 )
 
 // noValue, as the ballot that an asker has, keeps every value out of the answer.
@@ -222,21 +224,8 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 	default:
 		patience = pairAfter
 	}
-	chosen := choose(t.cfg.Topology.Snapshot(), current, func(name string) bool {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		s, isSilent := t.silent[name]
-		if slices.Contains(current, name) {
-			return !isSilent || time.Since(s.since) < patience
-		}
-		return !isSilent || time.Since(s.called) > retryAfter
-	})
-	newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
+	chosen := t.findSuccessors(ctx, current, patience)
 	if slices.Equal(chosen, current) {
-		return
-	}
-	if len(t.call(ctx, newcomers, noValue)) < len(newcomers) {
-		flow.Signal(t.wake)
 		return
 	}
 	_, err := t.change(ctx, register.Change{From: current, Members: chosen}, nil)
@@ -248,6 +237,30 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 		return
 	}
 	t.cfg.Log.Info("the map has moved", "placers", chosen)
+}
+
+// findSuccessors returns who should keep the map and has answered, or else the current placers.
+// A node that has been silent is tried again only in the first search, so that the others get ahead.
+func (t *tender) findSuccessors(ctx context.Context, current []string, patience time.Duration) []string {
+	cluster := t.cfg.Topology.Snapshot()
+	for search := range searches {
+		chosen := choose(cluster, current, func(name string) bool {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			s, isSilent := t.silent[name]
+			if slices.Contains(current, name) {
+				return !isSilent || time.Since(s.since) < patience
+			}
+			return !isSilent || search == 0 && time.Since(s.called) > retryAfter
+		})
+		newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
+		answered := t.call(ctx, neighbours(cluster, newcomers), noValue) // so a dead machine costs one timeout
+		if !slices.ContainsFunc(newcomers, func(name string) bool { _, ok := answered[name]; return !ok }) {
+			return chosen
+		}
+	}
+	flow.Signal(t.wake)
+	return current
 }
 
 // open lets the shards go on to version 5, once no query server of the release before is running.

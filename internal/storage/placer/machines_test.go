@@ -1,0 +1,106 @@
+package placer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// onThreeMachines returns a cluster whose root shares the first machine.
+func onThreeMachines(shards int) *topology.Topology {
+	cluster := topology.New(topology.Shape{Shards: shards, Tiers: []int{1}})
+	for i, n := range cluster.Nodes {
+		n.Address = fmt.Sprintf("db%d:%d", n.Replica, 9400+i)
+	}
+	return cluster
+}
+
+// With disks of two shards, one empty disk in each would leave the map only one.
+func TestOnThreeMachinesOneShardKeepsTheMap(t *testing.T) {
+	cluster := onThreeMachines(4)
+	want := founders(cluster)
+	for _, current := range [][]string{want, {"storage-0-a", "storage-0-b"}, {"storage-0-a", "storage-1-b", "storage-2-c"}} {
+		if got := choose(cluster, current, func(string) bool { return true }); !slices.Equal(got, want) {
+			t.Errorf("the map moves from %v to %v, want %v", current, got, want)
+		}
+	}
+}
+
+// Until the map has done that, a restart on another machine can leave it without a quorum.
+func TestTheMapLeavesADeadMachineThatHasManyNodes(t *testing.T) {
+	waits := map[string]func(first *Placer){
+		"in time":       func(*Placer) { time.Sleep(pairAfter + 4*callTimeout) },
+		"before a stop": (*Placer).Leave,
+	}
+	for name, wait := range waits {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := onThreeMachines(12)
+				site, placers := startPlacers(t, cluster)
+				time.Sleep(moveAfter)
+				site.dead.Store("db1", true)
+				first := placers["storage-0-a"]
+				wait(first)
+				v, _ := first.member.Accepted()
+				if slices.ContainsFunc(v.Everyone(), func(name string) bool { return cluster.Node(name).Host() == "db1" }) {
+					t.Errorf("the placers are %v", v.Everyone())
+				}
+			})
+		})
+	}
+}
+
+// A site is a network in memory, on which a dead machine is silent.
+type site struct{ handlers, dead sync.Map }
+
+func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
+	t.Helper()
+	t.Cleanup(func() { time.Sleep(requestTimeout) }) // calls to the dead outlast their rounds
+	s, placers := new(site), map[string]*Placer{}
+	for _, n := range cluster.Nodes {
+		client := &Client{Topology: topology.Hold(cluster), Network: outlet{s, n}}
+		p, err := Open(Config{
+			Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: vfs.NewMem(),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(p.Close)
+		placers[n.Name] = p
+	}
+	return s, placers
+}
+
+// An outlet is one node's end of a site.
+type outlet struct {
+	*site
+	self *topology.Node
+}
+
+func (o outlet) Handle(method string, h transport.CallHandler) {
+	o.handlers.Store(o.self.Name+" "+method, h)
+}
+
+func (o outlet) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	_, isMute := o.dead.Load(o.self.Host())
+	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	h, _ := o.handlers.Load(to.Name + " " + method)
+	if handler, ok := h.(transport.CallHandler); ok {
+		return handler(ctx, o.self, request)
+	}
+	return nil, fault.New(fault.Unavailable, "%s has not started", to.Name)
+}
