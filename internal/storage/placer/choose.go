@@ -50,17 +50,39 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 	return names
 }
 
+// neighbours returns all nodes on the machines of those that are named.
+func neighbours(t *topology.Topology, names []string) (all []string) {
+	s, machines := newSpread(t, nil), map[string]bool{}
+	for _, name := range names {
+		machines[s.machine(t.Node(name))] = true
+	}
+	for _, n := range t.Nodes {
+		if machines[s.machine(n)] {
+			all = append(all, n.Name)
+		}
+	}
+	return all
+}
+
 // A spread is a choice of nodes that fail apart.
 type spread struct {
 	t       *topology.Topology
 	current []string
 	// isLocal says that all storage is on one host. Its processes then stand for machines, and their seats for racks.
 	isLocal bool
+	// isSmall says that storage has only three machines.
+	isSmall bool
 	chosen  []*topology.Node
 }
 
 func newSpread(t *topology.Topology, current []string) *spread {
-	return &spread{t: t, current: current, isLocal: t.IsLocal()}
+	hosts := map[string]bool{}
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage {
+			hosts[n.Host()] = true
+		}
+	}
+	return &spread{t: t, current: current, isLocal: len(hosts) == 1, isSmall: len(hosts) == topology.Replicas}
 }
 
 func (s *spread) machine(n *topology.Node) string {
@@ -74,6 +96,7 @@ func rack(n *topology.Node) string { return cmp.Or(n.Rack, strconv.Itoa(n.Replic
 
 // add chooses among the nodes that are eligible, until there are so many.
 // It spreads them over racks, takes no more than two of a shard if it can, and moves none needlessly.
+// On three machines it takes all of one shard instead: three disks outlast only one bad one, and each shard may have one.
 func (s *spread) add(total int, isEligible func(*topology.Node) bool) {
 	for len(s.chosen) < total {
 		machines, racks, shards := map[string]bool{}, map[string]int{}, map[int]int{}
@@ -86,8 +109,14 @@ func (s *spread) add(total int, isEligible func(*topology.Node) bool) {
 		if len(left) == 0 {
 			return
 		}
+		rank := func(n *topology.Node) int {
+			if s.isSmall {
+				return n.Shard
+			}
+			return shards[n.Shard] / 2
+		}
 		s.chosen = append(slices.Clip(s.chosen), slices.MinFunc(left, func(a, b *topology.Node) int {
-			return cmp.Or(cmp.Compare(racks[rack(a)], racks[rack(b)]), cmp.Compare(shards[a.Shard]/2, shards[b.Shard]/2),
+			return cmp.Or(cmp.Compare(racks[rack(a)], racks[rack(b)]), cmp.Compare(rank(a), rank(b)),
 				compareTrue(slices.Contains(s.current, a.Name), slices.Contains(s.current, b.Name)))
 		}))
 	}
