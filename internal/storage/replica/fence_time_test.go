@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -25,6 +26,20 @@ func (s *shard) holdALargeRound(follower int, d time.Duration, isBehind func(rou
 		return isLarge || isSent && isBehind(r)
 	}))
 	catchUp()
+}
+
+// The leader has nothing to send, so no call has shown that the third replica is silent too.
+func TestNoPeerIsFencedOnceTheThirdHasFallenSilent(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		leader, third, absent := s.leader()
+		s.crash(absent)
+		s.save(x.with(1))
+		time.Sleep(time.Second)
+		s.freeze(third)
+		if time.Sleep(time.Minute); s.live(leader).session.Load().view.Load().excluded != raft.None {
+			s.t.Error("the leader no longer counts the absent replica, and has no other")
+		}
+	})
 }
 
 func TestALargeRoundDelaysNoFenceAndCausesNone(t *testing.T) {

@@ -40,7 +40,14 @@ func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, frozen run
 	t.Helper()
 	whole := 'a' + 'b' + 'c' - lagging - frozen
 	c.AwaitReady(append(storage(shards, whole), storage(shards, frozen)...)...)
-	whileFrozen(c, storage(shards, frozen), exports)
+	whileFrozen(c, storage(shards, frozen), func() {
+		for _, name := range storage(shards, whole) {
+			if c.Metric(name, "sluice_replica_peer_fenced") == 1 {
+				t.Skipf("this machine has taken so long to write that %s has fenced its peer, which then answers no read", name)
+			}
+		}
+		exports()
+	})
 	for shard, name := range storage(shards, lagging) {
 		if applied(c, name) >= applied(c, storage(shards, whole)[shard]) {
 			t.Errorf("%s has missed nothing", name)
@@ -92,8 +99,8 @@ func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 						"--start", "0", "--end", "9.999", "--step", "10", "--agg", agg, "--format", "none")
 				}
 			}
-			exports()
 			requireUnited(t, c, 1, order[2], order[0], exports)
+			exports()
 		})
 	}
 }

@@ -142,7 +142,11 @@ func (m *Machine) fence() {
 		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
 		wanted := m.absent() == peer && third.Absent == peer
 		if !m.isLeaving() && !third.Leaving {
-			wanted = p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))
+			at := p.FailingSince.Add(fenceAfter)
+			wanted = p.Failures >= 2 && m.due(at)
+			if wanted && third.Answered.Before(at) { // a fence that it cannot commit would leave no quorum
+				wanted, m.actions.Greet[raft.Third(m.Self, peer)] = false, true
+			}
 		}
 		if third.Reachable && !third.Unanswered && wanted {
 			m.actions.Fence = peer
