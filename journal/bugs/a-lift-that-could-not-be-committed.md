@@ -1,6 +1,6 @@
 # A lift that could not be committed ended the leader's vouching
 
-**Class:** hang. **State:** open. It is narrowed to one round trip.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that followed leads in the core.
 
@@ -8,7 +8,8 @@
 
 **Cause.** An idle leader believes in a follower until a call to it fails. So it appended the lift, which B never took, and a log with a lift vouches no more.
 
-**Fix.** When the fenced replica answers, the leader first greets the third, and appends the lift only once that has answered. It costs a lift one round trip. If B dies within that round trip, the wait is as before.
+**Fix.** When the fenced replica answers, the leader first greets the third, and appends the lift only once that has answered. It costs a lift one round trip.
 On a machine with a load of 200, the first case still failed in 3 of 20 runs, probably because the signal that paused B took effect late. With 0.7 s between that and C's return, it passed 24 of 24.
+If B dies within that round trip, A and C now both freeze, show that their logs are equal, and [reseed](../../docs/replication.md#reseeds) the shard as a pair. C must have recovered before B died.
 
-**Test.** The script `fencer_silent` in `internal/storage/replica/raft`. `TestAFencedReplicaRestartsAfterTheThirdHasDiedInTheLift` in `internal/storage/replica` is expected to fail.
+**Test.** The scripts `fencer_silent` and `stand_in_while_adding` in `internal/storage/replica/raft`, and `TestAFencedReplicaRestartsAfterTheThirdHasDiedInTheLift` in `internal/storage/replica`.

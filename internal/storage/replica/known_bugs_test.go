@@ -44,28 +44,26 @@ func TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp(t *testing.T
 }
 
 func TestAFencedReplicaRestartsAfterTheThirdHasDiedInTheLift(t *testing.T) {
-	const noRead = "the fenced replica answers no read"
-	knownbug.Expect(t, noRead, func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.save(x.with(1))
-			leader, third, fenced := s.leader()
-			away := s.machines[fenced].node
-			heal := s.impose(false, func(r route) bool { return r.from == away || r.to == away })
-			s.awaitFence(fenced)
-			time.Sleep(time.Second)
-			session, dying := s.live(leader).session.Load(), s.machines[third].node
-			before := session.view.Load().Last.Index
-			s.impose(false, func(r route) bool {
-				return (r.from == dying || r.to == dying) && session.view.Load().Last.Index > before
-			})
-			heal()
-			time.Sleep(time.Minute)
-			s.stop(fenced)
-			s.start(fenced)
-			if time.Sleep(time.Minute); s.read(fenced, 0) == nil {
-				s.t.Error(noRead)
-			}
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, third, fenced := s.leader()
+		away := s.machines[fenced].node
+		heal := s.impose(false, func(r route) bool { return r.from == away || r.to == away })
+		s.awaitFence(fenced)
+		time.Sleep(time.Second)
+		session, dying := s.live(leader).session.Load(), s.machines[third].node
+		before := session.view.Load().Last.Index
+		s.impose(false, func(r route) bool {
+			return (r.from == dying || r.to == dying) && session.view.Load().Last.Index > before
 		})
+		heal()
+		time.Sleep(time.Minute)
+		s.stop(fenced)
+		s.start(fenced)
+		if time.Sleep(time.Minute); s.read(fenced, 0) == nil {
+			s.t.Error("the fenced replica answers no read")
+		}
+		s.requireWritable()
 	})
 }
 

@@ -56,7 +56,9 @@ func (r *Replica) answerFreeze(from *topology.Node, id raft.HistoryID) (raft.Dis
 	s := r.session.Load()
 	ctx, cancel := context.WithTimeout(s.ctx, freezeTimeout/2)
 	defer cancel()
-	r.cfg.Log.Warn("an operator overrides the shard; saved writes may be lost", "through", from.Name, "wait", s.waiting())
+	if from.Role != topology.Storage { // a peer asks only for a reseed that loses nothing
+		r.cfg.Log.Warn("an operator overrides the shard; saved writes may be lost", "through", from.Name, "wait", s.waiting())
+	}
 	return ask(ctx, s.loop, func() func() raft.Disk {
 		s.stopBorrowing()
 		disk := s.node.Freeze(id)

@@ -82,7 +82,9 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
 		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.stopBorrowing,
 	}
-	s.standIn = &standIn{loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, liaison: s.liaison, random: s.cfg.random}
+	s.standIn = &standIn{
+		loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, peers: s.peers, liaison: s.liaison, random: s.cfg.random,
+	}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.retention = retention.NewKeeper(log)
 	s.entries = &logReader{loop: s.loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // A pair commits nothing without both, not even the addition of the third replica. So if one of them is gone when the
 // third is back, the other reseeds the shard with that one. Nothing is lost, and the absent one keeps its disk.
+// The same goes if one is gone before the third's removal or addition is known to be committed.
 const (
 	// standInAfter is how long a pair must be unable to commit. The learner may catch up meanwhile.
 	// Where all disks are slow, no other pair would do better, so it waits for so many of its own syncs too.
@@ -28,6 +31,7 @@ type standIn struct {
 	node     *raft.Node
 	self     int
 	contacts *[raft.Size]contact
+	peers    *peerSet
 	liaison  *liaison
 	random   func() uint64
 
@@ -41,11 +45,12 @@ type standIn struct {
 // step takes the time of this replica's last sync.
 func (s *standIn) step(syncTime time.Duration) {
 	status := s.node.Status()
-	if status.Vouches == raft.None || status.Version < raft.NamesNodes {
+	learner := s.node.Excluded()
+	if learner == raft.None || learner == s.self || status.Role == raft.Recovering || status.Version < raft.NamesNodes {
 		s.stuck = time.Time{}
 		return
 	}
-	learner, partner := status.Vouches, raft.Third(s.self, status.Vouches)
+	partner := raft.Third(s.self, learner)
 	if _, isBack := s.node.Peer(learner); isBack && s.loop.due(s.greeted.Add(pairGreetEvery)) {
 		s.greeted = s.loop.now
 		s.node.Greet(learner)
@@ -81,6 +86,9 @@ func (s *standIn) reseed(ctx context.Context, learner int) error {
 	}
 	defer s.loop.tell(func() { l.thawAt = time.Time{} })
 	if err := s.awaitCopy(ctx, learner); err != nil {
+		return err
+	}
+	if record.Reseed, err = s.freezeLearner(ctx, learner, record.Reseed); err != nil {
 		return err
 	}
 	recorded, err := l.placers.Do(ctx, placer.Request{Shard: l.shard, Detours: true, Record: record})
@@ -125,4 +133,26 @@ func (s *standIn) awaitCopy(ctx context.Context, learner int) error {
 			return errors.New("the learner has not fetched the end of the log")
 		}
 	}
+}
+
+// freezeLearner has the learner take part in a reseed, if it may be a voter, and returns what is then to be recorded.
+func (s *standIn) freezeLearner(ctx context.Context, learner int, reseed raft.Reseed) (raft.Reseed, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	isNeeded, err := ask(ctx, s.loop, func() func() bool { return s.node.NeedsFrozenLearner })
+	if err != nil || !isNeeded {
+		return reseed, err
+	}
+	disk, err := wire.CallJSON[raft.Disk](ctx, s.peers.network, s.peers.nodes[learner], override.FreezeCall, reseed.History.ID)
+	if err != nil {
+		return raft.Reseed{}, err
+	}
+	completed, err := ask(ctx, s.loop, func() func() raft.Reseed {
+		completed, _ := s.node.WithLearner(reseed, disk)
+		return func() raft.Reseed { return completed }
+	})
+	if err == nil && completed == (raft.Reseed{}) {
+		err = errors.New("the learner may have committed more than this replica has")
+	}
+	return completed, err
 }

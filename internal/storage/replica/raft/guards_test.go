@@ -67,7 +67,7 @@ func TestAStandInBeginsAfterItsLearnersTerm(t *testing.T) {
 	learner := n.Status()
 	learner.Node, learner.Term = 3, 1_000_000
 	n.peers[2].status, n.peers[2].answered = learner, true
-	r, _ := n.BeginStandIn(id)
+	r, _ := n.FreezeAsSeed(id)
 	r, ok := n.WithLearner(r, Disk{Status: learner, HadRecovered: true})
 	if !ok || r.Roster.Term <= learner.Term {
 		t.Errorf("accepted: %t; the history begins in term %d", ok, r.Roster.Term)

@@ -92,7 +92,7 @@ func (s *shard) freezeAsSeed(seed *replica) *reseed {
 	}
 	r, ok := s.newReseed(), false
 	r.Parent, r.disks[seed.seat] = seed.disk.state.History.ID, seed.disk
-	s.do(seed, "freezes as a seed", func(n *raft.Node) { r.Reseed, ok = n.BeginStandIn(r.Reseed.History.ID) })
+	s.do(seed, "freezes as a seed", func(n *raft.Node) { r.Reseed, ok = n.FreezeAsSeed(r.Reseed.History.ID) })
 	if !ok {
 		return nil
 	}

@@ -23,17 +23,9 @@ func (n *Node) StandIn() int {
 	return seat
 }
 
-// FreezeAsSeed is BeginStandIn for a caller that freezes no learner.
-func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
-	if n.NeedsFrozenLearner() {
-		return Reseed{}, false
-	}
-	return n.BeginStandIn(id)
-}
-
-// BeginStandIn freezes a replica that has a StandIn, and returns the reseed that pairs the two.
+// FreezeAsSeed freezes a replica that has a StandIn, and returns the reseed that pairs the two.
 // It may be recorded once it IsCopied, and if it NeedsFrozenLearner, only as WithLearner returns it.
-func (n *Node) BeginStandIn(id HistoryID) (_ Reseed, ok bool) {
+func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
 	seat := n.StandIn()
 	if seat == None {
 		return Reseed{}, false
