@@ -637,8 +637,8 @@ func (w *walk) checkDisks() {
 	}
 }
 
-// mayWait reports whether the shard may wait for an operator, though every node runs: two of those that vote or are
-// being added have lost their disks, or the seed of an override has, before a second replica had its entries.
+// mayWait reports whether the shard may wait for an operator, though every node runs: two of those that may vote
+// have lost their disks, or the seed of an override has, before a second replica had its entries.
 func (w *walk) mayWait() bool {
 	isLost := func(id raft.NodeID) bool { return w.spoiled[id] || w.replica(id).disk.state.Lost }
 	lost := map[raft.NodeID]bool{}
@@ -646,8 +646,9 @@ func (w *walk) mayWait() bool {
 		if voter == 0 {
 			continue
 		}
-		added := votersOf(w.replica(voter).node.Status().LastRoster)
-		for _, id := range append(added[:], voter) {
+		status := w.replica(voter).node.Status()
+		committed, last := votersOf(status.Roster), votersOf(status.LastRoster)
+		for _, id := range slices.Concat(committed[:], last[:], []raft.NodeID{voter}) {
 			if id != 0 && isLost(id) {
 				lost[id] = true
 			}
