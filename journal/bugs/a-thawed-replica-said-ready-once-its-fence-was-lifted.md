@@ -11,3 +11,4 @@
 **Fix.** A peer answers from its last committed fence or lift. If that is the caller's lift, the caller is not ready until its log has come that far. A peer that is recovering gives no answer, since its disk may be from before the fence.
 
 **Test.** `TestAReplicaWhoseFenceWasLiftedConfirmsThatItIsReadyOnlyOnceItHasTheLift` in `internal/storage/replica`.
+A fence is now lifted only once its replica has caught up, so that test has become `TestAReplicaThatAnswersStaysFencedAndUnreadyUntilItHasCaughtUp`.

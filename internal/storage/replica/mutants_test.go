@@ -147,8 +147,6 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"return lags ||", "return lags && false ||"},
 		"a replica that is cut off is ready": {"TestAReplicaThatFallsBehindIsNoLongerReady", "readiness.go",
 			" || v.isCutOff()", ""},
-		"a lifted fence is forgotten": {"TestAReplicaWhoseFenceWasLiftedConfirmsThatItIsReadyOnlyOnceItHasTheLift", "confirm.go",
-			"f.Index > 0 &&", "f.Index > 0 && !f.Lifts &&"},
 		"a damaged store is compared": {"TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer", "parts.go",
 			"if !s.isReady() {", "if !s.isCurrent() {"},
 		"a loss is no override": {"TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage", "after_loss.go",

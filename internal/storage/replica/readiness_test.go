@@ -164,8 +164,7 @@ func TestALagEndsOnlyWhenAGoalIsReachedInTime(t *testing.T) {
 	}
 }
 
-// The fence is lifted as soon as the replica answers, long before it has the entries that it has missed.
-func TestAReplicaWhoseFenceWasLiftedConfirmsThatItIsReadyOnlyOnceItHasTheLift(t *testing.T) {
+func TestAReplicaThatAnswersStaysFencedAndUnreadyUntilItHasCaughtUp(t *testing.T) {
 	inShard(t, options{limits: roomyLimits}, func(s *shard) {
 		s.fill("x", 3)
 		leader, frozen, _ := s.leader()
@@ -175,10 +174,8 @@ func TestAReplicaWhoseFenceWasLiftedConfirmsThatItIsReadyOnlyOnceItHasTheLift(t 
 		s.awaitFence(frozen)
 		s.machines[frozen].fill(true) // so that it answers, and takes no entries
 		thaw()
-		s.await("lifted", func() bool { return s.status(leader).Fenced == "" })
-		time.Sleep(time.Second)
-		if !s.status(frozen).Ready {
-			s.t.Fatal("it has noticed by itself, so this tests nothing")
+		if time.Sleep(noticeTime); s.status(leader).Fenced == "" {
+			s.t.Error("the fence is lifted")
 		}
 		if s.live(frozen).Confirm(s.t.Context()); s.status(frozen).Ready {
 			s.t.Errorf("it is ready at entry %d of %d", s.status(frozen).Applied, s.status(leader).Applied)
