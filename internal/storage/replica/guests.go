@@ -25,6 +25,8 @@ type guestList struct {
 	shard int
 	// heard is when the learner last called.
 	heard time.Time
+	// isSound says that it then had room, a store that works, and no damage.
+	isSound bool
 }
 
 // learnerOf returns the node that the layout has for a seat, or nil.
@@ -49,10 +51,21 @@ func (g *guestList) step() {
 }
 
 // hear comes before the node gets a guest's request.
-func (g *guestList) hear(from raft.NodeID) {
-	if learner, _ := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == from {
-		g.heard = g.loop.now
+func (g *guestList) hear(e *envelope) {
+	if learner, _ := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == e.Node {
+		g.heard, g.isSound = g.loop.now, !e.Damaged && !e.Unfit && !e.Stuck
 	}
+}
+
+// answer replies to a guest. A voter makes way only for a learner that is sound, since it may hold the one good copy
+// of what the learner has copied damaged, and only voters supply mends.
+func (g *guestList) answer(e *envelope) raft.Message {
+	g.hear(e)
+	reply := g.node.AnswerGuest(e.Message)
+	if g.isSound {
+		g.node.MakeWay()
+	}
+	return reply
 }
 
 // seatOf returns the seat of a peer or of the learner, and raft.None for any other node.

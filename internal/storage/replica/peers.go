@@ -329,8 +329,7 @@ func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request
 	}
 	return ask(ctx, s.loop, func() func() []byte {
 		if !isPeer || s.node.Occupant(from) != e.Node {
-			s.guests.hear(e.Node)
-			reply := envelope{Message: s.node.AnswerGuest(e.Message), to: from}
+			reply := envelope{Message: s.guests.answer(&e), to: from}
 			return func() []byte { return s.encode(reply, true) }
 		}
 		if e.Leaving && e.Kind == raft.Hello && e.Absent != raft.Third(s.self, from) { // a fence will try the disk

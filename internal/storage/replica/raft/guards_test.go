@@ -44,6 +44,7 @@ func TestAVoteDoesNotPassToTheNextNodeInItsSeat(t *testing.T) {
 	request := Message{Header: Header{Kind: Vote, From: 2, Status: Status{Node: 3, Role: Candidate, Term: 3, Last: Position{2, 9}}}}
 	first := n.Answer(request)
 	request.Node, request.Roster = 4, Roster{Term: 2, Index: 9, Seat: 2, Full: true, Nodes: [Size]NodeID{1, 2, 4}}
+	n.Answer(Message{Header: Header{Kind: Hello, From: 1, Status: Status{Node: 2, Role: Follower, Term: 3, Roster: request.Roster}}})
 	if second := n.Answer(request); !first.OK || second.OK || second.Guest {
 		t.Errorf("the votes are %t and %t, and the second asker is a guest: %t", first.OK, second.OK, second.Guest)
 	}

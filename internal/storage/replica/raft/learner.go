@@ -72,8 +72,7 @@ func (n *Node) candidate(seat int) (_ Status, heard bool) {
 	return p.status, p.answered
 }
 
-// tend makes a leader fill the seat that is out, free one for its learner, and name the nodes once the shard's
-// version allows that.
+// tend makes a leader fill the seat that is out, and name the nodes once the shard's version allows that.
 //
 // If the partner is away, an addition could not be committed, and would only end the pair. If it is slow, the addition
 // would wait behind any entries that it lacks, and rule out the reseed that does without it.
@@ -91,11 +90,14 @@ func (n *Node) tend() {
 		}
 	case last.Out() == None && !last.isNamed() && n.state.Version >= NamesNodes:
 		n.change(None, true, n.founders)
-	case last.isNamed():
-		for _, peer := range Peers(n.self) {
-			if n.isDue(peer) {
-				n.Fence(peer)
-			}
+	}
+}
+
+// MakeWay makes a leader take out the voter whose learner is due. The caller decides whether that learner is sound.
+func (n *Node) MakeWay() {
+	for _, peer := range Peers(n.self) {
+		if n.isDue(peer) && n.lastRoster().isNamed() {
+			n.Fence(peer)
 		}
 	}
 }

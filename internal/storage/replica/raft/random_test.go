@@ -378,6 +378,7 @@ func (w *walk) fence(*replica) {
 		if seat := w.peerOf(r); !w.meet(r, w.replica(r.node.Occupant(seat))) || w.oneIn(4) {
 			r.node.Fence(seat)
 		}
+		r.node.MakeWay()
 	})
 }
 
