@@ -162,6 +162,7 @@ func (n *Node) change(seat int, full bool, nodes [Size]NodeID) bool {
 		r.Nodes = nodes
 	}
 	n.append(r.entry())
+	n.reseat()
 	return true
 }
 
