@@ -105,7 +105,7 @@ func newMachineListCommand() *cobra.Command {
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "HOST\tRACK\tREPLICAS\tLEARNERS\tSPARES\tSTATE")
 			for _, m := range c.Machines {
-				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\n", m.Host, cmp.Or(m.Rack, "-"), m.Replicas, m.Learners, m.Spares, m.Describe())
+				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\n", m.Host, cmp.Or(m.Rack, "-"), m.Replicas, m.Learners, m.Spares, m.State)
 			}
 			return table.Flush()
 		},

@@ -28,6 +28,8 @@ type input struct {
 	peers []*input
 	// deadline, if set, ends a wait. Only a lookup has one, and the shard can do without that.
 	deadline time.Time
+	// isObsolete, if set, ends a wait with errObsolete once it reports that the route has changed.
+	isObsolete func() bool
 
 	hedge          *hedge.Machine
 	primary, spare *attempt               // on the nodes that hedge names

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"slices"
 
@@ -49,9 +50,11 @@ const (
 // that was saved before the query began, and from then on only a replica that has come as far is believed.
 // The two may differ by later edits, and then each value was the saved one during the query. A dispute makes sure of that.
 type quorum struct {
-	run      *run
-	shard    int
-	route    hedge.Route
+	run   *run
+	shard int
+	route hedge.Route
+	// seated is a topology that has the route's nodes in the shard's seats.
+	seated   *topology.Topology
 	req      stream.Request
 	cursor   series.Cursor
 	expected *stream.Standing // that req names
@@ -75,10 +78,30 @@ func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
 	expected := cmp.Or(r.standings[shard].Load(), noStanding)
 	req.KnownEdit = expected.Token()
-	q := &quorum{run: r, shard: shard, route: r.route(r.req.topology, 0, shard), req: req, cursor: req.After.Clone(), expected: expected}
-	r.orderReplicas(&q.route)
+	q := &quorum{run: r, shard: shard, req: req, cursor: req.After.Clone(), expected: expected}
+	q.takeRoute()
 	q.openInputs()
 	return q
+}
+
+var errObsolete = errors.New("a seat has gone to another node")
+
+func (q *quorum) takeRoute() {
+	q.seated = q.run.cfg.Topology.Snapshot()
+	q.route = q.run.route(q.seated, 0, q.shard)
+	q.run.orderReplicas(&q.route)
+}
+
+// hasMoved reports whether one of the shard's seats has gone to another node. A long export may outlast all three.
+func (q *quorum) hasMoved() bool {
+	now := q.run.cfg.Topology.Snapshot()
+	if now == q.seated {
+		return false
+	}
+	if was, is := q.seated.Replicas(q.shard), now.Replicas(q.shard); slices.EqualFunc(was[:], is[:], (*topology.Node).Is) {
+		q.seated = now
+	}
+	return now != q.seated
 }
 
 // orderReplicas puts a shard's replicas in the order data, witness, spare. The query's random id varies that.
@@ -110,6 +133,7 @@ func (q *quorum) openInputs() {
 	q.fetch.Close()
 	q.closeLookups()
 	q.data, q.fetch = q.run.openInput(req, q.route, dataRole, q.run.req.ShardWait), nil
+	q.data.isObsolete = q.hasMoved
 	q.openWitness()
 }
 
@@ -136,7 +160,7 @@ func (q *quorum) openFetch(through series.Key) {
 func (q *quorum) openSecond(req stream.Request, route hedge.Route, role role) *input {
 	req.After = q.cursor
 	second := q.run.openInput(req, route, role, q.run.req.ShardWait, q.data)
-	q.data.peers = []*input{second}
+	q.data.peers, second.isObsolete = []*input{second}, q.hasMoved
 	return second
 }
 
@@ -193,14 +217,18 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 		q.openWitness()
 	}
 	for {
-		if a, err = q.data.peekAfter(q.cursor); err != nil {
-			return nil, nil, err
+		if q.hasMoved() {
+			q.takeRoute()
+			q.openInputs()
 		}
 		second := q.second()
-		if b, err = second.peekAfter(q.cursor); err != nil {
-			return nil, nil, err
+		if a, err = q.data.peekAfter(q.cursor); err == nil {
+			b, err = second.peekAfter(q.cursor)
 		}
 		switch {
+		case errors.Is(err, errObsolete):
+		case err != nil:
+			return nil, nil, err
 		case !q.data.node.Is(second.node):
 			if isPair, err := q.pair(second); isPair || err != nil {
 				return a, b, err

@@ -34,7 +34,7 @@ func (in *input) refill() error {
 	if err == nil {
 		return nil
 	}
-	if in.hangUp(); !in.deadline.IsZero() {
+	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, errObsolete) {
 		return err
 	}
 	r.missedShard = true
@@ -72,7 +72,9 @@ func (in *input) wait() error {
 		case <-in.spare.ready():
 			err = in.poll(in.spare)
 		case <-r.timer.C:
-			err = in.tick()
+			if err = in.tick(); in.isObsolete != nil && in.isObsolete() {
+				err = errObsolete
+			}
 		case <-r.ctx.Done():
 			err = context.Cause(r.ctx)
 		}

@@ -272,7 +272,14 @@ func children(t *topology.Topology, n *topology.Node) []*topology.Node {
 	if n.Tier == 1 {
 		for shard := range t.Shards {
 			if replicas := t.Replicas(shard); t.Owner(1, shard) == index {
-				nodes = append(nodes, replicas[:]...)
+				if nodes = append(nodes, replicas[:]...); t.Learner(shard) != nil {
+					nodes = append(nodes, t.Learner(shard))
+				}
+			}
+		}
+		for i, spare := range t.Spares() {
+			if i%len(tier) == index {
+				nodes = append(nodes, spare)
 			}
 		}
 		return nodes

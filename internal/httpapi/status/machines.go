@@ -22,14 +22,15 @@ type Machine struct {
 	Spares      int `json:"spares"`
 	Unreachable int `json:"unreachable"`
 	Drained     int `json:"drained"`
+	// State says all that is unusual in a few words.
+	State string `json:"state"`
 	// HeldUntil is set while its replicas are not replaced.
 	HeldUntil *time.Time `json:"held_until,omitempty"`
 }
 
 const machineUp = "up"
 
-// Describe returns the machine's state in a few words.
-func (m Machine) Describe() string {
+func (m Machine) describe() string {
 	var words []string
 	for _, some := range []struct {
 		count int
@@ -91,6 +92,7 @@ func (c *Cluster) addMachines(t *topology.Topology, m *placer.Map, now time.Time
 		if until := time.UnixMilli(m.Holds[n.Host()]).UTC(); until.After(now) {
 			machine.HeldUntil = &until
 		}
+		machine.State = machine.describe()
 	}
 }
 
@@ -104,8 +106,8 @@ func (c *Cluster) copyRows() (rows [][]string) {
 // machineRows leaves out the machines that are up, and the only one of a trial.
 func (c *Cluster) machineRows() (rows [][]string) {
 	for _, m := range c.Machines {
-		if state := m.Describe(); state != machineUp && len(c.Machines) > 1 {
-			rows = append(rows, []string{m.Host, cmp.Or(m.Rack, "-"), strconv.Itoa(m.Replicas), strconv.Itoa(m.Spares), state})
+		if m.State != machineUp && len(c.Machines) > 1 {
+			rows = append(rows, []string{m.Host, cmp.Or(m.Rack, "-"), strconv.Itoa(m.Replicas), strconv.Itoa(m.Spares), m.State})
 		}
 	}
 	return rows

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -66,7 +67,7 @@ func (t *Topology) File() *Topology {
 func (t *Topology) Layout() Layout { return t.layout }
 
 // With returns the file's topology as a layout has changed it. A node's Shard and Replica are then the seat that it
-// has or is to take. Where the file lists a node that was added, the file's address holds.
+// has or is to take, and it has its machine's Rack. Where the file lists a node that was added, the file's address holds.
 func (t *Topology) With(l Layout) *Topology {
 	file := t.File()
 	next := *file
@@ -89,6 +90,10 @@ func (t *Topology) With(l Layout) *Topology {
 		}
 	}
 	next.seat()
+	rackOf := next.racksByHost()
+	for _, n := range next.Nodes {
+		n.Rack = cmp.Or(n.Rack, rackOf[n.Host()])
+	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool { return n.IsSpare() && slices.Contains(l.Removed, n.Name) })
 	next.indexNames()
 	return &next

@@ -44,6 +44,9 @@ function renderAttention(cluster) {
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
+    ...(cluster.copies ?? []).map((c) => row(`shard ${c.shard}`, `${c.learner} replaces ${c.replaces}`, false, c.progress)),
+    ...(cluster.machines.length > 1 ? cluster.machines : []).filter((m) => m.state !== "up").map((m) =>
+      row(`machine ${m.host}`, m.state, false, `${count(m.replicas)} replicas, ${count(m.spares)} spares`)),
     ...(cluster.losses ?? []).map((l) => row(`shard ${l.shard}`, "may have lost writes", false, "queries warn of its override until: sluice override --acknowledge")),
     ...(cluster.moves ?? []).map((m) => row(m.node, "shares a rack with a peer", false, `move it to one of ${m.to.join(", ")}`)),
     ...(cluster.unknown_racks ? [row("the topology", "racks unknown", false, `give one "rack" to the nodes of each of ${count(cluster.unknown_racks.length)} machines, such as ${cluster.unknown_racks[0]}`)] : []),
@@ -109,7 +112,7 @@ function renderTree(cluster) {
   }
 
   function shard([number, replicas]) {
-    return element("div", lost.has(number) ? "shard lost" : "shard", element("span", "name", `shard ${number}`), ...replicas.map(dot));
+    return element("div", lost.has(number) ? "shard lost" : "shard", element("span", "name", number === undefined ? "spares" : `shard ${number}`), ...replicas.map(dot));
   }
 
   function server(n) {
