@@ -57,7 +57,7 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	}
 	seen := s.look(ctx, t, &accepted)
 	scene := func(m *placer.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
-	if accepted.Layout.Revision == t.Layout().Revision && len(Scene{t, &accepted, seen, time.Now()}.Plan()) == 0 {
+	if accepted.Layout.Revision == t.Layout().Revision && len(scene(&accepted).Plan()) == 0 {
 		return true
 	}
 	var plan Plan

@@ -11,7 +11,7 @@ import (
 
 func TestOneResponseOutlastsAllThreeReplicas(t *testing.T) {
 	t.Parallel()
-	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--spares", "3", "--synthetic-series", "8000", "--memory", "64MiB")
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--spares", "3", "--synthetic-series", "8000", "--synthetic-values", "noise", "--memory", "64MiB")
 	trailer := func(midway func()) (last string) {
 		response, err := c.HTTP.Get(c.URL + `/api/v1/export?format=ndjson&match[]={source="synthetic"}&start=2026-01-01T00:00:00Z&end=2026-01-02T00:00:00Z`)
 		if err != nil {
