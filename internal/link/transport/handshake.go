@@ -106,7 +106,10 @@ func (n *Network) identify(node *topology.Node) identity {
 	if t.ShardBy != "" { // a field of its own would not do: a release that lacks it would ignore it, and agree
 		cluster += fmt.Sprintf(" with shard_by %q", t.ShardBy)
 	}
-	filed := cmp.Or(t.File().Node(node.Name), topology.NewSpare(0)) // seats move, and not all nodes hear of that at once
+	filed := node
+	if node.Role == topology.Storage { // seats move, and not all nodes hear of that at once
+		filed = cmp.Or(t.File().Node(node.Name), topology.NewSpare(0))
+	}
 	return identity{cluster, t.Shards, t.Synthetic, node.Name, filed.Shard, filed.Replica}
 }
 
