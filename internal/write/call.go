@@ -31,11 +31,9 @@ const (
 type call struct {
 	server *Coordinator
 	shard  *shard
-	// replicas are the shard's as the call began.
-	replicas [topology.Replicas]*topology.Node
-	queue    *queue
-	linger   time.Duration
-	began    time.Time
+	queue  *queue
+	linger time.Duration
+	began  time.Time
 	// isFull says that it has left spans in the queue.
 	isFull bool
 
@@ -57,6 +55,11 @@ type call struct {
 	ledAt   time.Time // when one last named a leader
 	// refusals say why replicas would not append the call, which their answers to probes do not.
 	refusals [topology.Replicas]string
+}
+
+// replicas returns the shard's as the server now knows them. A call to a shard that is stalled outlasts any layout.
+func (c *call) replicas() [topology.Replicas]*topology.Node {
+	return c.server.cfg.Topology.Snapshot().Replicas(c.shard.number)
 }
 
 // deliver returns when every span is saved or over, and the shard has a leader or is no longer asked for.

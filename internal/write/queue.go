@@ -104,7 +104,6 @@ func (q *queue) next() *call {
 		return nil
 	}
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
-	c.replicas = q.server.cfg.Topology.Snapshot().Replicas(q.shard.number)
 	c.isFull = len(q.waiting) > 0
 	return c
 }

@@ -141,7 +141,7 @@ func (c *call) search(ctx context.Context, old route) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var probes sync.WaitGroup
-	for replica := range c.replicas {
+	for replica := range topology.Replicas {
 		probes.Go(func() {
 			c.probe(ctx, replica, old)
 			found()
@@ -245,7 +245,7 @@ type answer struct {
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
 	encoded, err := wire.CallWrite(request, &c.shard.isOld[replica], func(method string, request []byte) ([]byte, error) {
-		return c.server.cfg.Network.Call(ctx, c.replicas[replica], method, request)
+		return c.server.cfg.Network.Call(ctx, c.replicas()[replica], method, request)
 	})
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
@@ -278,7 +278,7 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	case reply.Leader == replica:
 		*a = answer{text: "it leads, but is slow or lacks a follower"}
 	default:
-		*a = answer{text: "it follows " + c.replicas[reply.Leader].Name}
+		*a = answer{text: "it follows " + c.replicas()[reply.Leader].Name}
 	}
 	return reply, err
 }

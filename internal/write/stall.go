@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
@@ -58,8 +59,8 @@ func (c *call) check() (isWanted bool, _ *fault.Error) {
 
 // stalled says why the shard has not saved the call. It needs the shard's lock.
 func (c *call) stalled() *fault.Error {
-	causes := make([]string, len(c.replicas))
-	for i, node := range c.replicas {
+	causes := make([]string, topology.Replicas)
+	for i, node := range c.replicas() {
 		problem := cmp.Or(c.refusals[i], c.answers[i].text, "no answer")
 		causes[i] = fmt.Sprintf("%s: %s", node.Name, problem)
 	}
