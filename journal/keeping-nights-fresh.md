@@ -59,6 +59,7 @@ Scattered changes touch most files anyway: of 128, a hundred series touch 54%.
 - **A sample that comes and goes.** An export with steps can read a sample that neither the tally before it nor the one after has. Writes only add, so that takes an edit: the tally is recorded only if no shard had one meanwhile. A night without a tally falls to step 3.
 - **A loss looks like a deletion.** So a stale night from before a new cluster, an override or a return to older disks is kept, and the job fails.
   A wrong guess: that the cluster's lineage is one number. Each disk has its own time of `init`, so a night made while the latest was away looked older than its own cluster. The random test found that in its first run.
+  A night that has lost nothing keeps its old lineage, so [`--overwrite` must renew it too](bugs/overwrite-once-was-not-once.md).
 - **Expiry looks like a deletion too,** also to steps that only look back at expired time. Such nights are left alone.
 - **A new job's first fortnight.** `--last 14` with a minimum would fail for each day before the data began. The oldest days are passed over if they are empty; an empty day after one with data fails.
 - **Each tally goes to the same two replicas,** chosen by shard and day. At random, two second checks in three would meet a replica that has not made it.

@@ -57,3 +57,4 @@ So the list costs 5% on a disk, and **16% in a bucket, which misses the goal**. 
 For 30 million series that is 48,000 requests, 64 at once: 23 to 75 s at 30 to 100 ms each, by calculation, beside a night of 12 to 58 s.
 
 Repeating those columns at each file's end would need two requests a file, for 1.2% more bytes; we estimate 9% in all. Only the workers' own uploads would get well below 5%.
+The client cannot begin while the export runs: a file in a bucket is an open upload until the export is published, and so cannot be read.

@@ -43,6 +43,7 @@ One of the others, a tidy that ignores the rule, has a test of its own. The last
 | Polars needs field ids, and microseconds. | All Parquet has ids. Microseconds widen each uneven time by ten bits: the generated mix grows by 23%, and meters with even times by 1%. So only a table's nights have them. |
 | Polars fails on a null in `null_value_counts`, which the specification allows. | We write that map, and the bounds, even when empty. |
 | A column that is added later is null in earlier nights, and a filter on it would skip them in silence. | Other label columns are refused, and ids can be places. |
+| Without `s3.region`, pyiceberg asks Amazon for the bucket's region, also beside another endpoint. | The recipe gives it. |
 | A cluster that has lost data, once `--out` has been cleaned up, would empty the table. | Each night keeps its export's manifest in its Avro header, and has guards of its own. |
 
 The bounds of `timestamp` are the day's, and not the first and last sample's. That spares reading footers, and the table's properties tell engines not to answer `min` from them.

@@ -79,7 +79,7 @@ func (s *scan) Next() (stream.Record, error) {
 			return nil, err
 		}
 		s.source, s.written = source, source
-		s.noteOverride()
+		s.server.noteOverride(s.out, s.req.Start)
 		if cfg.Generator != nil {
 			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
 		}
@@ -111,11 +111,11 @@ func (s *scan) Next() (stream.Record, error) {
 	}
 }
 
-// noteOverride tells the leaf of an override after the scan's start, since what that gave up may have been in the range.
-func (s *scan) noteOverride() {
-	if cfg := &s.server.cfg; cfg.Overridden != nil {
-		if last := cfg.Overridden(); last > max(0, s.req.Start) {
-			s.out.Overridden(stream.Overrides{Shards: []int{cfg.Shard}, Last: last})
+// noteOverride tells the leaf of an override after a request's start, since what that gave up may have been in the range.
+func (s *Server) noteOverride(out feed.Outlet, start int64) {
+	if cfg := &s.cfg; cfg.Overridden != nil {
+		if last := cfg.Overridden(); last > max(0, start) {
+			out.Overridden(stream.Overrides{Shards: []int{cfg.Shard}, Last: last})
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 		}
 	}
 	if req.Tally != nil {
-		t := &tallySource{ctx: ctx, server: s, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
+		t := &tallySource{ctx: ctx, server: s, out: out, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
 		return t.pump.Run(req.Request, t.open)
 	}
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}

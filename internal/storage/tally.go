@@ -52,6 +52,7 @@ type rememberedTally struct {
 type tallySource struct {
 	ctx    context.Context
 	server *Server
+	out    feed.Outlet
 	filter selector.Filter
 	pump   *feed.Pump
 
@@ -92,6 +93,7 @@ func (t *tallySource) begin() (edit stream.Record, err error) {
 		}
 		return false
 	})
+	t.server.noteOverride(t.out, t.req.Start)
 	return edit, err
 }
 

@@ -19,6 +19,8 @@ type TallyAnswer struct {
 	Input *Input `json:"input"`
 	// Edits changes with each deletion and replacement on the shards that were asked.
 	Edits uint64 `json:"edits,string"`
+	// Warnings name the overrides that the export would.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // InputUntil returns the input of all that was read between a and a later answer, or nil if that is unknown.

@@ -45,10 +45,12 @@ func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
 
 func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.TallyAnswer, _ error) {
 	input := result.Input{Generator: s.Topology.Synthetic.Name()}
+	who := query.Client{Address: r.RemoteAddr, Purpose: "tally", Overrides: new(stream.OverrideSet)}
 	for _, read := range reads {
-		all, err := s.tallyShards(r.Context(), read, query.Client{Address: r.RemoteAddr, Purpose: "tally"})
+		all, err := s.tallyShards(r.Context(), read, who)
+		answer.Warnings = result.WithOverrides(nil, who.Overrides.All())
 		if all.Unconfirmed || fault.ReasonOf(err) == fault.TooNew || fault.Is(err, fault.ShardUnavailable) {
-			return result.TallyAnswer{}, nil
+			return result.TallyAnswer{Warnings: answer.Warnings}, nil
 		} else if err != nil {
 			return answer, err
 		}

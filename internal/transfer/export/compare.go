@@ -90,8 +90,8 @@ func (c *comparison) findStale(ctx context.Context) (err error) {
 	if query.Cutoff, _, err = c.client.Cutoff(ctx, query); err != nil {
 		return orExpired(err)
 	}
-	if now, was := query.Cutoff, c.manifest.Cutoff; query.Start > 0 && now != nil && *now > series.MinTime && (was == nil || *now > *was) {
-		return ErrExpired // its first steps have looked back at that time
+	if c.manifest.LooksBackBeyond(query.Cutoff) {
+		return ErrExpired
 	}
 	borders := bordersOf(ranges)
 	group, ctx := errgroup.WithContext(ctx)

@@ -10,9 +10,9 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-// recordsLineage is true of an export that can serve as a backup, or that is to be refreshed.
+// recordsLineage is true of an export that can serve as a backup, or that a refresh or a table will compare with a later one.
 func (j Job) recordsLineage() bool {
-	return j.IfChanged || !j.streams() && j.Query.Step == 0 && j.Query.PromQL == ""
+	return j.IfChanged || j.Derived.Table != "" || !j.streams() && j.Query.Step == 0 && j.Query.PromQL == ""
 }
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.

@@ -70,8 +70,11 @@ func (r *run) judge(ctx context.Context, was earlier) (stays *files.Manifest, er
 	case !all(m.Files, was.has):
 		return nil, nil
 	}
-	if err := r.Minimum.Check(m.Trailer.Totals); err != nil {
-		return nil, reject("%v", err)
+	if err := r.checkMinimum(m.Trailer.Totals, was); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(m.Warnings, result.NamesLoss) { // or a second try would silence the first one's exit status
+		r.Client.Heed(r.comparison.tallied.Warnings)
 	}
 	r.Notify(r.Out + " is fresh")
 	return m, nil
@@ -96,15 +99,21 @@ func (r *run) compare(ctx context.Context, was earlier) (err error) {
 	if err != nil {
 		return err
 	}
-	if !c.isUntouched() || !all(was.manifest.Files, was.has) { // so that a quiet night costs one request
+	if r.Overwrite || !c.isUntouched() || !all(was.manifest.Files, was.has) { // so that a quiet night costs one request
 		if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
 			return err
 		}
 	}
-	if err = c.findStale(ctx); err == nil {
-		r.comparison = c
+	if err := c.findStale(ctx); err != nil {
+		return err
 	}
-	return err
+	// After a loss, a fresh export needs a new manifest too, or its next refresh would ask for Overwrite again.
+	if r.Overwrite && !slices.Contains(c.stale, true) {
+		err := was.manifest.CheckContinuity("", c.lineage)
+		c.stale[len(c.stale)-1] = err != nil && !fault.Is(err, fault.Unavailable)
+	}
+	r.comparison = c
+	return nil
 }
 
 // keepFreshRanges has the lanes follow the ranges of the export that was judged, and keeps those that are fresh.
@@ -169,7 +178,7 @@ func (c *checkpoint) keptFiles() (kept []table.File) {
 	return kept
 }
 
-// reviewRefresh keeps a whole export from being replaced, unasked, by a partial one or by one that a loss has changed.
+// reviewRefresh keeps a whole export from being replaced, unasked, by a partial one, or by one that a loss or retention has changed.
 func (r *run) reviewRefresh(after result.Lineage) error {
 	m := r.earlier.manifest
 	if !r.IfChanged || m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
@@ -180,6 +189,9 @@ func (r *run) reviewRefresh(after result.Lineage) error {
 	} else if now.Totals == m.Trailer.Totals {
 		return nil
 	}
+	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
+		return reject("%s may be the better copy, since its steps look back at time that has now expired; --overwrite replaces it all the same", r.Out)
+	}
 	return r.checkContinues(r.earlier, after)
 }
 
@@ -187,7 +199,7 @@ func (r *run) checkContinues(was earlier, now result.Lineage) error {
 	if r.Overwrite || !was.holdsData {
 		return nil
 	}
-	switch err := checkContinuity(was.manifest, r.checkpoint.Cluster, now); {
+	switch err := was.manifest.CheckContinuity(r.checkpoint.Cluster, now); {
 	case err == nil:
 		return nil
 	case fault.Is(err, fault.Unavailable):

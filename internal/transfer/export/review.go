@@ -38,11 +38,9 @@ func (r *run) review() error {
 	if err := r.checkReplaces(replaced); err != nil {
 		return err
 	}
-	switch err := r.Minimum.Check(found); {
-	case err != nil && found.Series == 0 && !replaced.holdsData:
-		return emptyError{reject("%v", err)}
+	switch err := r.checkMinimum(found, replaced); {
 	case err != nil:
-		return reject("%v", err)
+		return err
 	case r.Minimum.IsZero() && found.Series == 0 && replaced.holdsData:
 		return reject("no series matches in this range, and %s holds data (--min-series 0 replaces it)", r.Out)
 	case found.Series == 0:
@@ -61,6 +59,17 @@ func (r *run) review() error {
 		}
 	}
 	return nil
+}
+
+func (r *run) checkMinimum(found series.Totals, was earlier) error {
+	switch err := r.Minimum.Check(found); {
+	case err == nil:
+		return nil
+	case found.Series == 0 && !was.holdsData:
+		return emptyError{reject("%v", err)}
+	default:
+		return reject("%v", err)
+	}
 }
 
 // checkReplaces keeps what may be another cluster's only backup, or the work of another job with the same --out.

@@ -73,8 +73,8 @@ func (c *Client) Warn(warnings []string) {
 	}
 }
 
-// heed is Warn for what a server has just said.
-func (c *Client) heed(warnings []string) {
+// Heed is Warn for what a server has just said.
+func (c *Client) Heed(warnings []string) {
 	if slices.ContainsFunc(warnings, result.NamesLoss) {
 		c.metLoss.Store(true)
 	}
@@ -232,6 +232,6 @@ func (s *Stream) finish(ending []byte) error {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
 	}
 	s.warnings = result.WithWarnings(s.warnings, sent.Warnings...)
-	s.attempts.client.heed(s.warnings)
+	s.attempts.client.Heed(s.warnings)
 	return io.EOF
 }

@@ -102,7 +102,7 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		return task.Outcome{}, fault.New(fault.Unavailable,
 			"the server runs an older release, which lacks --table and --row-group-rows; upgrade it, or leave out --in-cluster")
 	}
-	r.root.client.heed(outcome.Warnings)
+	r.root.client.Heed(outcome.Warnings)
 	return outcome, err
 }
 

@@ -20,7 +20,7 @@ const contests = 1000
 type source struct {
 	folder
 	*files.Manifest
-	// digest changes with the export's files, but not when a refresh only confirms them.
+	// digest is that of the manifest's text.
 	digest string
 }
 
@@ -38,14 +38,11 @@ func (n Night) loadSource(ctx context.Context, at folder) (source, error) {
 	if describeJob(m) != describeJob(n.Asked) || m.Query.Start != n.Asked.Query.Start || !slices.Equal(m.LabelColumns, n.Asked.LabelColumns) {
 		return source{}, fault.New(fault.BadRequest, "%v now holds an export of another query, day or time zone", at)
 	}
-	content := []any{m.Cluster, m.Lineage, describeJob(m), m.Trailer.Checksum}
 	for _, file := range m.Files {
 		if !filepath.IsLocal(file.Name) {
 			return source{}, fault.New(fault.BadRequest, "%v: %q is not a file of the export", at, file.Name)
 		}
-		content = append(content, file.Name, file.Bytes, file.CRC32C)
 	}
-	text, _ = json.Marshal(content) // texts and numbers always marshal
 	return source{at, m, fmt.Sprintf("%016x", xxhash.Sum64(text))}, nil
 }
 
@@ -75,21 +72,19 @@ func (n Night) checkSameJob(at folder, was string) error {
 // cannot, if its earlier folder has been removed.
 func (n Night) checkKeepsData(at folder, was, now *files.Manifest) error {
 	var doubt string
-	switch {
+	switch broken := was.CheckContinuity(now.Cluster, now.LineageAtEnd()); {
 	case n.Overwrite || was.Trailer.Totals == now.Trailer.Totals || was.Trailer.Samples == 0:
 		return nil
-	case was.Cluster != now.Cluster:
-		doubt = "is of another cluster"
-	case now.Lineage > max(was.Lineage, was.BeganMillis):
-		doubt = "is from after a `sluice init` or an override"
-	case was.WholeFrom != nil && now.WholeFrom != nil && *now.WholeFrom > max(*was.WholeFrom, now.Query.Start):
-		doubt = "lacks time that has expired"
+	case broken != nil:
+		doubt = broken.Error()
+	case was.LooksBackBeyond(now.Cutoff), was.WholeFrom != nil && now.WholeFrom != nil && *now.WholeFrom > max(*was.WholeFrom, now.Query.Start):
+		doubt = "the new export lacks time that has expired"
 	case now.Trailer.Samples == 0 && !n.MayEmpty:
-		doubt = "is empty"
+		doubt = "the new export is empty"
 	default:
 		return nil
 	}
-	return fault.New(fault.BadRequest, "%v keeps its %s, since the new export %s; add --overwrite to replace it", at, n.Date, doubt)
+	return fault.New(fault.BadRequest, "%v keeps its %s, which may be the better copy: %s; add --overwrite to replace it", at, n.Date, doubt)
 }
 
 func errRestless(at folder) error {

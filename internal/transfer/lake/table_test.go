@@ -25,6 +25,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
+	"kestrelgrid.example/sluice/internal/format/result"
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -140,7 +141,7 @@ func (w *world) refresh(date string, from int) {
 	if number > 0 {
 		copy(content, w.exports[date][number-1])
 	}
-	m := files.Manifest{Layout: columns.Layout{Micros: true}}
+	m := files.Manifest{BeganMillis: 1, Layout: columns.Layout{Micros: true}}
 	m.Trailer.Samples, m.Trailer.Checksum = 3, uint64(number)
 	for i := range content {
 		if i >= from {
@@ -380,23 +381,33 @@ func TestASnapshotsAgeCountsFromTheCommitThatReplacedIt(t *testing.T) {
 
 func TestATableKeepsItsNightFromADoubtfulExport(t *testing.T) {
 	const date = "2027-01-03"
+	historyAt := func(last result.Entry) *files.History {
+		return &files.History{Shards: []files.ShardHistory{{Log: result.Log{Entries: []result.Entry{last}}}}}
+	}
 	for symptom, c := range map[string]struct {
 		edit         func(*files.Manifest)
 		canOverwrite bool
 	}{
 		"another cluster":      {func(m *files.Manifest) { m.Cluster = "new" }, true},
-		"or an override":       {func(m *files.Manifest) { m.Lineage = 1 }, true},
+		"had an override":      {func(m *files.Manifest) { m.Lineage = 2 }, true},
+		"from an older state":  {func(m *files.Manifest) { m.History = historyAt(result.Entry{Index: 8, Term: 5000}) }, true},
+		"too few storage":      {func(m *files.Manifest) { m.LineageUnknown = true }, true},
+		"lacks time":           {func(m *files.Manifest) { m.Cutoff = new(int64(5)) }, true},
 		"is empty":             {func(m *files.Manifest) { m.Trailer.Samples = 0 }, true},
 		"has expired":          {func(m *files.Manifest) { m.WholeFrom = new(int64(5)) }, true},
 		"by another export":    {func(m *files.Manifest) { m.DateZone = "Europe/Oslo" }, true},
 		"same --label-columns": {func(m *files.Manifest) { m.LabelColumns = []string{"feeder"} }, false},
 		"without --table":      {func(m *files.Manifest) { m.Layout.Micros = false }, false},
 	} {
-		w, asked := newWorld(t), new(files.Manifest)
-		w.edit = func(m *files.Manifest) { m.WholeFrom = new(int64) }
+		w, asked := newWorld(t), &files.Manifest{Query: files.Query{Start: 1}}
+		w.edit = func(m *files.Manifest) {
+			m.Query, m.Cluster, m.WholeFrom, m.History = asked.Query, "old", new(int64), historyAt(result.Entry{Index: 9, Term: 2})
+		}
 		w.refresh(date, 0)
-		w.mustRun(date, nil)
-		w.edit = c.edit
+		if err := w.run(Night{Date: date, Asked: asked}, nil, func() error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+		w.edit = func(m *files.Manifest) { m.Query, m.Cluster = asked.Query, "old"; c.edit(m) }
 		w.refresh(date, 0)
 		c.edit(asked)
 		for _, overwrite := range []bool{false, true} {

@@ -114,3 +114,12 @@ func TestASampleThatComesAndGoesDuringAnExportMakesItStale(t *testing.T) {
 	must(t, export.Wait())
 	e2e.Run(t, "verify", "--server", c.URL, out).Exited(4, "is stale")
 }
+
+func TestEmptyOldDaysStayHarmlessOnceAMinimumIsSet(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	c.Save(hourly(2, midnight, 1))
+	job := []string{"--match", "*", "--day", "2027-01-03", "--last", "3", "--if-changed", "--out", t.TempDir() + "/{day}"}
+	c.Sluice("export", job...).Succeeded()
+	c.Sluice("export", append(job, "--min-series", "2")...).Succeeded()
+}

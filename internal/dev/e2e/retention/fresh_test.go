@@ -26,6 +26,8 @@ func TestExpiredNightsAreLeftAlone(t *testing.T) {
 			t.Errorf("%q says %s", job, said)
 		}
 	}
+	c.Sluice("export", append(steps, "--match", "*", "--day", yesterday, "--last", "3", "--if-changed", "--plain-values")...).
+		Exited(1, "1 of 3 days", "look back at time that has now expired")
 	if after := e2e.Run(t, "verify", "--server", c.URL, dir).Exited(0, "is not compared").Stdout; after != before {
 		t.Errorf("the nights were %s, and are %s", before, after)
 	}

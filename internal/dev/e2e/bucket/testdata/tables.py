@@ -17,7 +17,7 @@ def plain(rows):
 
 
 for line in sys.stdin:
-    table = StaticTable.from_metadata(line.strip(), {"s3.endpoint": os.environ["AWS_ENDPOINT_URL"]})
+    table = StaticTable.from_metadata(line.strip(), {"s3.endpoint": os.environ["AWS_ENDPOINT_URL"], "s3.region": "us-east-1"})
     first, second = (sorted(plain(rows), key=str) for rows in (table.scan().to_arrow().to_pylist(),
                                                                polars.scan_iceberg(table).collect().to_dicts()))
     assert first == second, (first, second)

@@ -1,17 +1,17 @@
-package export
+package files
 
 import (
 	"cmp"
 	"fmt"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// checkContinuity fails unless a cluster continues the one that made m, with no loss since.
+// CheckContinuity fails unless a cluster continues the one that made m, with no loss since.
 // cluster is its id, if that is known yet. The error is fault.Unavailable if a later try may tell.
-func checkContinuity(m *files.Manifest, cluster string, now result.Lineage) error {
+func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 	// m.Lineage will not do: each disk has its own time of init, and the latest may have been away.
 	began := cmp.Or(m.BeganMillis, m.Began.UnixMilli())
 	if m.History != nil {
@@ -33,4 +33,20 @@ func checkContinuity(m *files.Manifest, cluster string, now result.Lineage) erro
 		}
 	}
 	return nil
+}
+
+// LineageAtEnd returns what CheckContinuity needs to know of the cluster, as it was when m was finished.
+func (m *Manifest) LineageAtEnd() result.Lineage {
+	lineage := result.Lineage{Began: m.Lineage, Partial: m.LineageUnknown, Now: m.Finished.UnixMilli()}
+	if m.History != nil {
+		for _, shard := range m.History.Shards {
+			lineage.Logs = append(lineage.Logs, shard.Log)
+		}
+	}
+	return lineage
+}
+
+// LooksBackBeyond reports whether m's first steps have read time that an export with this Cutoff takes as empty.
+func (m *Manifest) LooksBackBeyond(cutoff *int64) bool {
+	return m.Query.Start > 0 && cutoff != nil && *cutoff > series.MinTime && (m.Cutoff == nil || *cutoff > *m.Cutoff)
 }
