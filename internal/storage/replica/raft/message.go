@@ -137,7 +137,7 @@ type Header struct {
 	Status
 	// OK is set in a reply that grants a vote, or accepts or brings entries.
 	OK bool
-	// Guest is set in the reply to a node that does not occupy its seat. Its request has had no effect.
+	// Guest is set in the reply to a node of another history, or one that does not occupy its seat. Its request has had no effect.
 	Guest bool
 	// Prev is the position that Entries follow. In a reply to Append it is where the logs are known to match.
 	Prev Position

@@ -158,6 +158,8 @@ func TestScriptsCatchMutants(t *testing.T) {
 			"r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))", ""},
 		"a retraction ignores a lift": {"retract", "retract.go",
 			"r.fence.Index > 0 && n.log.rosterAt(end) != r.fence", "false"},
+		"the reply to a stranger counts for its recovery": {"greeting_of_a_stranger", "node.go",
+			"reply.Guest = true // a blank", "// a blank"},
 		"a blank disk keeps a roster of another history": {"blank_between_histories", "history.go",
 			"n.newest, n.recovery = Roster{}, recovery", "n.recovery = recovery"},
 		"a seed thaws when it starts": {"stand_in_frozen", "node.go",

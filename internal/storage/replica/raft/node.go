@@ -236,6 +236,7 @@ func (n *Node) Answer(m Message) Message {
 	var reply Message
 	switch {
 	case !n.admits(m):
+		reply.Guest = true // a blank disk may share this history by the time that it gets the reply
 	case m.From == n.self || m.Node != n.peers[m.From].node:
 		reply = n.answerGuest(m)
 	default:
