@@ -67,6 +67,14 @@ A move first writes a value with both groups, which needs a quorum of each. Only
 
 A proposer keeps the latest value that it has seen, so that members need not send it again. That value may never have been chosen, and no member of the quorum may have it. It is safe to build on all the same: its round passed both requests, so it contains every value chosen below it, and any chosen above it shows in the quorum.
 
+## Forks
+
+If most disks go back to copies, the map goes on from those. A disk of the abandoned line [may then return with a higher ballot](bugs/a-returning-disks-map-undoes-a-restore.md). That is beyond the one bad disk, but must not lose writes silently.
+
+Two lines can part only at a *cold* round, whose quorum rests on disks. So a value lists its last eight cold rounds, and the last of them that is known to be part of a chosen value. A later value that lacks this one is of another line, and no round passes while both answer. A cold round is followed at once by a second, so that a majority knows it to be chosen before anybody acts on it.
+
+A forced round may lack anything, so it begins the list anew. A fork from before it, or from before those eight, is not noticed.
+
 ## What was checked
 
 `TestSimulation` in `internal/storage/placer/register` has two to four rivals append to a list, on a simulated clock. They move it among groups of 2, 3, 4 and 6 out of eight nodes, one without a disk. Messages are lost, late and repeated. Any node restarts, and one disk at a time is old or empty.

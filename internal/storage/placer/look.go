@@ -30,6 +30,9 @@ func (p *Placer) Look(ctx context.Context) (View, error) {
 	defer cancel()
 	onlooker := register.Proposer{Network: members{p}, Founders: p.proposer.Founders}
 	v, err := onlooker.Look(ctx, p.order())
+	if _, isFork := errors.AsType[*register.ForkError](err); isFork {
+		return View{}, err
+	}
 	view := View{Revision: v.Ballot.Number, Placers: v.Members}
 	view.Lack, _ = errors.AsType[*register.QuorumError](err)
 	if len(v.Data) == 0 {

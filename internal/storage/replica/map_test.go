@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -133,11 +132,9 @@ func TestADiskThatReturnsWithAnOverrideCostsALaterOneNoWrite(t *testing.T) {
 }
 
 func TestADiskThatReturnsWithAnOverrideCostsARestoredShardNoWrite(t *testing.T) {
-	knownbug.Expect(t, showsTheForgotten, func(t *testing.T) {
-		returnAfter(t, func(s *story) {
-			s.restore(A, s.first[A])
-			s.restore(B, s.first[B])
-			s.start(A, B, C)
-		})
+	returnAfter(t, func(s *story) {
+		s.restore(A, s.first[A])
+		s.restore(B, s.first[B])
+		s.start(A, B, C)
 	})
 }

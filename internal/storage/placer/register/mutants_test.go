@@ -48,6 +48,10 @@ func TestTestsCatchMutants(t *testing.T) {
 			" && latest.Ballot == r.chosen:", ":"},
 		"a move begins before the last is complete": {"TestAMoveNeedsBothGroupsAndEndsBeforeTheNext", "proposer.go",
 			"case latest.Former == nil && c.Members", "case c.Members"},
+		"a fork is overlooked": {"TestADiskFromAnAbandonedLineUndoesNothing", "proposer.go",
+			"!r.change.Force && areForked(", "false && areForked("},
+		"a cold round is not settled at once": {"TestADiskFromAnAbandonedLineUndoesNothing", "proposer.go",
+			"_, err = p.run(ctx, Change{})", ""},
 		"a later value does not replace the cached one": {simulated, "proposer.go",
 			"if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {", "if r.cached.Ballot == (Ballot{}) {"},
 	} {

@@ -69,6 +69,17 @@ const forceStep = 1 << 32
 // Run makes one attempt, and returns the value that it has written.
 // After an error the change may yet take effect, but not behind a later round.
 func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
+	v, err := p.run(ctx, c)
+	if err == nil && v.Descent.Settled != v.Descent.last() { // nobody may act on a line that its members cannot defend yet
+		_, err = p.run(ctx, Change{})
+	}
+	if err != nil {
+		return Value{}, err
+	}
+	return v, nil
+}
+
+func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
 	p.highest++
 	if c.Force {
 		p.highest += forceStep
@@ -192,6 +203,10 @@ func (r *round) note(a answer) error {
 		return nil //nolint:nilerr // that member is absent
 	}
 	r.highest = max(r.highest, a.Promised.Number)
+	if !r.change.Force && areForked(a.Accepted, r.cached) {
+		r.cached = Value{} // it may be the one that is to go
+		return &ForkError{a.member}
+	}
 	if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {
 		r.cached = a.Accepted
 	}
@@ -204,7 +219,7 @@ func (r *round) note(a answer) error {
 // next returns the value to write.
 func (r *round) next(promises map[string]Promise) (next Value, err error) {
 	latest := r.latest()
-	next = Value{Ballot: r.ballot, Members: latest.Members, Former: latest.Former, Data: latest.Data}
+	next = Value{Ballot: r.ballot, Members: latest.Members, Former: latest.Former, Descent: r.descent(promises), Data: latest.Data}
 	switch c := r.change; {
 	case c.Force:
 		next.Members, next.Former = slices.DeleteFunc(latest.Everyone(), func(name string) bool {
@@ -231,6 +246,23 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 		next.Data, err = r.change.Data(latest.Data)
 	}
 	return next, err
+}
+
+// descent returns that of the value to write.
+func (r *round) descent(promises map[string]Promise) Descent {
+	latest := r.latest()
+	d := latest.Descent
+	if latest.Ballot == r.chosen {
+		d.Settled = d.last()
+	}
+	switch {
+	case r.change.Force: // it may lack anything
+		return Descent{Since: r.ballot}
+	case isReadable(latest, promises, true):
+		return d
+	default:
+		return d.after(r.ballot)
+	}
 }
 
 // accept returns nil once a value is chosen. The members that have yet to answer then still get it.

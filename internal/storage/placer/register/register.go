@@ -33,6 +33,7 @@ type Value struct {
 	Former  []string `json:",omitempty"`
 	// Incarnations holds the last that each member is known to have had.
 	Incarnations map[string]uint64 `json:",omitempty"`
+	Descent      Descent           `json:",omitzero"`
 	Data         json.RawMessage   `json:",omitempty"`
 }
 
@@ -69,7 +70,7 @@ type Promise struct {
 	Memory      Memory
 	// Promised is the highest ballot that it has seen. It has promised only if that is the one that was asked for.
 	Promised Ballot
-	// Accepted lacks its Data if the asker has said that it has this value, or a later one.
+	// Accepted has only its Ballot and Descent if the asker has said that it has this value, or a later one.
 	Accepted Value
 	// IsSure says that this value names the member's incarnation.
 	IsSure bool

@@ -2,6 +2,7 @@ package register
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -49,13 +50,17 @@ func (d direct) Accept(_ context.Context, name string, v Value) error {
 	return d[name].Accept(v)
 }
 
-// run makes one round by a new proposer beside the member a.
+// run makes one change by a new proposer beside the member a.
 func (d direct) run(founders []string, c Change) (Value, error) {
 	defer synctest.Wait()
 	p := Proposer{Network: d, Founders: founders, Random: func() uint64 { return 1 }}
 	v, _ := d["a"].Accepted()
 	p.Hint(v)
-	return p.Run(context.Background(), c)
+	for {
+		if v, err := p.Run(context.Background(), c); !errors.Is(err, ErrOvertaken) {
+			return v, err
+		}
+	}
 }
 
 func TestAForcedRoundGoesOnWithTheDisksThatAnswer(t *testing.T) {
@@ -85,6 +90,9 @@ func TestAMoveNeedsBothGroupsAndEndsBeforeTheNext(t *testing.T) {
 			members[name] = NewMember(name, 1, State{}, func(State) error { return nil })
 		}
 		former, next := names[:2], names[2:4]
+		if _, err := members.run(former, Change{}); err != nil { // a cold round would complete the move at once
+			t.Fatal(err)
+		}
 		for _, c := range []Change{{From: former, Members: next}, {From: next, Members: names[3:5]}} {
 			if v, err := members.run(former, c); err != nil || !slices.Equal(v.Members, next) || !slices.Equal(v.Former, former) {
 				t.Fatalf("the move to %v has written %+v: %v", c.Members, v, err)
@@ -94,5 +102,45 @@ func TestAMoveNeedsBothGroupsAndEndsBeforeTheNext(t *testing.T) {
 		if _, err := members.run(former, Change{}); err == nil {
 			t.Error("a round has passed without one of the new pair")
 		}
+	})
+}
+
+func TestADiskFromAnAbandonedLineUndoesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members, disks, incarnations := direct{}, [3]State{}, uint64(0)
+		start := func(states [3]State) {
+			for i, state := range states {
+				incarnations++
+				disks[i], members[names[i]] = state, NewMember(names[i], incarnations, state, func(s State) error { disks[i] = s; return nil })
+			}
+		}
+		add := func(letter byte) (string, error) {
+			v, err := members.run(names[:3], Change{Data: func(data []byte) ([]byte, error) { return append(slices.Clip(data), letter), nil }})
+			return string(v.Data), err
+		}
+		require := func(letter byte, want string) {
+			t.Helper()
+			if got, err := add(letter); got != want {
+				t.Fatalf("got %q, and not %q: %v", got, want, err)
+			}
+		}
+		start(disks)
+		require('a', "a")
+		copies := disks
+		for _, want := range []string{"ax", "axx", "axxx", "axxxx"} {
+			require('x', want)
+		}
+		abandoned := disks
+		start([3]State{copies[0], abandoned[1], copies[2]}) // two old disks have not gone on, and so catch up
+		require('x', "axxxxx")
+
+		start(copies)
+		require('b', "ab")
+		start([3]State{disks[0], abandoned[1], disks[2]})
+		if got, err := add('c'); !errors.As(err, new(*ForkError)) {
+			t.Fatalf("beside the abandoned disk, got %q: %v", got, err)
+		}
+		start([3]State{disks[0], {Lost: true}, disks[2]})
+		require('c', "abc")
 	})
 }

@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -206,13 +207,16 @@ func (s *simulation) add(ctx context.Context, p *Proposer, c Change, random *ran
 	element := random.Uint32()
 	c.Data = func(list []byte) ([]byte, error) { return fmt.Appendf(slices.Clip(list), "%08x ", element), nil }
 	v, err := p.Run(ctx, c)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, isFork := errors.AsType[*ForkError](err); isFork {
+		s.failure = cmp.Or(s.failure, err)
+	}
 	if err != nil {
 		s.seen.failed.Add(1)
 		return err
 	}
 	s.seen.passed.Add(1)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	switch {
 	case bytes.HasPrefix(v.Data, s.list):
 		if !slices.Equal(s.members, v.Members) {
