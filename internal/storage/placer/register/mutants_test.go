@@ -61,7 +61,7 @@ func TestTestsCatchMutants(t *testing.T) {
 				t.Skip("it applies; -mutants runs it")
 			}
 			if m[0] == simulated {
-				symptom = "lists that differ"
+				symptom = "broken promise"
 			}
 			t.Log(planted.Failures(t, m[0], symptom, "-schedules", "50000")[0])
 		})

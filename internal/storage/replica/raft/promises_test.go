@@ -109,7 +109,7 @@ func (p *promises) beginHistory(r *reseed, seed *disk) {
 	if after.IsAdopted() || after.Index == 0 {
 		next = newLine(slices.Clone(parent.links[:after.Index+1]))
 		next.end().Position = after
-		if after.IsAdopted() {
+		if seed.store.applied.index == after.Index {
 			next.end().stamp = seed.store.applied
 		}
 	} else {
