@@ -70,6 +70,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
 - [Noticing two bad disks](noticing-two-bad-disks.md) †: roots as witnesses, and leaps of the term.
+- [A map that outlasts old disks](a-map-that-outlasts-old-disks.md): Paxos for members that may forget.
+- [Lineage in the map, with a copy on each disk](lineage-in-the-map.md): why `lineage.json` stays, and how a loss is acknowledged.
 - [Histories and reseeds](histories-and-reseeds.md): one recorded fact in place of eras, branches and adoption.
 - [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md) †: cheap syncs, full disks, and no heartbeats.
 - [Leaders that move](leaders-that-move.md): taking the lead from a slow replica, and spreading leaders evenly.
@@ -131,6 +133,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Cheaper Parquet, and which readers the default serves](cheaper-parquet.md) †: encodings, Spark, and a faster `verify`.
 - [Parquet near its entropy](parquet-near-its-entropy.md): zstd frames of our own, a ranked dictionary, and why not an overlapping one.
 - [Arrow as a stream](arrow-as-a-stream.md): why not Arrow's file format.
+- [Keeping published nights fresh](keeping-nights-fresh.md): trailers by range, tallies that replicas remember, and why a local day's first check misses its aim.
 - [The nights as one table](the-nights-as-one-table.md): why the Iceberg table has its own files, and one rule that orders jobs and finds garbage without clocks.
 - [One feeder from the lake](one-feeder-from-the-lake.md): a list of series is not enough; small row groups, and what each costs.
 - [Import sorts before it sends](import-sorts-before-it-sends.md): a bad file saves nothing.

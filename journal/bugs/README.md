@@ -1,27 +1,16 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 26 are open in whole or in part, and 528 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 15 are open in whole or in part, and 556 are fixed or closed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md) (loss)
-- [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md) (loss)
-- [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
-- [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md) (loss)
-- [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md) (wrong answer)
-- [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md) (wrong answer)
-- [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
-- [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md) (hang)
-- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
-- [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
-- [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md) (hang)
-- [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
+- [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
@@ -58,7 +47,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
+- [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
@@ -73,8 +64,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
+- [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md)
 - [A store was set aside for an override that it had rejoined](a-store-was-set-aside-for-an-override-that-it-had-rejoined.md)
 - [A store without its log did not show its branch](a-store-without-its-log-does-not-show-its-branch.md)
+- [A table took a night from after a loss](a-table-took-a-night-from-after-a-loss.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
 - [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
@@ -85,6 +78,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
+- [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
 - [An override gave up a running replica whose certificate had expired](an-override-gave-up-a-replica-whose-certificate-had-expired.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
@@ -111,6 +105,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
+- [The map on a disk that returns undoes a restore](a-returning-disks-map-undoes-a-restore.md)
 - [The parts of one plan replaced each other at one `--out`](parts-replaced-each-other.md)
 - [The replicas differed after an override of damage](replicas-differed-after-an-override-of-damage.md)
 - [The upgrade from format 1 deleted the only copy of writes that an override had given up](the-conversion-drops-an-overridden-disk.md)
@@ -122,6 +117,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
+- [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
 - [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
 - [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
@@ -177,8 +173,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md)
 - [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
+- [A published night stayed wrong after late readings and corrections](a-published-night-stays-stale.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
 - [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
+- [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
@@ -209,6 +207,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
+- [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md)
 - [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
 - [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
 - [An override's loss went unsaid on some routes](a-loss-went-unsaid-on-some-routes.md)
@@ -265,6 +264,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two backups in no known order brought deleted samples back](two-unordered-backups-vouched-for-each-other.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [Two mends and a merge undid a replacement](two-mends-and-a-merge-undid-a-replacement.md)
+- [Two old backups that agreed brought back what a third showed as deleted](two-old-backups-outvoted-a-third.md)
 - [Verify joined parts from both sides of a move of the cutoff](verify-joined-parts-across-a-cutoff.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
@@ -316,13 +316,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
+- [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A late reply to a fetch halted three sound replicas](a-late-fetch-halted-three-sound-replicas.md)
+- [A leader appended a fence that its other follower could no longer commit](a-fence-was-appended-beside-a-silent-third.md)
+- [A leader on a slow link kept the lead of a pair](a-slow-leader-kept-the-lead-of-a-pair.md)
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
+- [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
@@ -339,8 +343,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A seal could take the space that was kept for deletions](a-seal-could-take-the-space-that-was-kept-for-deletions.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
+- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
+- [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
 - [A stop misjudged a slow replica, and left no fence](a-stop-misjudged-a-slow-replica-and-left-no-fence.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
@@ -352,6 +358,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
+- [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
@@ -361,6 +368,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
+- [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
@@ -370,6 +378,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
+- [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
 - [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
 - [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
 - [Withdrawals used up the room that full disks keep for deletions](withdrawals-used-up-a-full-disks-reserve.md)
@@ -408,6 +417,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
+- [A loss was named for ever](a-loss-was-named-for-ever.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
@@ -432,6 +442,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
+- [A second try silenced a loss](a-second-try-silenced-a-loss.md)
+- [A shard that saved nothing showed a quorum](a-shard-that-saved-nothing-showed-a-quorum.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
@@ -443,6 +455,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
+- [After a loss, `--overwrite` was needed again and again](overwrite-once-was-not-once.md)
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
 - [An `up` that still waited stopped the nodes of the next](a-waiting-up-stopped-the-next-ones-nodes.md)
@@ -467,6 +480,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
+- [Empty old days failed a minimum that was set later](empty-old-days-failed-a-later-minimum.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
@@ -475,6 +489,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
+- [Long tables with text under an unknown name needed a flag](long-tables-needed-a-flag.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
@@ -483,6 +498,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [On a full server, a write waited for the memory of its own body](a-write-waited-for-its-own-body.md)
 - [On a full server, writers took the slots of small queries](writers-took-the-slots-of-small-queries.md)
 - [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md)
+- [On three machines, an empty disk in each of two shards stopped every shard](two-empty-disks-of-two-shards-stopped-the-map.md)
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
@@ -511,6 +527,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
 - [The manual's check of a vmctl copy passed while nothing was saved](the-check-of-a-vmctl-copy-passed-with-nothing-saved.md)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md)
+- [The map stayed on a dead machine, and the next restart stopped every shard](the-map-stayed-on-a-dead-machine.md)
 - [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
 - [The onset of an overload left senders without an answer](the-onset-of-an-overload-left-senders-without-an-answer.md)
 - [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
