@@ -1,11 +1,13 @@
-# On three machines, an empty disk in each of two shards stopped every shard
+# One fault in each shard cost the map its quorum
 
 **Class:** promise. **State:** fixed before any release.
 
-**Found by** a model that recorded clients while it replaced one disk of each shard during a full stop.
+**Found by** a model that recorded clients while it gave each shard one fault at once.
 
-**How it showed.** Every replica said "too many of the map's disks are empty", until an operator overrode. The release before had started by itself. Three machines give the map three disks, which outlast one bad one. They were chosen from two shards, so the rule of one bad disk a shard allowed two.
+**How it showed.** On three machines, after a full stop with an empty disk in each of two shards, every replica said "too many of the map's disks are empty". With six placers, one replica of each of three shards died, and the next restart of any of their peers waited for the map. Both needed an override, and the release before had gone on by itself.
 
-**Fix.** On three machines the map's disks are the replicas of the first shard, whenever those run. With more machines the map has four or six disks, and outlasts two or three empty ones, so it keeps to two of a shard.
+**Cause.** The placers were at most two of a shard, so that the map would outlast a whole shard. But one fault in every shard is what the cluster promises to bear, and that could then hit half of them.
 
-**Test.** `TestOnThreeMachinesOneShardKeepsTheMap` in `internal/storage/placer`.
+**Fix.** They come from as few shards as machines and racks allow. Six are two whole shards, so one fault a shard leaves four. A shard that is down as a whole now pauses the map, if it is one of those. On four or five machines the placers are one shard and one more node, so a fault in both shards still leaves only two of four.
+
+**Test.** `TestOnThreeMachinesOneShardKeepsTheMap` and `TestWhoKeepsTheMap` in `internal/storage/placer`.

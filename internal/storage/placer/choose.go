@@ -70,19 +70,13 @@ type spread struct {
 	current []string
 	// isLocal says that all storage is on one host. Its processes then stand for machines, and their seats for racks.
 	isLocal bool
-	// isSmall says that storage has only three machines.
-	isSmall bool
 	chosen  []*topology.Node
 }
 
 func newSpread(t *topology.Topology, current []string) *spread {
-	hosts := map[string]bool{}
-	for _, n := range t.Nodes {
-		if n.Role == topology.Storage {
-			hosts[n.Host()] = true
-		}
-	}
-	return &spread{t: t, current: current, isLocal: len(hosts) == 1, isSmall: len(hosts) == topology.Replicas}
+	host := t.Replicas(0)[0].Host()
+	isElsewhere := func(n *topology.Node) bool { return n.Role == topology.Storage && n.Host() != host }
+	return &spread{t: t, current: current, isLocal: !slices.ContainsFunc(t.Nodes, isElsewhere)}
 }
 
 func (s *spread) machine(n *topology.Node) string {
@@ -95,8 +89,8 @@ func (s *spread) machine(n *topology.Node) string {
 func rack(n *topology.Node) string { return cmp.Or(n.Rack, strconv.Itoa(n.Replica)) }
 
 // add chooses among the nodes that are eligible, until there are so many.
-// It spreads them over racks, takes no more than two of a shard if it can, and moves none needlessly.
-// On three machines it takes all of one shard instead: three disks outlast only one bad one, and each shard may have one.
+// It spreads them over racks, takes them from as few shards as it can, and moves none needlessly.
+// Every shard may have a fault at once, and two whole shards then still leave a quorum.
 func (s *spread) add(total int, isEligible func(*topology.Node) bool) {
 	for len(s.chosen) < total {
 		machines, racks, shards := map[string]bool{}, map[string]int{}, map[int]int{}
@@ -109,14 +103,8 @@ func (s *spread) add(total int, isEligible func(*topology.Node) bool) {
 		if len(left) == 0 {
 			return
 		}
-		rank := func(n *topology.Node) int {
-			if s.isSmall {
-				return n.Shard
-			}
-			return shards[n.Shard] / 2
-		}
 		s.chosen = append(slices.Clip(s.chosen), slices.MinFunc(left, func(a, b *topology.Node) int {
-			return cmp.Or(cmp.Compare(racks[rack(a)], racks[rack(b)]), cmp.Compare(rank(a), rank(b)),
+			return cmp.Or(cmp.Compare(racks[rack(a)], racks[rack(b)]), cmp.Compare(shards[b.Shard], shards[a.Shard]),
 				compareTrue(slices.Contains(s.current, a.Name), slices.Contains(s.current, b.Name)))
 		}))
 	}

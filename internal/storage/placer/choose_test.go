@@ -47,8 +47,8 @@ func TestWhoKeepsTheMap(t *testing.T) {
 	}{
 		"one shard on one host":     {fleet{shards: 1, machines: 1}, "0-a 0-b 0-c root-0", "0-a 0-b 0-c root-0"},
 		"two shards on one host":    {fleet{shards: 2, machines: 1}, "0-a 0-b 0-c 1-a 1-b 1-c", "0-a 0-c 1-a 1-b"},
-		"three shards on one host":  {fleet{shards: 3, machines: 1}, "0-a 0-b 1-a 1-c 2-b 2-c", "0-a 1-a 1-b 1-c 2-b 2-c"},
-		"many shards on one host":   {fleet{shards: 100, machines: 1}, "0-a 0-b 1-a 1-c 2-b 2-c", "0-a 1-a 1-c 2-b 2-c 3-b"},
+		"three shards on one host":  {fleet{shards: 3, machines: 1}, "0-a 0-b 0-c 1-a 1-b 1-c", "0-a 0-c 1-a 1-b 1-c 2-b"},
+		"many shards on one host":   {fleet{shards: 100, machines: 1}, "0-a 0-b 0-c 1-a 1-b 1-c", "0-a 0-c 1-a 1-b 1-c 2-b"},
 		"three machines":            {fleet{shards: 1, machines: 3}, "0-a 0-b 0-c", "0-a 0-c"},
 		"three machines and a root": {fleet{shards: 1, machines: 3, rootIsApart: true}, "0-a 0-b 0-c root-0", "0-a 0-b 0-c root-0"},
 	} {

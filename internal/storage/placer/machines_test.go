@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -61,17 +63,75 @@ func TestTheMapLeavesADeadMachineThatHasManyNodes(t *testing.T) {
 	}
 }
 
+func TestAFirstPlacerWhoseDiskHangsHoldsUpNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(1)
+		cluster.Node("root-0").Address = "db3:9400"
+		site, placers := startPlacers(t, cluster)
+		time.Sleep(moveAfter)
+		// The disk hangs in the last step of a round, which cannot do without it, since another placer has just ended.
+		resumed, writes := make(chan struct{}), 0
+		defer close(resumed)
+		site.onWrite.Store("storage-0-a", func() {
+			if writes++; writes > 1 {
+				<-resumed
+			}
+		})
+		site.refusing.Store("storage-0-b", true)
+		go func() { _, _ = placers["storage-0-c"].Do(t.Context(), Request{}) }() // it may fail
+		synctest.Wait()
+		site.refusing.Delete("storage-0-b")
+		ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
+		defer cancel()
+		if _, err := placers["storage-0-b"].Do(ctx, Request{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A round without a quorum takes as long as its calls to the dead, and each node that is asked makes one.
+func TestARebuildWaitsForNoNodeAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(1)
+		cluster.Node("root-0").Address = "db3:9400"
+		site, placers := startPlacers(t, cluster)
+		time.Sleep(moveAfter)
+		site.dead.Store("db1", true)
+		site.dead.Store("db2", true)
+		began := time.Now()
+		waited, err := placers["root-0"].Rebuild(t.Context(), func() []Request { return nil })
+		if took := time.Since(began); err != nil || waited == "" || took > 2*dialTimeout+3*callTimeout {
+			t.Errorf("after %v, it has waited for %q: %v", took, waited, err)
+		}
+	})
+}
+
+// dialTimeout ends a call to a dead machine.
+const dialTimeout = 5 * time.Second
+
 // A site is a network in memory, on which a dead machine is silent.
-type site struct{ handlers, dead sync.Map }
+type site struct {
+	handlers, dead sync.Map
+	// onWrite holds what a write to a node's disk calls first.
+	onWrite sync.Map
+	// refusing holds the nodes whose processes have ended.
+	refusing sync.Map
+}
 
 func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
 	t.Helper()
 	t.Cleanup(func() { time.Sleep(requestTimeout) }) // calls to the dead outlast their rounds
 	s, placers := new(site), map[string]*Placer{}
 	for _, n := range cluster.Nodes {
+		inject := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if hook, ok := s.onWrite.Load(n.Name); ok && op.Kind == errorfs.OpFileWriteAt {
+				hook.(func())()
+			}
+			return nil
+		})
 		client := &Client{Topology: topology.Hold(cluster), Network: outlet{s, n}}
 		p, err := Open(Config{
-			Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: vfs.NewMem(),
+			Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: errorfs.Wrap(vfs.NewMem(), inject),
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -95,12 +155,32 @@ func (o outlet) Handle(method string, h transport.CallHandler) {
 func (o outlet) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
 	_, isMute := o.dead.Load(o.self.Host())
 	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf {
-		<-ctx.Done()
+		timing.Sleep(ctx, dialTimeout)
+		return nil, fault.New(fault.Unavailable, "%s does not answer", to.Name)
+	}
+	_, refuses := o.refusing.Load(to.Name)
+	h, _ := o.handlers.Load(to.Name + " " + method)
+	if handler, ok := h.(transport.CallHandler); ok && !refuses {
+		return await(ctx, func() ([]byte, error) { return handler(ctx, o.self, request) })
+	}
+	return nil, fault.New(fault.Unavailable, "%s does not listen", to.Name)
+}
+
+// await stops waiting for a handler when ctx ends, as a link does.
+func await(ctx context.Context, handle func() ([]byte, error)) ([]byte, error) {
+	var (
+		reply []byte
+		done  = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		reply, err = handle()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return reply, err
+	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	h, _ := o.handlers.Load(to.Name + " " + method)
-	if handler, ok := h.(transport.CallHandler); ok {
-		return handler(ctx, o.self, request)
-	}
-	return nil, fault.New(fault.Unavailable, "%s has not started", to.Name)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,13 +85,18 @@ func Open(cfg Config) (*Placer, error) {
 	wire.HandleJSON(cfg.Network, acceptCall, func(_ *topology.Node, v register.Value) (struct{}, error) {
 		return struct{}{}, members{p}.acceptHere(v)
 	})
-	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) { return struct{}{}, nil })
+	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
+		return struct{}{}, p.checkDisk(callTimeout)
+	})
 	wire.HandleJSON(cfg.Network, nudgeCall, func(*topology.Node, struct{}) (struct{}, error) {
 		flow.Signal(p.tender.wake)
 		return struct{}{}, nil
 	})
 	wire.HandleJSON(cfg.Network, requestCall, func(from *topology.Node, req Request) (Reply, error) {
 		p.tender.hear(from.Name)
+		if err := p.checkDisk(moveAfter); err != nil { // a round may be waiting for it, and requests would pile up
+			return Reply{}, err
+		}
 		return p.serve(req)
 	})
 	p.mu.Lock()
@@ -128,6 +134,14 @@ func (p *Placer) Close() {
 	p.workers.Wait()
 }
 
+// checkDisk fails if the node's disk has owed a save for so long. A node that is asked then counts as silent.
+func (p *Placer) checkDisk(patience time.Duration) error {
+	if p.files != nil && p.files.isFailing(patience) {
+		return fault.New(fault.Unavailable, "its disk fails")
+	}
+	return nil
+}
+
 // members is the register's network.
 type members struct{ *Placer }
 
@@ -153,8 +167,8 @@ func (m members) Accept(ctx context.Context, name string, v register.Value) erro
 
 // prepareHere also fails a mere question while the disk does, so that the node is replaced like a silent one.
 func (m members) prepareHere(ballot, have register.Ballot) (register.Promise, error) {
-	if ballot == (register.Ballot{}) && m.files != nil && m.files.isFailing(moveAfter) {
-		return register.Promise{}, fault.New(fault.Unavailable, "its disk fails")
+	if err := m.checkDisk(callTimeout); err != nil && ballot == (register.Ballot{}) {
+		return register.Promise{}, err
 	}
 	p, err := m.member.Prepare(ballot, have)
 	if p.Memory == register.Lost && p.Accepted.Ballot == (register.Ballot{}) && m.cfg.IsUnused() { // it was refilled in an upgrade
@@ -282,20 +296,25 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
 func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
-	_, err := p.Do(ctx, Request{})
-	if err == nil {
+	ask := p.order()
+	isServed := make(chan bool, 1)
+	go func() { isServed <- p.isServedByAnother(ctx) }()
+	_, err := p.change(ctx, register.Change{Ask: ask}, nil)
+	if err == nil || <-isServed {
 		return "", nil
 	}
-	ask := p.order()
-	_, err = p.change(ctx, register.Change{Ask: ask}, nil)
 	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
 	if !lacksQuorum {
 		return "", err
 	}
-	for _, name := range lack.Absent {
-		if _, err := p.tender.peek(ctx, name, noValue); wire.IsRunning(err) && err != nil {
-			return "", fmt.Errorf("the map waits for %s, which is running: %w", name, err)
+	var running error
+	p.tender.each(ctx, lack.Absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
+		if wire.IsRunning(err) && err != nil {
+			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
 		}
+	})
+	if running != nil {
+		return "", running
 	}
 	requests := reports()
 	o, err := p.change(ctx, register.Change{Ask: ask, Force: true}, func(m *Map) {
@@ -309,4 +328,24 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited 
 	p.Remember(o.placers)
 	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
 	return lack.Error(), nil
+}
+
+// isServedByAnother reports whether any other node reaches a quorum. It asks all at once, since each takes long to say no.
+func (p *Placer) isServedByAnother(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names := slices.DeleteFunc(p.order(), func(name string) bool { return name == p.cfg.Self.Name })
+	failures := make(chan error, len(names))
+	for _, name := range names {
+		go func() {
+			_, err := p.ask(ctx, name, Request{})
+			failures <- err
+		}()
+	}
+	for range names {
+		if <-failures == nil {
+			return true
+		}
+	}
+	return false
 }

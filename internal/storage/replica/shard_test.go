@@ -70,6 +70,8 @@ type options struct {
 	verbose bool
 	// preferred is the replica that should lead, if any.
 	preferred *int
+	// hasThreeMachines puts the roots on the machine of A. Otherwise each node has its own.
+	hasThreeMachines bool
 }
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.
@@ -100,6 +102,11 @@ func newShard(t *testing.T, o options) *shard {
 	s := &shard{fabric: newFabric(o.seed), t: t, options: o, patience: time.Second}
 	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
 	s.topology.Cluster = "simulated"
+	if o.hasThreeMachines {
+		for i, node := range s.topology.Nodes {
+			node.Address = fmt.Sprintf("db%d:%d", node.Replica, 9400+i)
+		}
+	}
 	for i, node := range s.topology.Replicas(0) {
 		node.DataDir = "/data"
 		s.machines[i] = newMachine(node, o.retention)

@@ -188,6 +188,7 @@ func (r *Replica) explain(v *view) string {
 			lost = append(lost, node.Name)
 		}
 	}
+	const needsMap = "which needs a quorum of the map"
 	absent := strings.Join(away, " and ")
 	switch {
 	case v.neverUsed:
@@ -203,8 +204,10 @@ func (r *Replica) explain(v *view) string {
 		return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
 	case v.obstacle == raft.MapOlder:
 		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
+	case v.mayStandIn:
+		return fmt.Sprintf("waits for %s, or to take its place, %s; if that has none for good, see `sluice override`", absent, needsMap)
 	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0:
-		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place", absent, r.name(v.excluded))
+		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place, %s", absent, r.name(v.excluded), needsMap)
 	case v.obstacle == raft.PartnerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
 			r.name(v.excluded), absent)

@@ -43,6 +43,8 @@ type view struct {
 	// away holds the error of each peer whose last call failed, and lost says which disks are known to be lost.
 	away [raft.Size]error
 	lost [raft.Size]bool
+	// mayStandIn says that a peer has all that the pair has saved, and so could go on with this replica.
+	mayStandIn bool
 	// neverUsed says that all three disks are blank.
 	neverUsed bool
 	// sources lists the peers to refill from, the best first, and then raft.None.
@@ -87,6 +89,7 @@ func (s *session) publish() {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
 		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0 && status.Ahead == 0
+		v.mayStandIn = v.mayStandIn || reachable && status.Vouches == s.self && status.Roster.Term > 0
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}
