@@ -3,8 +3,11 @@ package lake
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +52,7 @@ func (r sampleRows) times(m *files.Manifest) *iceberg.TimeRange {
 	}
 }
 
-// write copies only the files that the table's night does not have yet.
+// write copies only the files that the table's night does not have yet, or has lost.
 func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error) {
 	if !a.source.Layout.Micros {
 		return nil, fault.New(fault.BadRequest, "another export, without --table, has replaced %v", a.source.folder)
@@ -60,18 +63,23 @@ func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, er
 			held[file] = was.Files[i]
 		}
 	}
-	var data []iceberg.DataFile
+	wanted := withRows(a.source.Files)
+	data := make([]iceberg.DataFile, len(wanted))
 	copier := copier{a.source.folder, a.at, make(chan struct{}, streamsAtOnce)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce / 2)
-	for i, file := range withRows(a.source.Files) {
-		copied, isHeld := held[file]
-		if !isHeld {
+	for i, file := range wanted {
+		group.Go(func() error {
+			if copied, isHeld := held[file]; isHeld {
+				data[i] = copied
+				if _, err := a.at.size(ctx, strings.TrimPrefix(copied.Path, a.base.path(""))); !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
 			name := a.dataName(i)
-			copied = iceberg.DataFile{Path: a.base.path(name), Rows: file.Rows, Bytes: file.Bytes}
-			group.Go(func() error { return copier.copy(ctx, file, name) })
-		}
-		data = append(data, copied)
+			data[i] = iceberg.DataFile{Path: a.base.path(name), Rows: file.Rows, Bytes: file.Bytes}
+			return copier.copy(ctx, file, name)
+		})
 	}
 	return data, group.Wait()
 }

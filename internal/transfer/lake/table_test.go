@@ -450,3 +450,14 @@ func TestOnlySluicesOwnTableIsWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestANewExportMendsAFileThatTheTableHasLost(t *testing.T) {
+	const date = "2027-01-03"
+	w, keep := newWorld(t), new(time.Duration(0))
+	w.refresh(date, 0)
+	w.mustRun(date, keep)
+	maps.DeleteFunc(w.files, func(path string, _ []byte) bool { return strings.HasSuffix(path, "-00001.parquet") })
+	w.refresh(date, 2)
+	w.mustRun(date, keep)
+	w.check()
+}
