@@ -25,6 +25,9 @@ func TestAStopFencesNoPeerThatTheOtherReplicaReaches(t *testing.T) {
 					time.Sleep(noticeTime + time.Duration(seed)*time.Second)
 					between(s, heal)
 					s.stop(stopped)
+					if s.status(leader).Fenced == s.machines[slow].node.Name {
+						s.t.Error("the replica that stays is fenced")
+					}
 					s.save(y.with(2))
 					s.expect(values{x: 1, y: 2}, leader, slow)
 				})

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -165,5 +167,31 @@ func TestACallFromAnOverrideOfAnEarlierReleaseThatWasGivenUpIsRefused(t *testing
 			s.t.Fatalf("%v is not of era %d", edit, s.live(C).Era())
 		}
 		s.requireRefused(edit)
+	})
+}
+
+// Version 4 had each store give up damaged samples by itself, note that, and then logged the loss.
+func TestAStoreThatMissedALossOfVersion4IsRefilled(t *testing.T) {
+	inShard(t, options{knows: version4, limits: roomyLimits}, func(s *shard) {
+		s.save(x.with(1))
+		s.flush(A, B, C)
+		leader, follower, absent := s.leader()
+		s.crash(absent)
+		for _, i := range []int{leader, follower} {
+			s.must(s.live(i).dir.SaveNote(datadir.StoreDir+"/LOSS", store.Losses{Count: 1}))
+		}
+		var copies [raft.Size]*atomic.Int64
+		for i, m := range s.machines {
+			copies[i] = s.countRequests(func(r route) bool { return r.from == m.node && r.method == wire.Snapshot })
+		}
+		session := s.live(leader).session.Load()
+		s.must(session.proposeOwn(s.t.Context(), session.view.Load().Term, store.LossCommand(1)))
+		s.start(absent)
+		s.awaitWhole(values{x: 1}, A, B, C)
+		for i := range s.machines {
+			if hasCopied := copies[i].Load() > 0; hasCopied != (i == absent) || s.live(i).LastLoss() != 1 {
+				s.t.Errorf("%s has copied a store: %t; its last loss is %d", letter(i), hasCopied, s.live(i).LastLoss())
+			}
+		}
 	})
 }
