@@ -12,7 +12,7 @@ The map must therefore keep the promise that the shards keep: a node may come ba
 |---|---|
 | Embedded etcd, or etcd-io/raft | Both trust their disks. One placer on an old disk and one that lags are a quorum that has forgotten a record. It would also be a second log, with snapshots, to maintain. Not built. |
 | The replica's own Raft, as a shard without samples | This was the design, and a million walks of a model passed under it. It fails in a cluster of one shard: see below. Not built. |
-| **One Paxos register, for members that may forget** | Chosen. It has no log, leader or snapshot, and is about 500 lines. The map is small, so each round writes all of it. |
+| **One Paxos register, for members that may forget** | Chosen. It has no log, leader or snapshot, and is under 600 lines. The map is small, so each round writes all of it. |
 
 **Why not our own Raft.** C dies, and is removed. Then B dies, and C returns. The shard's pair {A,B} cannot add C, and asks the map for a reseed. But on three machines the map's group has the same members and the same past. It is the pair {A,B} too, and has nobody to ask.
 
@@ -79,22 +79,22 @@ A forced round may lack anything, so it begins the list anew. A fork from before
 
 `TestSimulation` in `internal/storage/placer/register` has two to four rivals append to a list, on a simulated clock. They move it among groups of 2, 3, 4 and 6 out of eight nodes, one without a disk. Messages are lost, late and repeated. Any node restarts, and one disk at a time is old or empty.
 
-In 50,000 schedules, 729,369 rounds passed and 3.1 million failed, with 56,339 moves, 4.7 million restarts and 1.0 million bad disks. No two rounds returned lists that differ. Each rule was then dropped in turn:
+In 50,000 schedules, 578,055 changes passed and 3.1 million failed, with 59,873 moves, 4.7 million restarts and 1.0 million bad disks. No two rounds returned lists that differ, and none saw a fork. Each rule was then dropped in turn:
 
-| Dropped | First failing schedule, about |
+| Dropped | First failing seed |
 |---|---|
-| The second request | 500 |
-| The same incarnation in both | 200 |
-| One unsure disk is discounted | 1,100 |
-| An empty disk is not believed | 900 |
-| A member without a disk is not believed | 1,800 |
-| A value names incarnations | 140 |
-| A move needs the former group | 4 |
-| Only a chosen move is completed | 130 |
+| The second request | 10 |
+| The same incarnation in both | 226 |
+| One unsure disk is discounted | 1,139 |
+| An empty disk is not believed | 96 |
+| A member without a disk is not believed | 5,702 |
+| A value names incarnations | 537 |
+| A move needs the former group | 55 |
+| Only a chosen move is completed | 4,790 |
 
 Three rules held for 4,000 schedules without them, and have tests of their own: a majority of promises, a quorum of the new group, and one move at a time. So the simulation is evidence, and the argument above is no formal proof.
 
 ## Limits
 
 - **A retired placer's disk still counts.** It never accepts again, so if it is bad it stays bad. Two bad disks in a group of long ago can form its quorum, for a proposer that knows no later one.
-- **A node that joins has an empty disk until it accepts.** If several restart during the move, too few may be believed, and the map waits for `sluice override`. That ended 571 of the 50,000 schedules, whose moves replace most of a group while a node restarts every 30 to 300 ms.
+- **A node that joins has an empty disk until it accepts.** If several restart during the move, too few may be believed, and the map waits for `sluice override`. That ended 516 of the 50,000 schedules, whose moves replace most of a group while a node restarts every 30 to 300 ms.
