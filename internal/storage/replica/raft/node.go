@@ -238,6 +238,7 @@ func (n *Node) Answer(m Message) Message {
 	case m.From == n.self || m.Node != n.peers[m.From].node:
 		return n.AnswerGuest(m)
 	case !n.admits(m):
+		reply.Guest = true // a blank disk may share this history by the time that it gets the reply
 	case m.Node != n.peers[m.From].node: // by its own word
 		reply.Guest = true
 	default:
