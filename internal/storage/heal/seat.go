@@ -75,8 +75,9 @@ func holdsReplica(dir datadir.Dir) bool {
 type Tenant struct {
 	Spreader
 	Dir datadir.Dir
-	// AskToLeave returns nil if the node's shard can do without its disk. A spare has none.
-	AskToLeave func(context.Context) error
+	// AskToLeave returns nil if the node's shard can do without its disk. It takes the seat that the map has for
+	// the node now. A spare has none.
+	AskToLeave func(ctx context.Context, next topology.Seat) error
 
 	refusal  atomic.Pointer[error]
 	hasAsked atomic.Bool
@@ -101,7 +102,7 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 			t.refusal.Store(nil)
 		case t.Self.IsSpare():
 			return wanted, true
-		case t.mayLeave(ctx, now):
+		case hasAsked && t.mayLeave(ctx, now, wanted):
 			return topology.NoSeat, true
 		}
 		var retry <-chan time.Time
@@ -131,10 +132,10 @@ func (t *Tenant) askMap(ctx context.Context) (hasAnswered bool) {
 // HasAsked reports whether the map has answered since the node's start.
 func (t *Tenant) HasAsked() bool { return t.hasAsked.Load() }
 
-func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology) bool {
+func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topology.Seat) bool {
 	voters := now.Replicas(t.Self.Shard)
 	t.ExchangeAll(ctx, voters[:])
-	err := t.AskToLeave(ctx)
+	err := t.AskToLeave(ctx, next)
 	t.refusal.Store(&err)
 	return err == nil
 }

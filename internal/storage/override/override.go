@@ -22,9 +22,15 @@ import (
 
 // The calls that a replica answers.
 const (
-	SurveyCall = "shard.survey" // nothing → Survey
-	FreezeCall = "shard.freeze" // the raft.HistoryID of a reseed → raft.Disk
+	SurveyCall = "shard.survey" // topology.Seat → Survey
+	FreezeCall = "shard.freeze" // Freeze → raft.Disk
 )
+
+// A Freeze asks the replica of a seat to take part in the reseed that would begin a history.
+type Freeze struct {
+	Seat    topology.Seat
+	History raft.HistoryID
+}
 
 const (
 	// Shards are taken maxShards at a time, and replicas that are gone must not take long.
@@ -58,6 +64,7 @@ const MapNode = "map"
 func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	verdicts := make([][]Verdict, len(shards)+1)
 	rebuilt, err := cfg.Placer.Rebuild(ctx, func() []placer.Request { return cfg.gatherReports(ctx) })
+	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
 	}
@@ -165,7 +172,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	for seat, node := range s.nodes {
 		if ids[seat] = raft.NodeID(node.ID()); s.errs[seat] == nil {
 			freezes.Go(func() (err error) {
-				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, history.ID); err != nil {
+				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, Freeze{s.seat(seat), history.ID}); err != nil {
 					return fmt.Errorf("%s has not taken the override: %w", node.Name, err)
 				}
 				return nil

@@ -1,6 +1,7 @@
 package override
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ type Survey struct {
 	Waiting  string
 	Obstacle raft.Obstacle
 	History  raft.HistoryID
+	// Nodes are those that it takes to have the seats, and Last is the end of its log.
+	Nodes [raft.Size]raft.NodeID
+	Last  raft.Position
 	// Running marks the peers that it can call now.
 	Running [raft.Size]bool
 	// MayStandIn says that it is one of a pair, and so can reseed the shard by itself with no loss.
@@ -39,11 +43,34 @@ type shardSurvey struct {
 	errs    [raft.Size]error
 }
 
+func (s *shardSurvey) seat(replica int) topology.Seat {
+	return topology.Seat{Shard: s.shard, Replica: replica}
+}
+
+// survey asks the layout's nodes, and then any others that the best log names. A shard may have been stopped before it
+// could tell the map of those, or the map may have gone back.
 func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
-	s := &shardSurvey{shard: shard, nodes: cfg.Topology.Replicas(shard)}
+	s := cfg.surveyNodes(ctx, shard, cfg.Topology.Replicas(shard))
+	best := slices.MaxFunc(s.surveys[:], func(a, b Survey) int {
+		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
+	})
+	named := s.nodes
+	for seat, id := range best.Nodes {
+		if node := cfg.Topology.NodeByID(uint64(id)); node != nil {
+			named[seat] = node
+		}
+	}
+	if named == s.nodes {
+		return s
+	}
+	return cfg.surveyNodes(ctx, shard, named)
+}
+
+func (cfg Config) surveyNodes(ctx context.Context, shard int, nodes [raft.Size]*topology.Node) *shardSurvey {
+	s := &shardSurvey{shard: shard, nodes: nodes}
 	var calls sync.WaitGroup
-	for seat, node := range s.nodes {
-		calls.Go(func() { s.surveys[seat], s.errs[seat] = call[Survey](ctx, cfg, node, SurveyCall, struct{}{}) })
+	for seat, node := range nodes {
+		calls.Go(func() { s.surveys[seat], s.errs[seat] = call[Survey](ctx, cfg, node, SurveyCall, s.seat(seat)) })
 	}
 	calls.Wait()
 	return s

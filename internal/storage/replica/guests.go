@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -90,43 +92,73 @@ func (s *session) explainGuest(v *view) string {
 	return fmt.Sprintf("is to take a seat in shard %d, and is at entry %d of %d", s.cfg.Self.Shard, v.Commit.Index, v.peerCommit)
 }
 
-// releaseCall takes the shard's number, and succeeds if the shard can do without the caller's disk.
+// releaseCall takes a releaseRequest, and returns the voters if the shard can do without the caller's disk.
 const releaseCall = "shard.release"
 
+type releaseRequest struct {
+	Seat topology.Seat
+	// IsCopy says that the disk's own log gives the seat to another node, as a learner's does.
+	IsCopy bool
+}
+
 // answerRelease consents only if this replica is whole, and the map has a roster of three without the caller.
-func (r *Replica) answerRelease(from *topology.Node, shard int) (struct{}, error) {
+// For a copy a pair will do, if that lacks another seat: the caller may be the only spare that could fill it.
+func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters [raft.Size]raft.NodeID, _ error) {
+	if req.Seat.Shard != r.cfg.Self.Shard {
+		return voters, fault.New(fault.Unavailable, "it holds shard %d", r.cfg.Self.Shard)
+	}
 	s := r.session.Load()
-	id := raft.NodeID(from.ID())
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	isNeedless, err := ask(ctx, s.loop, func() func() bool {
+	isSettled, err := ask(ctx, s.loop, func() func() bool {
 		s.guests.step()
 		s.liaison.wantedMark = s.node.Roster().Index
-		return func() bool { return s.node.CanDoWithout(id) && s.liaison.mark >= s.node.Roster().Index }
+		return func() bool {
+			return s.node.CanDoWithout(raft.NodeID(from.ID())) && s.liaison.mark >= s.node.Roster().Index
+		}
 	})
-	switch {
+	switch v := s.view.Load(); {
 	case err != nil:
-		return struct{}{}, err
-	case shard != r.cfg.Self.Shard:
-		return struct{}{}, fault.New(fault.Unavailable, "it holds shard %d", r.cfg.Self.Shard)
+		return voters, err
 	case !s.isReady():
-		return struct{}{}, s.notReady()
-	case !isNeedless:
-		return struct{}{}, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
+		return voters, s.notReady()
+	case !isSettled:
+		return voters, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
+	case v.excluded != raft.None && (!req.IsCopy || v.excluded == req.Seat.Replica):
+		return voters, fault.New(fault.Unavailable, "the shard has only two voters")
 	default:
-		return struct{}{}, nil
+		return v.voters, nil
 	}
 }
 
-// AskToLeave returns nil once each of the shard's three voters has said that it can do without this replica's disk.
+// AskToLeave returns nil once each of the shard's voters has said that it can do without this replica's disk.
 // Only their word counts, since the map may have gone back to a copy. Until then that disk may be the only sound one.
-func (r *Replica) AskToLeave(ctx context.Context) (failures error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
-	defer cancel()
-	for _, voter := range r.cfg.Nodes.Snapshot().Replicas(r.cfg.Self.Shard) {
-		if _, err := wire.CallJSON[struct{}](ctx, r.cfg.Network, voter, releaseCall, r.cfg.Self.Shard); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %s", voter.Name, fault.From(err).Message))
-		}
+//
+// A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
+// disk is a copy from before its release. The voters may be waiting for it in that seat.
+func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) error {
+	s := r.session.Load()
+	v := s.view.Load()
+	if isEmpty := v.Last.Index == 0 && s.store.Load().Applied() == 0; v.isGuest && (isEmpty || next != topology.NoSeat) {
+		return nil
 	}
-	return failures
+	var (
+		req       = releaseRequest{r.cfg.Self.Seat(), cmp.Or(v.LastRoster.Nodes, r.founders())[r.self] != v.Node}
+		consented [raft.Size]raft.NodeID
+		named     [][raft.Size]raft.NodeID
+		failures  error
+	)
+	for seat, node := range r.cfg.Nodes.Snapshot().Replicas(r.cfg.Self.Shard) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		voters, err := wire.CallJSON[[raft.Size]raft.NodeID](ctx, r.cfg.Network, node, releaseCall, req)
+		if cancel(); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %s", node.Name, fault.From(err).Message))
+			continue
+		}
+		consented[seat], named = raft.NodeID(node.ID()), append(named, voters)
+	}
+	if slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented}) {
+		return nil
+	}
+	return cmp.Or(failures, errors.New("the shard's voters are changing"))
 }

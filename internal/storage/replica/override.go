@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -21,8 +22,23 @@ import (
 // rollCallTimeout is how long a survey waits for a peer that may be given up.
 const rollCallTimeout = 1500 * time.Millisecond
 
-func (r *Replica) answerSurvey(*topology.Node, struct{}) (override.Survey, error) {
+// checkSeat fails unless the replica is the one of a seat. To an override, any other node is as good as absent.
+func (s *session) checkSeat(seat topology.Seat) error {
+	switch {
+	case seat != s.cfg.Self.Seat():
+		return fault.New(fault.Unavailable, "its disk is for another seat, in shard %d", s.cfg.Self.Shard)
+	case s.view.Load().isGuest:
+		return fault.New(fault.Unavailable, "another node has its seat")
+	default:
+		return nil
+	}
+}
+
+func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.Survey, error) {
 	s := r.session.Load()
+	if err := s.checkSeat(seat); err != nil {
+		return override.Survey{}, err
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, rollCallTimeout)
 	defer cancel()
 	var survey override.Survey
@@ -35,6 +51,7 @@ func (r *Replica) answerSurvey(*topology.Node, struct{}) (override.Survey, error
 	}
 	calls.Wait()
 	v := s.view.Load()
+	survey.Nodes, survey.Last = v.occupants, v.Last
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && v.Roster.Term > 0
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
@@ -52,8 +69,11 @@ func (r *Replica) answerSurvey(*topology.Node, struct{}) (override.Survey, error
 	return survey, nil
 }
 
-func (r *Replica) answerFreeze(from *topology.Node, id raft.HistoryID) (raft.Disk, error) {
+func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.Disk, error) {
 	s := r.session.Load()
+	if err := s.checkSeat(req.Seat); err != nil {
+		return raft.Disk{}, err
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, freezeTimeout/2)
 	defer cancel()
 	if from.Role != topology.Storage { // a peer asks only for a reseed that loses nothing
@@ -61,7 +81,7 @@ func (r *Replica) answerFreeze(from *topology.Node, id raft.HistoryID) (raft.Dis
 	}
 	return ask(ctx, s.loop, func() func() raft.Disk {
 		s.stopBorrowing()
-		disk := s.node.Freeze(id)
+		disk := s.node.Freeze(req.History)
 		s.liaison.noteFreeze()
 		return func() raft.Disk { return disk }
 	})

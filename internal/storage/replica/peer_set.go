@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -15,12 +16,16 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var errUnknownStore = errors.New("its store is not known to be of this shard's history")
+var (
+	errUnknownStore = errors.New("its store is not known to be of this shard's history")
+	errOtherStore   = fault.New(fault.Unavailable, "its store is of another shard or history")
+)
 
 // A peerSet is a session's peer.Set. Every call to a peer goes through it.
 type peerSet struct {
 	network Network
 	nodes   *topology.Holder
+	shard   int
 	view    *atomic.Pointer[view]
 }
 
@@ -65,32 +70,37 @@ func (p *peerSet) Check(slot int) error {
 }
 
 // storePeers is the peer.Set of the parts that read the peers' stores. From version 5 on, their calls have inHistory
-// after their names, and begin with the caller's history, since a peer may restart on any disk between two of them.
+// after their names, and begin with the caller's shard and history, since a peer may restart on any disk between two of them.
 type storePeers struct{ *peerSet }
 
 const inHistory = ".in"
 
+// storeName needs the shard, since all shards begin with the same history.
+func storeName(shard int, v *view) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(shard)), uint64(v.History.ID))
+}
+
 func (p storePeers) Call(ctx context.Context, slot int, method string, request []byte) ([]byte, error) {
 	if v := p.view.Load(); v.Version >= raft.NamesNodes {
-		method, request = method+inHistory, append(binary.LittleEndian.AppendUint64(nil, uint64(v.History.ID)), request...)
+		method, request = method+inHistory, append(storeName(p.shard, v), request...)
 	}
 	return p.peerSet.Call(ctx, slot, method, request)
 }
 
 // handleStore registers a call of storePeers.
 func (r *Replica) handleStore(method string, h peerHandler) {
-	refusal := fault.New(fault.Unavailable, "its store is of another history")
 	r.handlePeer(method, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
 		if s.view.Load().Version >= raft.NamesNodes {
-			return nil, refusal
+			return nil, errOtherStore
 		}
 		return h(s, ctx, from, request)
 	})
 	r.handlePeer(method+inHistory, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
-		if len(request) < 8 || raft.HistoryID(binary.LittleEndian.Uint64(request)) != s.view.Load().History.ID {
-			return nil, refusal
+		request, isMeant := bytes.CutPrefix(request, storeName(r.cfg.Self.Shard, s.view.Load()))
+		if !isMeant {
+			return nil, errOtherStore
 		}
-		return h(s, ctx, from, request[8:])
+		return h(s, ctx, from, request)
 	})
 }
 

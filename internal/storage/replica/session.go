@@ -60,7 +60,7 @@ type session struct {
 // newSession returns one whose store is open.
 func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	s = &session{Replica: r, loop: newLoop(ctx, r.cfg.Log)}
-	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, view: &s.view}
+	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, shard: r.cfg.Self.Shard, view: &s.view}
 	if s.parts, err = newParts(s); err == nil {
 		err = s.store.Open()
 	}

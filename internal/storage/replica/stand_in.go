@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -143,7 +144,12 @@ func (s *standIn) freezeLearner(ctx context.Context, learner int, reseed raft.Re
 	if err != nil || !isNeeded {
 		return reseed, err
 	}
-	disk, err := wire.CallJSON[raft.Disk](ctx, s.peers.network, s.peers.node(learner), override.FreezeCall, reseed.History.ID)
+	node := s.peers.node(learner)
+	if node == nil {
+		return raft.Reseed{}, errors.New("the map has yet to say where the learner is")
+	}
+	req := override.Freeze{Seat: topology.Seat{Shard: s.peers.shard, Replica: learner}, History: reseed.History.ID}
+	disk, err := wire.CallJSON[raft.Disk](ctx, s.peers.network, node, override.FreezeCall, req)
 	if err != nil {
 		return raft.Reseed{}, err
 	}

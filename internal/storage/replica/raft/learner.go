@@ -131,7 +131,7 @@ func (n *Node) LearnerCommit() (index uint64, ok bool) {
 	return 0, false
 }
 
-// CanDoWithout reports whether this replica is one of three voters that a node is not among, nor is to be.
+// CanDoWithout reports whether this replica is a voter of a committed roster in which a node has no seat, nor is to have one.
 func (n *Node) CanDoWithout(node NodeID) bool {
 	last := n.lastRoster()
 	for seat, voter := range n.nodesOf(last) {
@@ -139,5 +139,5 @@ func (n *Node) CanDoWithout(node NodeID) bool {
 			return false
 		}
 	}
-	return n.role != Recovering && n.Excluded() == None && last.Index <= n.commit
+	return n.role != Recovering && n.Excluded() != n.self && last.Index <= n.commit
 }
