@@ -110,6 +110,11 @@ func (o *op) precedes(edit *op) bool {
 
 // judge says what is wrong with a reading of the samples from cutoff on, which began at the given time and ends now.
 func (h *history) judge(shown map[point]float64, cutoff int64, began time.Time) error {
+	return h.judgeSome(func(p point) bool { return p.time >= cutoff }, shown, began)
+}
+
+// judgeSome is judge for a reading of some points.
+func (h *history) judgeSome(isRead func(point) bool, shown map[point]float64, began time.Time) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for p := range shown {
@@ -119,7 +124,7 @@ func (h *history) judge(shown map[point]float64, cutoff int64, began time.Time) 
 	}
 	for p, ops := range h.ops {
 		value, held := shown[p]
-		if problem := judgePoint(ops, value, held, began); problem != "" && p.time >= cutoff {
+		if problem := judgePoint(ops, value, held, began); problem != "" && isRead(p) {
 			return fmt.Errorf("%v shows %v (held: %t), but %s, after %v", p, value, held, problem, ops)
 		}
 	}

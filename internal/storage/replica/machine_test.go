@@ -19,9 +19,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // A machine runs one replica, with a disk and a clock that can go wrong.
@@ -32,7 +34,13 @@ type machine struct {
 	disk    *vfs.MemFS
 	replica *Replica // nil while it is down
 	placer  *placer.Placer
+	// tenancy is set while a machine of a cluster that heals runs. As a spare it then has no replica.
+	tenancy *tenancy
 	starts  uint64
+	// isGone says that it never starts again.
+	isGone bool
+	// lastView is how its replica stood when it last ended.
+	lastView *view
 	// retention, clockError and knows take effect at the next start.
 	retention, clockError time.Duration
 	knows                 uint64
@@ -101,7 +109,7 @@ func (s *shard) start(replicas ...int) {
 
 // boot starts a machine's replica, unless that runs. After an error it stays down.
 func (s *shard) boot(m *machine) error {
-	if m.replica != nil && s.process(m.node) != nil {
+	if m.isGone || s.process(m.node) != nil {
 		return nil
 	}
 	s.halt(m, 0) // it may have lost its power at a sync
@@ -112,37 +120,57 @@ func (s *shard) boot(m *machine) error {
 	own, clockError := *s.topology, m.clockError
 	own.Retention = m.retention
 	var draws atomic.Uint64
-	draws.Store(series.Mix(s.options.seed) + m.starts<<32 + uint64(m.node.Replica)<<24)
+	draws.Store(series.Mix(s.options.seed) + m.starts<<32 + uint64(s.number(m))<<24)
 
 	e := s.newEndpoint(m.node)
-	e.claims = s.machines[m.node.Replica].node
+	e.claims = s.machines[s.number(m)].node
 	s.plug(m.node, e)
-	var (
-		log     = slog.New(traceHandler{&s.trace, m.name})
-		fs      = errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m)))
-		placers = &placer.Client{Topology: topology.Hold(&own), Network: e}
-	)
-	r, err := Open(Config{
-		Nodes: placers.Topology, Self: e.claims, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
-		Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
-		fs:     fs,
-		now:    func() time.Time { return time.Now().Add(clockError) },
-		random: func() uint64 { return series.Mix(draws.Add(1)) },
-	})
-	if err != nil {
-		s.plug(m.node, nil)
-		return err
+	log := slog.New(traceHandler{&s.trace, m.name})
+	dir := datadir.Dir{FS: errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))), Root: "/data", Log: log}
+	known, self, err := heal.Recall(m.folder(log), &own, e.claims)
+	s.must(err)
+	placers, isUnused := &placer.Client{Topology: topology.Hold(known), Network: e}, func() bool { return false }
+	if self.IsSpare() {
+		s.must(disk.MakeDir(m.disk, dir.Root))
+	} else {
+		m.replica, err = Open(Config{
+			Nodes: placers.Topology, Self: self, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
+			Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
+			fs:     dir.FS,
+			now:    func() time.Time { return time.Now().Add(clockError) },
+			random: func() uint64 { return series.Mix(draws.Add(1)) },
+		})
+		if err != nil {
+			s.plug(m.node, nil)
+			return err
+		}
+		isUnused = m.replica.IsUnused
 	}
-	m.replica, m.placer = r, nil
-	if m.knows == 0 {
+	if m.placer = nil; m.knows == 0 {
 		m.placer, err = placer.Open(placer.Config{
-			Client: placers, Self: e.claims, Log: log, IsUnused: r.IsUnused, FS: fs, Random: seeded(draws.Load() + 1<<20),
+			Client: placers, Self: self, Log: log, IsUnused: isUnused, FS: dir.FS, Random: seeded(draws.Load() + 1<<20),
 		})
 		s.must(err)
+	}
+	if s.healAfter > 0 {
+		s.openTenancy(m, self, dir)
 	}
 	synctest.Wait()
 	return nil
 }
+
+// number returns a machine's place in machines, or for a twin that of the node which it claims to be.
+func (s *shard) number(m *machine) int {
+	return slices.IndexFunc(s.machines, func(other *machine) bool { return other.node.Is(m.node) })
+}
+
+// folder returns the data folder, without the faults of its disk.
+func (m *machine) folder(log *slog.Logger) datadir.Dir {
+	return datadir.Dir{FS: m.disk, Root: "/data", Log: log}
+}
+
+// hasBooted reports whether the machine has a process, though that may have lost its power at a sync.
+func (m *machine) hasBooted() bool { return m.replica != nil || m.tenancy != nil }
 
 // seeded returns a source of random numbers that any goroutine may use.
 func seeded(seed uint64) func() uint64 {
@@ -226,10 +254,10 @@ func (s *shard) end(replica, percent int) { s.halt(s.machines[replica], percent)
 
 func (s *shard) halt(m *machine, percent int) {
 	synctest.Wait()
-	r := m.replica
-	if r == nil {
+	if !m.hasBooted() {
 		return
 	}
+	r := m.replica
 	s.plug(m.node, nil)
 	m.faults.doomed.Store(0)
 	if remains := m.faults.remains.Load(); remains != nil {
@@ -238,12 +266,19 @@ func (s *shard) halt(m *machine, percent int) {
 		m.disk = survivors(m.disk, percent, s.options.seed+m.starts)
 	}
 	m.replica, m.space = nil, newSizedDisk(m.disk, m.size, m.space)
-	r.stop()
+	if r != nil {
+		m.lastView = r.session.Load().view.Load()
+		r.stop()
+		s.dying.Go(func() { <-r.done }) //nolint:errcheck // nobody sees that disk again
+	}
+	if m.tenancy != nil {
+		m.tenancy.stop()
+		m.tenancy = nil
+	}
 	m.resume()
 	if m.placer != nil {
 		s.dying.Go(m.placer.Close)
 	}
-	s.dying.Go(func() { <-r.done }) //nolint:errcheck // nobody sees that disk again
 }
 
 // stop ends a replica in good order.
@@ -311,7 +346,7 @@ func (m *machine) repair() {
 func (s *shard) backup(replica int) *vfs.MemFS {
 	synctest.Wait()
 	m := s.machines[replica]
-	if remains := m.faults.remains.Load(); remains != nil && m.replica != nil {
+	if remains := m.faults.remains.Load(); remains != nil && m.hasBooted() {
 		return survivors(remains, 0, 0)
 	}
 	return survivors(m.disk, 0, 0)

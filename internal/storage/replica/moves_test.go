@@ -50,7 +50,7 @@ func (s *schedule) victim() int {
 	if leader := s.leading(); leader != raft.None && s.random.IntN(4) == 0 {
 		return leader
 	}
-	return s.random.IntN(raft.Size)
+	return s.random.IntN(len(s.machines))
 }
 
 func letter(replica int) string { return string(rune('A' + replica)) }
@@ -132,8 +132,8 @@ func (s *schedule) deleteLater(writer int, name string, start, end int64) {
 }
 
 func (s *schedule) startAny() {
-	for _, i := range s.random.Perm(raft.Size) {
-		if s.live(i) == nil {
+	for _, i := range s.random.Perm(len(s.machines)) {
+		if m := s.machines[i]; s.process(m.node) == nil && !m.isGone {
 			s.note("start", letter(i))
 			s.start(i)
 			return
@@ -172,10 +172,10 @@ func (s *schedule) doom() {
 }
 
 func (s *schedule) blackout() {
-	for i := range raft.Size {
+	for i := range s.machines {
 		s.crashOne(i)
 	}
-	for range raft.Size {
+	for range s.machines {
 		s.startAny()
 	}
 }
@@ -291,7 +291,7 @@ func (s *schedule) healNetwork(but int) {
 
 // heal ends the faults of the network, and perhaps those of a disk.
 func (s *schedule) heal() {
-	i := s.random.IntN(raft.Size)
+	i := s.random.IntN(len(s.machines))
 	s.note("heal", letter(i))
 	s.healNetwork(raft.None)
 	s.machines[i].repair()
@@ -299,7 +299,7 @@ func (s *schedule) heal() {
 
 // flushAny makes a store durable, so that its log can be trimmed and its files damaged.
 func (s *schedule) flushAny() {
-	if r := s.live(s.random.IntN(raft.Size)); r != nil {
+	if r := s.live(s.random.IntN(len(s.machines))); r != nil {
 		s.clients.Go(func() { r.session.Load().flush(leaveFlushTimeout) })
 	}
 }

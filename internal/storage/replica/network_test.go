@@ -26,6 +26,9 @@ type fabric struct {
 	messages sync.WaitGroup
 	closed   chan struct{}
 
+	// addresses has the node by which each name is known here. Every layout has Node values of its own.
+	addresses *topology.Topology
+
 	mu        sync.Mutex
 	endpoints map[*topology.Node]*endpoint
 	// saidGoodbye marks the nodes whose last process has stopped in good order.
@@ -192,6 +195,7 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 		reply []byte
 		err   error
 	}
+	to = e.addresses.Node(to.Name)
 	name := strings.TrimSuffix(method, inHistory) // a test means both forms of a call
 	out, back := route{e.node, to, name, len(request)}, route{to, e.node, "reply to " + name, 0}
 	there, home := e.delays(out, request)

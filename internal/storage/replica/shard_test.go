@@ -45,13 +45,17 @@ type shard struct {
 	options
 	t        *testing.T
 	topology *topology.Topology
-	machines [raft.Size]*machine
+	// machines are the storage nodes: those of shard 0, of any other shard, and then the spares.
+	machines []*machine
 	twins    []*machine
 	writers  []*write.Coordinator
 	// roots are the placers of the writers' nodes.
-	roots   []*placer.Placer
-	ledgers []*flow.Ledger
-	trace   trace
+	roots []*placer.Placer
+	// layouts are what those nodes know of the cluster, and stopRoots ends their asking for more.
+	layouts   []*topology.Holder
+	stopRoots context.CancelFunc
+	ledgers   []*flow.Ledger
+	trace     trace
 	// patience is how long a read waits for a replica.
 	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
@@ -72,7 +76,12 @@ type options struct {
 	preferred *int
 	// hasThreeMachines puts the roots on the machine of A. Otherwise each node has its own.
 	hasThreeMachines bool
+	// healAfter, if set, makes it a cluster that heals: a second shard and spares, each node on a machine of its own.
+	healAfter time.Duration
 }
+
+// healingShape is that of such a cluster.
+var healingShape = topology.Shape{Shards: 2, Spares: 3, Tiers: []int{2}}
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.
 var tinyLimits = limits{
@@ -90,8 +99,8 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 			s := newShard(t, o)
 			defer s.close()
 			time.Sleep(12 * time.Hour) // so that no day ends by chance
-			s.start(A, B, C)
-			s.awaitReady(A, B, C)
+			s.start(s.all()...)
+			s.awaitReady(s.all()[:s.topology.Shards*raft.Size]...)
 			s.leader()
 			test(s)
 		})
@@ -101,22 +110,34 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 func newShard(t *testing.T, o options) *shard {
 	s := &shard{fabric: newFabric(o.seed), t: t, options: o, patience: time.Second}
 	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
-	s.topology.Cluster = "simulated"
 	if o.hasThreeMachines {
 		for i, node := range s.topology.Nodes {
 			node.Address = fmt.Sprintf("db%d:%d", node.Replica, 9400+i)
 		}
 	}
-	for i, node := range s.topology.Replicas(0) {
+	if o.healAfter > 0 {
+		s.topology = topology.New(healingShape)
+		for _, node := range s.topology.Nodes {
+			node.Address = node.Name + ":1"
+		}
+	}
+	s.topology.Cluster, s.topology.HealAfter, s.addresses = "simulated", o.healAfter, s.topology
+	for _, node := range s.topology.Nodes {
+		if node.Role != topology.Storage {
+			continue
+		}
 		node.DataDir = "/data"
-		s.machines[i] = newMachine(node, o.retention)
-		s.machines[i].knows = o.knows
-		s.must(format(s.machines[i].disk, s.topology, node, cmp.Or(o.knows, newestVersion)))
+		m := newMachine(node, o.retention)
+		m.name, m.knows = letter(len(s.machines)), o.knows
+		if s.machines = append(s.machines, m); !node.IsSpare() {
+			s.must(format(m.disk, s.topology, node, cmp.Or(o.knows, newestVersion)))
+		}
 	}
 	for _, node := range s.topology.Tier(1) {
 		e := s.newEndpoint(node)
 		s.plug(node, e)
 		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger()}
+		s.layouts = append(s.layouts, cfg.Topology)
 		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
 	}
@@ -126,18 +147,37 @@ func newShard(t *testing.T, o options) *shard {
 
 // restartRoots has the roots forget the map.
 func (s *shard) restartRoots() {
-	for _, root := range s.roots {
-		s.dying.Go(root.Close)
-	}
-	s.roots = nil
-	for _, node := range s.topology.Tier(1) {
+	s.closeRoots()
+	ctx, stop := context.WithCancel(context.Background())
+	s.roots, s.stopRoots = nil, stop
+	for i, node := range s.topology.Tier(1) {
+		s.must(s.layouts[i].Replace(s.topology))
 		root, err := placer.Open(placer.Config{
-			Client: &placer.Client{Topology: topology.Hold(s.topology), Network: s.process(node)}, Self: node,
+			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node)}, Self: node,
 			Log: slog.New(traceHandler{&s.trace, node.Name}), Random: seeded(s.options.seed + node.ID() + uint64(time.Now().UnixNano())),
 		})
 		s.must(err)
-		s.roots = append(s.roots, root)
+		if s.roots = append(s.roots, root); s.healAfter > 0 {
+			spreader := s.spreader(i)
+			spreader.Register()
+			s.dying.Go(func() { spreader.Run(ctx) })
+		}
 	}
+}
+
+func (s *shard) closeRoots() {
+	for _, root := range s.roots {
+		s.stopRoots()
+		s.dying.Go(root.Close)
+	}
+}
+
+// all numbers the machines.
+func (s *shard) all() (machines []int) {
+	for i := range s.machines {
+		machines = append(machines, i)
+	}
+	return machines
 }
 
 func (s *shard) newLedger() *flow.Ledger {
@@ -146,16 +186,14 @@ func (s *shard) newLedger() *flow.Ledger {
 }
 
 func (s *shard) close() {
-	s.crash(A, B, C)
+	s.crash(s.all()...)
 	for _, twin := range s.twins {
 		s.halt(twin, 0)
 	}
 	for _, w := range s.writers {
 		w.Close()
 	}
-	for _, root := range s.roots {
-		s.dying.Go(root.Close)
-	}
+	s.closeRoots()
 	close(s.closed)
 	time.Sleep(time.Minute) // for the last syncs of the map
 	s.dying.Wait()
@@ -181,9 +219,9 @@ func (s *shard) must(err error) {
 func (s *shard) override() bool {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
-		Topology: s.topology, Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
+		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
 		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())),
-	}, []int{0})
+	}, s.topology.AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
 }

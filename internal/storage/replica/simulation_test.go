@@ -38,19 +38,34 @@ var (
 // hung and full disks and wrong clocks, and one bad disk at a time. Clients write, replace and delete throughout.
 // After every move it reads through every pair of replicas. At the end the shard must recover by itself.
 func TestSimulation(t *testing.T) {
+	runSchedules(t, *schedules, 300, simulate, []string{
+		"saved", "refused", "expired", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
+		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
+		"live damage", "damage two", "lose a sample", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
+		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
+		"all disks are full", "edit behind a retry", "return under a fence",
+		"outlasts an absence on tight disks", "refill has copied damage",
+		"withdrawn", "refused as withdrawn", "refused for its epoch",
+		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
+		"read of a stale pair", "the map shows a loss", "has stood in", "the seed goes back",
+	})
+}
+
+// runSchedules runs so many schedules. If they are enough, each of the events must have happened in some.
+func runSchedules(t *testing.T, count, enough uint64, simulate func(*testing.T, uint64, bool) map[string]int, events []string) {
 	if *replay != 0 {
 		simulate(t, *replay, true)
 		return
 	}
 	if testing.Short() {
-		*schedules = 30
+		count = enough / 10
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
 	var mu sync.Mutex
 	total := map[string]int{}
 	var running errgroup.Group
 	running.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		running.Go(func() error {
 			seen := simulate(t, seed, false)
 			mu.Lock()
@@ -64,18 +79,8 @@ func TestSimulation(t *testing.T) {
 	_ = running.Wait() // failures go to t
 	t.Log(total)
 	// A simulation in which nothing happens would pass.
-	for _, event := range []string{
-		"saved", "refused", "expired", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
-		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
-		"live damage", "damage two", "lose a sample", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
-		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
-		"all disks are full", "edit behind a retry", "return under a fence",
-		"outlasts an absence on tight disks", "refill has copied damage",
-		"withdrawn", "refused as withdrawn", "refused for its epoch",
-		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
-		"read of a stale pair", "the map shows a loss", "has stood in", "the seed goes back",
-	} {
-		if total[event] == 0 && *schedules >= 300 {
+	for _, event := range events {
+		if total[event] == 0 && count >= enough {
 			t.Errorf("no schedule had %q", event)
 		}
 	}

@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
+)
+
+// A cluster heals, and has G for its only spare. Shard 0 has saved want, and its logs are trimmed.
+type cluster struct {
+	*shard
+	want values
+}
+
+func inCluster(t *testing.T, test func(*cluster)) {
+	t.Helper()
+	inShard(t, options{healAfter: 3 * time.Second, limits: tinyLimits}, func(s *shard) {
+		s.kill(H)
+		s.kill(I)
+		name := seriesNames[slices.IndexFunc(seriesNames, func(name string) bool { return point{name, 0}.with(0).Key.Shard(2) == 0 })]
+		c := &cluster{s, s.fill(name, 30)}
+		s.flush(A, B, C)
+		test(c)
+	})
+}
+
+// awaitHolders waits until shard 0 is whole on some machines, and has lost nothing.
+func (c *cluster) awaitHolders(machines ...int) {
+	c.t.Helper()
+	c.awaitMoves("whole", func() bool { return slices.Equal(c.holders(0), machines) && c.isWhole(0) })
+	c.expect(c.want, machines...)
+}
+
+// replace moves a machine's replica to the spare, and makes it the spare.
+func (c *cluster) replace(machine int) {
+	c.t.Helper()
+	c.must(c.give(heal.Drain, machine))
+	c.awaitMoves("a spare", func() bool { return c.seatOf(machine) == topology.NoSeat })
+	c.must(c.give(heal.Undrain, machine))
+}
+
+// retireC gives C's seat to G, and loses C's requests to leave until they are let through.
+func (c *cluster) retireC() (letThrough func()) {
+	letThrough = c.impose(false, func(r route) bool { return r.method == releaseCall })
+	c.must(c.give(heal.Drain, C))
+	c.awaitMoves("retired", func() bool { return c.holders(0)[C] == G && c.areReady([]int{A, B, G}) })
+	return letThrough
+}
+
+// damageSamples makes all of a store's samples unreadable.
+func (c *cluster) damageSamples(machine int) {
+	for _, path := range c.files(machine, "store/*.samples") {
+		c.damage(machine, path, 0, 16)
+	}
+}
+
+func (c *cluster) holdSupplies() (lift func()) {
+	return c.impose(false, func(r route) bool { return r.method == wire.Supply })
+}
+
+func TestASpareReplacesADeadReplica(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.kill(C)
+		c.awaitHolders(A, B, G)
+	})
+}
+
+func TestARetiredDiskIsEmptiedOnlyOnTheWordOfThreeWholeVoters(t *testing.T) {
+	for name, trouble := range map[string]func(*cluster) (end func()){
+		"one is not heard": func(c *cluster) func() { return c.cut(c.machines[C].node, c.machines[B].node) },
+		"one is out": func(c *cluster) func() {
+			c.crash(B)
+			c.await("a pair", func() bool { return c.status(A).Fenced != "" })
+			return func() { c.start(B) }
+		},
+		"one has damage": func(c *cluster) func() {
+			lift := c.holdSupplies()
+			c.damageSamples(B)
+			c.await("damaged", func() bool { return c.status(B).DamagedFiles > 0 })
+			return lift
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				letThrough := c.retireC()
+				end := trouble(c)
+				letThrough()
+				if c.pass(time.Minute); c.seatOf(C) == topology.NoSeat {
+					c.t.Fatal("C has emptied its disk")
+				}
+				end()
+				c.awaitHolders(A, B, G)
+			})
+		})
+	}
+}
+
+// The learner copies damage, and only the voter that is to go can mend that.
+func TestAVoterMakesWayOnlyForALearnerThatIsSound(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		lift := c.holdSupplies()
+		c.damageSamples(A)
+		c.damageSamples(B)
+		c.must(c.give(heal.Drain, C))
+		c.awaitMoves("a damaged copy", func() bool { return c.status(G).DamagedFiles > 0 })
+		c.pass(time.Minute)
+		lift()
+		c.awaitHolders(A, B, G)
+	})
+}
+
+// The disk is for a seat that it may leave only once three voters are whole, and it is one of those.
+func TestAVoterReturnsOnADiskFromItsFormerSeat(t *testing.T) {
+	for _, isBlank := range []bool{false, true} {
+		inCluster(t, func(c *cluster) {
+			disk := c.backup(A)
+			if isBlank {
+				disk = vfs.NewCrashableMem()
+			}
+			c.replace(A)
+			c.replace(C)
+			c.awaitHolders(G, B, A)
+			c.restore(A, disk)
+			c.start(A)
+			c.awaitHolders(G, B, A)
+		})
+	}
+}
+
+func TestTheOnlySpareLeavesADrainForASeatThatIsOut(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		// G makes a copy, but nobody hears that it has caught up.
+		before := c.count(wire.Snapshot)
+		lift := c.impose(false, func(r route) bool {
+			return r.from == c.machines[G].node && r.method == wire.Raft && c.calls[wire.Snapshot] > before
+		})
+		c.must(c.give(heal.Drain, C))
+		c.awaitMoves("copied", func() bool { return c.status(G).Applied > 0 })
+		c.kill(A)
+		c.await("cancelled", func() bool { return c.layouts[0].Snapshot().Learner(0) == nil })
+		lift()
+		c.awaitHolders(G, B, C)
+	})
+}
+
+func TestARetiredNodeThatWasEmptiedByHandFillsASeatThatIsOut(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.retireC()
+		c.must(c.give(heal.Undrain, C))
+		c.kill(A)
+		c.wipe(C)
+		c.start(C)
+		c.awaitHolders(C, B, G)
+	})
+}
+
+func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		letThrough := c.retireC()
+		c.await("a guest", func() bool { return c.live(C).session.Load().view.Load().isGuest })
+		root, ctx := c.process(c.topology.Tier(1)[0]), c.t.Context()
+		for machine, seat := range map[int]topology.Seat{C: {Shard: 0, Replica: C}, D: {Shard: 0, Replica: A}, A: {Shard: 0, Replica: B}} {
+			node := c.machines[machine].node
+			_, surveyErr := wire.CallJSON[override.Survey](ctx, root, node, override.SurveyCall, seat)
+			_, freezeErr := wire.CallJSON[raft.Disk](ctx, root, node, override.FreezeCall, override.Freeze{Seat: seat, History: raft.NewHistoryID(1)})
+			if wire.IsRunning(surveyErr) || wire.IsRunning(freezeErr) {
+				c.t.Errorf("%s answers an override for %v: %v, %v", letter(machine), seat, surveyErr, freezeErr)
+			}
+		}
+		letThrough()
+		// E is D's peer, and calls it as it would from a disk on which both had shard 0.
+		peer, node, v := c.process(c.machines[E].node), c.machines[D].node, c.live(E).session.Load().view.Load()
+		hello := envelope{Message: raft.Message{Header: raft.Header{Kind: raft.Hello, From: B, Status: v.Status}}}
+		release := func(shard int) error {
+			_, err := wire.CallJSON[any](ctx, root, node, releaseCall, releaseRequest{Seat: topology.Seat{Shard: shard}})
+			return err
+		}
+		c.await("settled", func() bool { return release(1) == nil })
+		for shard, isOwn := range []bool{false, true} {
+			hello.shard = shard
+			_, raftErr := peer.Call(ctx, node, wire.Raft, hello.encode())
+			_, storeErr := peer.Call(ctx, node, scrub.TallyCall+inHistory, storeName(shard, v))
+			releaseErr := release(shard)
+			if (raftErr == nil) != isOwn || errors.Is(storeErr, errOtherStore) == isOwn || (releaseErr == nil) != isOwn {
+				c.t.Errorf("for shard %d, D answers %v, %v and %v", shard, raftErr, storeErr, releaseErr)
+			}
+		}
+	})
+}
+
+func TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		lift := c.impose(true, func(r route) bool { return r.method == wire.Snapshot })
+		c.must(c.give(heal.Drain, C))
+		c.awaitMoves("a learner", func() bool { return c.seatOf(G).Shard == 0 })
+		restoreMap := c.impose(false, func(r route) bool { return r.method == "map.prepare" })
+		lift()
+		c.awaitReady(G)
+		c.crash(A, G)
+		c.kill(B)
+		c.start(A, G)
+		restoreMap()
+		if c.pass(time.Minute); c.holders(0)[C] != C {
+			c.t.Fatal("the map has heard of G")
+		}
+		c.mustOverride()
+		c.expect(c.want, A, G)
+	})
+}

@@ -1,0 +1,408 @@
+package replica
+
+import (
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+var healings = flag.Uint64("healings", 100, "how many seeded schedules the simulation of healing runs")
+
+// TestHealing takes two shards and three spares through deaths and drains, beside TestSimulation's faults. Each shard has
+// one bad disk or dead machine at a time, among its voters from the map's mark on. Any other node may return on any disk.
+// After every move it reads through every two nodes that a leaf would take, whatever its layout.
+// At the end both shards must have three voters, and every other node must be an empty spare.
+func TestHealing(t *testing.T) {
+	runSchedules(t, *healings, 100, simulateHealing, []string{
+		"saved", "deleted", "replaced", "death", "drain", "undrain", "a learner dies", "wipe", "old disk", "a retired node returns",
+		"live damage", "old layout", "the map is down", "the map goes back", "a founder has another shard", "a spare votes",
+		"read of a stale pair", "override", "has stood in", "refill",
+	})
+}
+
+// A healing is one run of that simulation.
+type healing struct {
+	*schedule
+	// copies holds the disks of all machines at earlier times, and pastLayouts the layouts.
+	copies      [][]*vfs.MemFS
+	pastLayouts []topology.Layout
+	// spoiled holds the machines that are dead, or whose disks are not known to be good again.
+	spoiled map[int]*badDisk
+}
+
+func simulateHealing(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	h := &healing{schedule: &schedule{random: random, seen: map[string]int{}, cutoff: series.MinTime}, spoiled: map[int]*badDisk{}}
+	h.ops = map[point][]*op{}
+	o := options{
+		seed: seed, verbose: verbose,
+		healAfter: pick(random, time.Second, 3*time.Second, 10*time.Second),
+		limits:    pick(random, tinyLimits, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
+		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
+	}
+	inShard(t, o, func(shard *shard) {
+		defer func() {
+			if h.clients.Wait(); shard.t.Failed() {
+				shard.t.Logf("try again with: go test ./internal/storage/replica -run 'Healing$' -v -seed %d", seed)
+			}
+		}()
+		h.shard = shard
+		h.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 200*time.Millisecond))
+		h.remember()
+		moves := h.chooseMoves()
+		for step := 0; step < 80 && !h.t.Failed(); step++ {
+			pick(random, moves...)()
+			h.pass(h.pause())
+			h.check()
+		}
+		if !h.t.Failed() {
+			h.finish()
+		}
+	})
+	return h.seen
+}
+
+func (h *healing) chooseMoves() []func() {
+	moves := slices.Repeat([]func(){h.write, h.write, h.write, h.startAny, h.heal, h.flushAny, h.linger}, 3)
+	moves = append(moves, h.drain, h.die, h.remember)
+	kinds := []func(){
+		h.replace, h.remove, h.crashAny, h.restart, h.stopAny, h.doom, h.blackout, h.partition, h.split, h.holdReplies, h.troubleDisk,
+		h.die, h.drain, h.drain, h.undrain, h.undrain, h.troubleLearner, h.remember, h.ageLayout, h.dropMap, h.operate, h.damage,
+	}
+	// Only the map keeps retired nodes on old disks from forming their old roster.
+	if h.random.IntN(4) == 0 {
+		kinds = append(kinds, h.rewindMap)
+	} else {
+		kinds = append(kinds, h.spoil, h.spoil, h.returnRetired)
+	}
+	for _, move := range kinds {
+		moves = append(moves, slices.Repeat([]func(){move}, h.random.IntN(3))...)
+	}
+	return moves
+}
+
+// linger leaves time for a step of healing.
+func (h *healing) linger() { h.pass(logUniform(h.random, time.Second, 3*h.healAfter)) }
+
+func (h *healing) remember() {
+	var disks []*vfs.MemFS
+	for i := range h.machines {
+		disks = append(disks, h.backup(i))
+	}
+	h.copies, h.pastLayouts = append(h.copies, disks), append(h.pastLayouts, h.layouts[0].Snapshot().Layout())
+}
+
+func (h *healing) someHolder() int {
+	return pick(h.random, h.holders(h.random.IntN(h.topology.Shards))...)
+}
+
+func (h *healing) drain() {
+	if i := h.someHolder(); h.give(heal.Drain, i) == nil {
+		h.note("drain", letter(i))
+	}
+}
+
+// undrain cancels the drains, and lets the nodes that have left take other seats.
+func (h *healing) undrain() {
+	if h.give(heal.Undrain, h.all()...) == nil {
+		h.note("undrain")
+	}
+}
+
+// counted returns the machines of which only one may be spoiled, for each shard. It fails if the map does not answer.
+func (h *healing) counted() (counted [][]int, ok bool) {
+	var marks []raft.Roster
+	for shard := range h.topology.Shards {
+		reply, err := h.roots[0].Do(h.t.Context(), placer.Request{Shard: shard})
+		if err != nil {
+			return nil, false
+		}
+		marks = append(marks, reply.Row.Mark)
+	}
+	synctest.Wait()
+	for shard, mark := range marks {
+		rosters := []raft.Roster{mark}
+		for _, m := range h.machines {
+			v := m.lastView
+			if m.replica != nil {
+				v = m.replica.session.Load().view.Load()
+			}
+			if v != nil && v.LastRoster.Index > mark.Index && slices.ContainsFunc(mark.Nodes[:], func(id raft.NodeID) bool { return id == v.Node }) {
+				rosters = append(rosters, v.Roster, v.LastRoster)
+			}
+		}
+		learner, holders := h.layouts[0].Snapshot().Learner(shard), h.holders(shard)
+		counted = append(counted, slices.DeleteFunc(h.all(), func(i int) bool {
+			m := h.machines[i]
+			votes := slices.ContainsFunc(rosters, func(r raft.Roster) bool {
+				seat := slices.Index(r.Nodes[:], raft.NodeID(m.node.ID()))
+				return seat >= 0 && seat != r.Out() || r.Term == 0 && m.node.Shard == shard
+			})
+			return !votes && (m.isGone || !m.node.Is(learner) && !slices.Contains(holders, i))
+		}))
+	}
+	return counted, true
+}
+
+// claim reports whether a machine's disk may go bad, and if so takes it for bad.
+func (h *healing) claim(machine int) bool {
+	counted, ok := h.counted()
+	isOtherBad := func(i int) bool { return i != machine && h.spoiled[i] != nil }
+	for _, members := range counted {
+		ok = ok && !(slices.Contains(members, machine) && slices.ContainsFunc(members, isOtherBad))
+	}
+	if ok && h.spoiled[machine] == nil {
+		h.spoiled[machine] = &badDisk{replica: machine}
+	}
+	if ok && h.times("live damage") > 0 { // a copy may have some
+		h.expectDamageOn(machine)
+	}
+	return ok
+}
+
+func (h *healing) expectDamageOn(machine int) {
+	h.spoiled[machine].passes, h.spoiled[machine].checked = 2, time.Now()
+}
+
+func (h *healing) gone() []int {
+	return slices.DeleteFunc(h.all(), func(i int) bool { return !h.machines[i].isGone })
+}
+
+func (h *healing) die() { h.killOne("death", h.someHolder()) }
+
+// killOne leaves enough machines for all seats.
+func (h *healing) killOne(event string, machine int) {
+	if len(h.gone()) < healingShape.Spares && !h.machines[machine].isGone && h.claim(machine) {
+		h.note(event, letter(machine))
+		h.kill(machine)
+	}
+}
+
+// troubleLearner waits for a learner, and then ends it, or a voter that it copies from.
+func (h *healing) troubleLearner() {
+	shard := h.random.IntN(h.topology.Shards)
+	if h.layouts[0].Snapshot().Learner(shard) == nil && h.give(heal.Drain, pick(h.random, h.holders(shard)...)) == nil {
+		h.pass(logUniform(h.random, 500*time.Millisecond, 3*time.Second))
+	}
+	learner := h.layouts[0].Snapshot().Learner(shard)
+	i := slices.IndexFunc(h.machines, func(m *machine) bool { return m.node.Is(learner) })
+	switch trouble := h.random.IntN(4); {
+	case i < 0:
+	case trouble == 0:
+		h.killOne("a learner dies", i)
+	case trouble == 1:
+		h.crashOne(i)
+	case trouble == 2:
+		h.killOne("death", pick(h.random, h.holders(shard)...))
+	default:
+		h.crashOne(pick(h.random, h.holders(shard)...))
+	}
+}
+
+func (h *healing) spoil() { h.spoilOne(h.victim(), pick(h.random, h.copies...)) }
+
+func (h *healing) spoilOne(i int, then []*vfs.MemFS) {
+	switch {
+	case !h.claim(i):
+		return
+	case h.random.IntN(3) == 0:
+		h.note("wipe", letter(i))
+		h.wipe(i)
+	default:
+		h.note("old disk", letter(i))
+		h.restore(i, then[i])
+	}
+	h.machines[i].isGone = false
+	h.start(i)
+}
+
+// returnRetired starts the nodes that have no seat, dead ones too, on their own disks or on those of one earlier time.
+func (h *healing) returnRetired() {
+	then := pick(h.random, h.copies...)
+	for i, m := range h.machines {
+		switch {
+		case !h.layouts[0].Snapshot().Node(m.node.Name).IsSpare():
+		case m.isGone && h.random.IntN(2) == 0:
+			h.note("a retired node returns", letter(i))
+			m.isGone = false
+			h.start(i)
+		default:
+			h.spoilOne(i, then)
+		}
+	}
+}
+
+// damage has a voter's store damaged, and often a learner copy from it before it knows.
+func (h *healing) damage() {
+	if i := h.someHolder(); h.claim(i) {
+		h.damageAny(i, "live damage", pick(h.random, "store/*.samples", "store/0*"), 1)
+		if h.expectDamageOn(i); h.random.IntN(2) == 0 {
+			h.drain()
+		}
+	}
+}
+
+// ageLayout gives the second root's writer an earlier layout, and may keep later ones from it.
+func (h *healing) ageLayout() {
+	synctest.Wait()
+	layout, root := pick(h.random, h.pastLayouts...), h.topology.Tier(1)[1]
+	h.note("old layout", layout.Revision)
+	h.must(h.layouts[1].Replace(h.topology.With(layout)))
+	if h.random.IntN(2) == 0 {
+		h.disturb(raft.None, false, func(r route) bool { return r.method == "map.layout" && (r.from == root || r.to == root) })
+	}
+}
+
+func (h *healing) dropMap() {
+	h.note("the map is down")
+	h.disturbances = append(h.disturbances, disturbance{raft.None, h.cutMap()})
+}
+
+// rewindMap cuts the power, and puts every copy of the map back to one time.
+func (h *healing) rewindMap() {
+	h.note("the map goes back")
+	h.crash(h.all()...)
+	h.restartRoots()
+	for i, disk := range pick(h.random, h.copies...) {
+		h.replaceFolder(i, placer.Dir, disk)
+	}
+	h.start(h.all()...)
+}
+
+func (h *healing) isBlocked() bool {
+	return slices.ContainsFunc(h.all(), func(i int) bool { return h.status(i).Blocked })
+}
+
+// operate ends the passing faults, and overrides if a shard still waits. With one bad disk that loses nothing.
+func (h *healing) operate() {
+	h.soothe()
+	h.start(h.all()...)
+	if h.pass(noticeTime); h.isBlocked() && h.override() {
+		h.note("override")
+	}
+}
+
+func (h *healing) check() {
+	synctest.Wait()
+	began, readings := time.Now(), make([]*reading, len(h.machines))
+	for i := range h.machines {
+		readings[i] = h.glance(i)
+		if differences := h.status(i).Differences; len(differences) > 0 {
+			h.t.Errorf("broken promise: the scrub of %s has found %q", letter(i), differences)
+		}
+		if r := h.live(i); r != nil && r.session.Load().isHalted() {
+			h.t.Errorf("broken promise: %s has halted", letter(i))
+		}
+	}
+	for i, a := range readings {
+		for j, b := range readings[:i] {
+			if a != nil && b != nil && a.standing.Shard == b.standing.Shard && a.edit == b.edit {
+				h.checkPair(i, j, a, b, began)
+			}
+		}
+	}
+	maps.DeleteFunc(h.spoiled, func(_ int, bad *badDisk) bool { return h.isGoodAgain(bad) })
+}
+
+// checkPair judges two readings of one shard, if a leaf would take them together.
+func (h *healing) checkPair(i, j int, a, b *reading, began time.Time) {
+	for _, voters := range [][raft.Size]uint64{a.standing.Voters, b.standing.Voters} {
+		namesBoth := slices.Contains(voters[:], h.machines[i].node.ID()) && slices.Contains(voters[:], h.machines[j].node.ID())
+		if !namesBoth || a.standing.History != b.standing.History {
+			h.tally("read of a stale pair")
+			return
+		}
+	}
+	united := maps.Clone(a.values)
+	maps.Copy(united, b.values)
+	isOfShard := func(p point) bool { return p.with(0).Key.Shard(h.topology.Shards) == a.standing.Shard }
+	if err := h.judgeSome(isOfShard, united, began); err != nil {
+		h.t.Errorf("broken promise: through %s and %s at %s, %v", letter(i), letter(j), began.Format("04:05.000000"), err)
+	}
+}
+
+// finish ends all faults but the deaths. The operator then does only what the status would ask for.
+func (h *healing) finish() {
+	h.note("finish")
+	h.setMaxDelay(time.Millisecond)
+	h.operate()
+	h.clients.Wait()
+	turns, last := 0, time.Time{}
+	h.awaitMoves("whole", func() bool {
+		if time.Since(last) > 40*time.Second {
+			h.attend(turns)
+			turns, last = turns+1, time.Now()
+		}
+		return turns > 0 && h.isWhole(0) && h.isWhole(1)
+	})
+	for _, name := range seriesNames {
+		h.insistOn("written to", 1, point{name, daysAgo(0) + timesPerDay + int64(h.newValue())})
+	}
+	h.check()
+	for shard := range h.topology.Shards {
+		for _, i := range h.holders(shard) {
+			if first := h.machines[i].node; first.IsSpare() {
+				h.tally("a spare votes")
+			} else if first.Shard != shard {
+				h.tally("a founder has another shard")
+			}
+		}
+		if v := h.live(h.holders(shard)[0]).session.Load().view.Load(); !v.History.ID.IsFounding() && v.History.LostAt == 0 {
+			h.tally("has stood in")
+		}
+	}
+	h.seen["refill"] += h.count(wire.Snapshot)
+}
+
+// attend is one of the operator's looks at the status.
+func (h *healing) attend(turn int) {
+	gone := h.gone()
+	_ = h.give(heal.Undrain, slices.DeleteFunc(h.all(), func(i int) bool { return h.machines[i].isGone })...) // or at the next look
+	// Several silent machines may be a partition, so nothing is replaced unasked.
+	if len(gone) > 1 {
+		_ = h.give(heal.Drain, gone...)
+	}
+	if turn > 1 {
+		h.freeASpare()
+	}
+	if turn == 0 || !h.isBlocked() {
+		return
+	}
+	if turn > 2 { // an override takes two replicas, so the dead come back under their names
+		h.note("new machines", gone)
+		for _, i := range gone {
+			h.machines[i].isGone = false
+			h.wipe(i)
+		}
+	}
+	h.operate()
+}
+
+// freeASpare empties a retired voter's disk, if a pair has no other spare. It would wait for three voters.
+func (h *healing) freeASpare() {
+	t := h.layouts[0].Snapshot()
+	spares := slices.DeleteFunc(h.all(), func(i int) bool { return h.machines[i].isGone || !t.Node(h.machines[i].node.Name).IsSpare() })
+	if slices.ContainsFunc(spares, func(i int) bool { return h.live(i) == nil }) {
+		return
+	}
+	for _, i := range spares {
+		if v := h.live(i).session.Load().view.Load(); v.Last.Index > 0 && slices.Contains(v.LastRoster.Nodes[:], v.Node) {
+			h.note("a retired disk is emptied", letter(i))
+			h.wipe(i)
+			h.start(i)
+		}
+	}
+}
