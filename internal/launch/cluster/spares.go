@@ -16,11 +16,14 @@ import (
 const spareShare = 50
 
 // DefaultSpares returns how many spares can replace any one machine of the fleet, or 0 if it has too few machines.
+// They can do so within its rack, or the shards would then not outlast another rack's loss. A rack of two machines is
+// excepted, since that would take a spare for each replica.
 func (f Fleet) DefaultSpares(spec Spec) int {
 	replicas := spec.Shards * topology.Replicas
 	if len(f.Hosts) <= topology.Replicas {
 		return 0
 	}
+	keepsRacks := len(f.Hosts) >= 3*racks
 	for spec.Spares = (replicas + spareShare - 1) / spareShare; spec.Spares <= 2*replicas+len(f.Hosts); spec.Spares += 1 + spec.Spares/20 {
 		t, err := f.Plan(spec)
 		if err != nil {
@@ -28,9 +31,14 @@ func (f Fleet) DefaultSpares(spec Spec) int {
 		}
 		spares := t.Spares()
 		isAtRisk := func(host string) bool {
-			isElsewhere := func(n *topology.Node) bool { return n.Host() != host }
-			left := slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool { return !isElsewhere(n) })
-			return heal.Irreplaceable(t, slices.DeleteFunc(t.StorageOn(host), (*topology.Node).IsSpare), left) != nil
+			lost := slices.DeleteFunc(t.StorageOn(host), (*topology.Node).IsSpare)
+			if len(lost) == 0 {
+				return false
+			}
+			left := slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool {
+				return n.Host() == host || keepsRacks && n.Rack != lost[0].Rack
+			})
+			return heal.Irreplaceable(t, lost, left) != nil
 		}
 		if !slices.ContainsFunc(f.Hosts, isAtRisk) {
 			return spec.Spares

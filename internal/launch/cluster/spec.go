@@ -20,6 +20,8 @@ import (
 // maxTierServers catches a slip of the finger before it fills memory.
 const maxTierServers = 1 << 16
 
+const sparesFlag = "spares"
+
 // The flags that a restart may change.
 const (
 	lookbackFlag  = "lookback"
@@ -57,7 +59,7 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f := pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	f.SortFlags = false
 	f.IntVar(&s.Shards, "shards", s.Shards, "number of shards, each on 3 storage nodes")
-	f.IntVar(&s.Spares, "spares", s.Spares, "number of storage nodes that wait to replace a replica")
+	f.IntVar(&s.Spares, sparesFlag, s.Spares, "number of storage nodes that wait to replace a replica")
 	f.IntVar(&s.Leaves, "leaves", s.Leaves, "number of leaf servers")
 	f.IntVar(&s.Mids, "mids", s.Mids, "number of mid-tier servers")
 	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids,
@@ -92,6 +94,9 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
 			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag}, has.Name) {
 				return // These amend the cluster, so they contradict nothing.
+			}
+			if spares, _ := given.GetInt(sparesFlag); has.Name == sparesFlag && spares < existing.Spares {
+				return // The others have been added since.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
 				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %s",
