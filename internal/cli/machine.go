@@ -127,7 +127,11 @@ func newMachineHoldCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, hosts []string) error {
 			_, err := postAdmin[struct{}](cmd, &servers, admin.HoldPath, admin.Hold{Hosts: hosts, ForMS: time.Duration(period).Milliseconds()})
-			if err == nil {
+			switch {
+			case err != nil:
+			case period == 0:
+				fmt.Fprintln(cmd.OutOrStdout(), "No longer held")
+			default:
 				fmt.Fprintf(cmd.OutOrStdout(), "Held until %s\n", time.Now().Add(time.Duration(period)).UTC().Format(time.RFC3339))
 			}
 			return err
@@ -143,7 +147,7 @@ func newMachineRemoveCommand() *cobra.Command {
 	var servers serverFlags
 	cmd := &cobra.Command{
 		Use:   "remove HOST",
-		Short: "Take a machine's storage nodes out of the cluster for good",
+		Short: "Take a machine's storage nodes out of the cluster",
 		Long:  `Forgets a machine's storage nodes. It refuses while one holds a replica: see "sluice drain".`,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

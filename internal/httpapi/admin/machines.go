@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
@@ -20,6 +22,9 @@ const (
 	HoldPath          = "/api/v1/admin/machines/hold"   // Hold → nothing
 	DrainPath         = "/api/v1/admin/drain"           // Drain → Awaited
 )
+
+// reopenTime is how long a node that has just left its seat gets to answer as a spare.
+const reopenTime = time.Second
 
 // Added has the topology file for the machine's nodes.
 type Added struct {
@@ -48,13 +53,13 @@ type Awaited struct {
 	WaitsFor []string `json:"waits_for"`
 }
 
-func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, placer.Map, error) {
+func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, error) {
 	m, err := cfg.Spreader.Give(ctx, cfg.Placer, order)
-	return cfg.Topology.Snapshot().With(m.Layout), m, err
+	return cfg.Topology.Snapshot().With(m.Layout), err
 }
 
 func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
-	t, _, err := cfg.give(ctx, heal.Add(machine))
+	t, err := cfg.give(ctx, heal.Add(machine))
 	if err != nil {
 		return Added{}, err
 	}
@@ -66,7 +71,7 @@ func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, 
 // removeMachine first has the map move away, since a placer that is removed cannot be called.
 func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
 	var nodes []*topology.Node
-	_, _, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
+	_, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
 		nodes = t.StorageOn(req.Host)
 		return heal.Vacate(req.Host)(t, m)
 	})
@@ -76,7 +81,7 @@ func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, erro
 	if awaited := cfg.awaited(ctx, nodes); len(awaited.WaitsFor) > 0 {
 		return awaited, nil
 	}
-	if _, _, err = cfg.give(ctx, heal.Remove(req.Host)); err == nil {
+	if _, err = cfg.give(ctx, heal.Remove(req.Host)); err == nil {
 		cfg.Log.Info("an operator has removed a machine", "host", req.Host)
 	}
 	return Awaited{}, err
@@ -84,21 +89,31 @@ func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, erro
 
 func (cfg Config) hold(ctx context.Context, req Hold) (struct{}, error) {
 	now := time.Now()
-	_, _, err := cfg.give(ctx, heal.Hold(req.Hosts, now, now.Add(time.Duration(req.ForMS)*time.Millisecond)))
+	_, err := cfg.give(ctx, heal.Hold(req.Hosts, now, now.Add(time.Duration(req.ForMS)*time.Millisecond)))
 	return struct{}{}, err
 }
 
 func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 	if req.Undo {
-		_, _, err := cfg.give(ctx, heal.Undrain(req.Names))
+		_, err := cfg.give(ctx, heal.Undrain(req.Names))
 		return Awaited{}, err
 	}
-	t, _, err := cfg.give(ctx, heal.Drain(req.Names))
+	silent := cfg.silent(ctx, cfg.Topology.Snapshot().Spares())
+	t, err := cfg.give(ctx, heal.Drain(req.Names, silent...))
+	if fault.Is(err, fault.BadRequest) && len(silent) > 0 && timing.Sleep(ctx, reopenTime) {
+		t, err = cfg.give(ctx, heal.Drain(req.Names, cfg.silent(ctx, silent)...))
+	}
 	if err != nil {
 		return Awaited{}, err
 	}
 	nodes, err := heal.Named(t, req.Names)
 	return cfg.awaited(ctx, nodes), err
+}
+
+// silent returns those of the nodes that do not answer.
+func (cfg Config) silent(ctx context.Context, nodes []*topology.Node) []*topology.Node {
+	holds := cfg.Spreader.ExchangeAll(ctx, nodes)
+	return slices.DeleteFunc(nodes, func(n *topology.Node) bool { return holds[n.Name] != nil })
 }
 
 // awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk, unless it is silent.

@@ -48,6 +48,7 @@ type Machine struct {
 }
 
 // Add gives a machine spares, until it has as many storage nodes as asked.
+// One that was removed gets its former nodes back, since every topology file still lists them there.
 func Add(machine Machine) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		first := t.File().Replicas(0)[0]
@@ -59,11 +60,15 @@ func Add(machine Machine) Order {
 		case machine.Rack == "" && first.Rack != "":
 			return fault.New(fault.BadRequest, "this cluster's machines have racks, such as %q; name this one's", first.Rack)
 		}
-		present := t.StorageOn(machine.Host)
-		if i := slices.IndexFunc(present, func(n *topology.Node) bool { return n.Rack != machine.Rack }); i >= 0 {
-			return fault.New(fault.BadRequest, "%s is in the cluster already, in rack %q", machine.Host, present[i].Rack)
-		}
 		grown, port := t.Flattened(), cmp.Or(machine.BasePort, lowestPort(t))
+		present := grown.StorageOn(machine.Host)
+		if i := slices.IndexFunc(present, func(n *topology.Node) bool { return n.Rack != machine.Rack }); i >= 0 {
+			return fault.New(fault.BadRequest, "the cluster has %s in rack %q", machine.Host, present[i].Rack)
+		}
+		isHere := func(name string) bool { return slices.ContainsFunc(present, grown.Node(name).Is) }
+		if slices.ContainsFunc(m.Layout.Removed, isHere) {
+			m.Relayout(func(l *topology.Layout) { l.Removed = slices.DeleteFunc(l.Removed, isHere) })
+		}
 		for range machine.Nodes - len(present) {
 			spare := grown.NextSpare(m.Layout.Removed)
 			for ; spare.Address == "" || slices.ContainsFunc(grown.Nodes, func(n *topology.Node) bool { return n.Address == spare.Address }); port++ {
@@ -110,7 +115,7 @@ func Vacate(host string) Order {
 	}
 }
 
-// Remove takes the storage nodes of a machine that has been vacated out of the cluster for good.
+// Remove takes the storage nodes of a machine that has been vacated out of the cluster.
 func Remove(host string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		if err := Vacate(host)(t, m); err != nil {
@@ -157,16 +162,21 @@ func Named(t *topology.Topology, names []string) (nodes []*topology.Node, _ erro
 	return nodes, nil
 }
 
-// Drain moves all replicas off some nodes, and gives them no others. It refuses unless the spares that remain will do.
-func Drain(names []string) Order {
+// Drain moves all replicas off some nodes, and gives them no others. It refuses unless the spares that remain will do,
+// without the silent ones: a dead machine's nodes count as spares once they are replaced. A drain that has begun is never refused.
+func Drain(names []string, silent ...*topology.Node) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		nodes, err := Named(t, names)
+		isDrained := func(n *topology.Node) bool { return slices.Contains(m.Drained, n.Name) }
+		isNew := err == nil && slices.ContainsFunc(nodes, func(n *topology.Node) bool { return !isDrained(n) })
 		for _, n := range nodes {
-			if !slices.Contains(m.Drained, n.Name) {
+			if !isDrained(n) {
 				m.Drained = append(m.Drained, n.Name)
 			}
 		}
-		isDrained := func(n *topology.Node) bool { return slices.Contains(m.Drained, n.Name) }
+		if !isNew {
+			return err
+		}
 		var leavers []*topology.Node
 		for shard := range t.Shards {
 			for seat, n := range t.Replicas(shard) {
@@ -176,11 +186,12 @@ func Drain(names []string) Order {
 				}
 			}
 		}
-		if stuck := Irreplaceable(t, leavers, slices.DeleteFunc(t.Spares(), isDrained)); stuck != nil && err == nil {
-			return fault.New(fault.BadRequest, "there are too few spares for %d replicas: none is left for %s, on a machine "+
-				"without another replica of shard %d; add some first", len(leavers), stuck.Name, stuck.Shard)
+		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return isDrained(n) || slices.ContainsFunc(silent, n.Is) })
+		if stuck := Irreplaceable(t, leavers, spares); stuck != nil {
+			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
+				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
 		}
-		return err
+		return nil
 	}
 }
 

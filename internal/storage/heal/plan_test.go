@@ -152,7 +152,7 @@ func TestADrainNeedsASpareForEachReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.learn("spare-0", "storage-0-a")
-	if err := f.give(Drain([]string{"storage-0-a"})); err != nil {
+	if err := f.give(Drain([]string{"storage-0-a"}, f.file.Spares()...)); err != nil {
 		t.Errorf("a drain that is under way is refused: %v", err)
 	}
 	if err := f.give(Drain([]string{"spare-1"})); err == nil || !strings.Contains(err.Error(), "none is left for storage-1-a") {
@@ -160,7 +160,7 @@ func TestADrainNeedsASpareForEachReplica(t *testing.T) {
 	}
 }
 
-func TestAMachineIsAddedOnceAndItsNamesAreNeverUsedAgain(t *testing.T) {
+func TestAMachineIsAddedOnceAndGetsItsNodesBackAfterARemoval(t *testing.T) {
 	f, machine := newFleet(1, 1), Machine{Host: "new", Rack: "1", Nodes: 2}
 	requireNodes := func(want string, orders ...Order) {
 		t.Helper()
@@ -179,7 +179,9 @@ func TestAMachineIsAddedOnceAndItsNamesAreNeverUsedAgain(t *testing.T) {
 	}
 	requireNodes("spare-1 new:9400 /data/spare-1\nspare-2 new:9401 /data/spare-2\n", Add(machine), Add(machine))
 	requireNodes("", Remove("new"), Remove("new"))
-	requireNodes("spare-3 new:9402 /data/spare-3\nspare-4 new:9403 /data/spare-4\n", Add(machine))
+	requireNodes("", Add(Machine{Host: "other", Rack: "1", Nodes: 1}))
+	machine.Nodes++
+	requireNodes("spare-1 new:9400 /data/spare-1\nspare-2 new:9401 /data/spare-2\nspare-4 new:9402 /data/spare-4\n", Add(machine))
 	if err := f.give(Remove("storage-0-a")); err == nil {
 		t.Error("a machine with a replica is removed")
 	}
