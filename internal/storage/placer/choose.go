@@ -25,7 +25,8 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 		s.chosen = s.chosen[:4]
 	case 2, 3:
 		disks := s.chosen
-		isCurrent := func(n *topology.Node) bool { return slices.Contains(current, n.Name) }
+		// A spare that cannot be used is not awaited: it may have been drained or replaced.
+		isCurrent := func(n *topology.Node) bool { return slices.Contains(current, n.Name) && !n.IsSpare() }
 		s.add(len(disks)+1, func(n *topology.Node) bool { return n.Role == topology.Root && isUsable(n.Name) })
 		if len(s.chosen) > 2 { // those may as well go on counting the one that is away
 			s.add(4, func(n *topology.Node) bool {
