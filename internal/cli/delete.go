@@ -119,7 +119,7 @@ func warnOfSetAside(cmd *cobra.Command, conn *fetch.Client) {
 				warn(fmt.Errorf("%s has set a store aside in %q, which may still hold the samples; "+
 					"remove it once you need nothing else in it", n.Name, folder))
 			}
-		} else if n.Role == topology.Storage {
+		} else if n.Role == topology.Storage && (n.Shard != nil || n.State != status.Ready) { // a ready spare has no store
 			silent = append(silent, n.Name)
 		}
 	}

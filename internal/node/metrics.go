@@ -26,20 +26,20 @@ func (n *node) registerMetrics() {
 	n.gauge("connections_open", "Connection slots in use.", func() int64 { return int64(n.gate.Open()) })
 	n.gauge("connection_slots", "Client connections that fit without drawing on the ledger.",
 		func() int64 { return int64(n.gate.Slots()) })
+	n.gauge("moved_shards", "Shards of which this node knows that a seat has changed hands.",
+		func() int64 { return int64(len(n.topology.Snapshot().Layout().Seats)) })
 	if credentials := n.guard.Credentials; credentials != nil {
 		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate, or its authority, expires.",
 			credentials.Expiry().Unix)
 	}
 
 	identity := prometheus.Labels{"node": n.Self.Name, "role": string(n.Self.Role)}
-	if n.Self.Role == topology.Storage {
+	if n.Self.IsSpare() { // alerts count the ready storage nodes of each shard
+		identity["role"] = "spare"
+	} else if n.Self.Role == topology.Storage {
 		identity["shard"] = strconv.Itoa(n.Self.Shard)
-		var sharesRack int64
-		if len(n.Topology.MoveOf(n.Self)) > 0 {
-			sharesRack = 1
-		}
 		n.gauge("replica_shares_rack", "1 if this replica should move, since a peer is in its rack.",
-			func() int64 { return sharesRack })
+			func() int64 { return int64(min(1, len(n.topology.Snapshot().MoveOf(n.Self)))) })
 	}
 	promauto.With(n.metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "sluice_ready", Help: "1 if /-/ready answers 200, else 0.", ConstLabels: identity},

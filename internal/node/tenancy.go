@@ -51,7 +51,13 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}
 	if r != nil {
-		cfg.IsUnused, t.tenant.AskToLeave = r.IsUnused, r.AskToLeave
+		t.tenant.AskToLeave = r.AskToLeave
+		// Shard 0's unused disks found the map. Retired ones that were formatted again would found a second,
+		// and on its word take the shard from the nodes that have its data.
+		if n.Self.Shard == 0 && r.IsUnused() {
+			spreader.AskAround(context.Background())
+		}
+		cfg.IsUnused = func() bool { return r.IsUnused() && len(n.topology.Snapshot().Layout().Seats) == 0 }
 	}
 	var err error
 	if t.placer, err = placer.Open(cfg); err != nil {

@@ -109,6 +109,16 @@ func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[s
 	return answers
 }
 
+// AskAround brings the layout to a node that has none, from the roots and spares of its file.
+func (s Spreader) AskAround(ctx context.Context) {
+	s.ExchangeAll(ctx, Witnesses(s.Placers.Topology.Snapshot()))
+}
+
+// Witnesses returns the nodes of the file that soon hear of every move, whichever shards they have.
+func Witnesses(t *topology.Topology) []*topology.Node {
+	return slices.Concat(t.File().Tier(t.Height()), t.File().Spares())
+}
+
 // Run keeps a query server's layout, and those of the servers below it, until ctx ends.
 func (s Spreader) Run(ctx context.Context) {
 	holder := s.Placers.Topology

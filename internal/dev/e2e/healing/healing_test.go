@@ -22,8 +22,8 @@ var (
 	late  = all.Only(func(p e2e.Point) bool { return p.Time%3 != 0 })
 )
 
-// awaitMap waits until the map passes a check, and returns it.
-func awaitMap(t *testing.T, c *e2e.Cluster, passes func(status.Map) bool) (m status.Map) {
+// awaitMap waits until the map passes a check.
+func awaitMap(t *testing.T, c *e2e.Cluster, passes func(status.Map) bool) {
 	t.Helper()
 	e2e.Eventually(t, func() error {
 		response, err := c.HTTP.Get(c.URL + status.MapPath)
@@ -31,13 +31,12 @@ func awaitMap(t *testing.T, c *e2e.Cluster, passes func(status.Map) bool) (m sta
 			return err
 		}
 		defer response.Body.Close()
-		m = status.Map{}
+		var m status.Map
 		if err := json.NewDecoder(response.Body).Decode(&m); err != nil || len(m.Shards) == 0 || !passes(m) {
-			return fmt.Errorf("the map is %+v (%v)", m, err)
+			return fmt.Errorf("the map is %+v (%w)", m, err)
 		}
 		return nil
 	})
-	return m
 }
 
 func awaitVoters(t *testing.T, c *e2e.Cluster, shard int, voters ...string) {

@@ -1,0 +1,124 @@
+package healing_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+)
+
+var (
+	founders = []string{"storage-0-a", "storage-0-b", "storage-0-c"}
+	spares   = []string{"spare-0", "spare-1", "spare-2"}
+)
+
+func oneShard(flags ...string) []string {
+	return append([]string{"--shards", "1", "--leaves", "0", "--mids", "0"}, flags...)
+}
+
+// The root's first write is for the replicas that its file names, and further writes keep that call alive.
+func TestARootThatIsWrittenToBeforeItKnowsTheSeatsFindsThem(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "3")...)
+	c.Save(early)
+	c.Sluice("drain", founders...).Succeeded()
+	for i := range founders {
+		c.Kill(founders[i])
+		c.Pause(spares[i])
+	}
+	c.Kill("root-0")
+	c.Start("root-0")
+	header, body := late.RemoteWrite()
+	if reply := e2e.Post(t, c.URL+"/api/v1/write", header, body); reply.Status != http.StatusServiceUnavailable {
+		t.Fatalf("a write without replicas got %+v", reply)
+	}
+	for _, name := range spares {
+		c.Resume(name)
+	}
+	c.Save(late)
+	c.RequireHolds(since, all)
+}
+
+func TestADrainCountsOnlyOnSparesThatAnswer(t *testing.T) {
+	t.Parallel()
+	flags := oneShard("--spares", "1", "--heal-after", "1s")
+	c := e2e.Up(t, flags...)
+	c.Save(early)
+	c.Kill("storage-0-a")
+	awaitVoters(t, c, 0, "spare-0", "storage-0-b", "storage-0-c")
+	c.Sluice("drain", "storage-0-b").Exited(1, "too few spares")
+
+	e2e.Run(t, "up", "--dir", c.Dir, "--add-spares", "1").Succeeded()
+	c.Sluice("drain", "storage-0-b").Succeeded()
+	c.Save(late)
+	c.Down()
+	c.Up(flags...)
+	awaitVoters(t, c, 0, "spare-0", "spare-1", "storage-0-c")
+	c.Kill("storage-0-c")
+	c.RequireHolds(since, all)
+}
+
+func TestAHeldMachineKeepsItsReplicas(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1", "--heal-after", "1s")...)
+	c.Save(early)
+	e2e.Run(t, "machine", "hold", "127.0.0.1", "--for", "1h", "--server", c.URL).Succeeded()
+	e2e.Run(t, "machine", "remove", "127.0.0.1", "--server", c.URL).Exited(1, "still holds a replica")
+	c.Kill("storage-0-c")
+	awaitVoters(t, c, 0, "storage-0-a", "storage-0-b")
+	time.Sleep(3 * time.Second) // long enough to be replaced
+	awaitMap(t, c, func(m status.Map) bool { return slices.Equal(m.Spares, []string{"spare-0"}) })
+	e2e.Run(t, "machine", "hold", "127.0.0.1", "--for", "0", "--server", c.URL).Succeeded()
+	awaitVoters(t, c, 0, "storage-0-a", "storage-0-b", "spare-0")
+	c.RequireHolds(since, early)
+}
+
+func TestRetiredFoundersThatAreFormattedAgainDoNotTakeTheirShardBack(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "3")...)
+	c.Save(early)
+	c.Sluice("drain", founders...).Succeeded()
+	format := func(name string) e2e.Outcome {
+		return e2e.Run(t, "init", "--topology", c.TopologyFile(), "--name", name)
+	}
+	for _, name := range founders {
+		c.Kill(name)
+		c.Wipe(name)
+		format(name).Exited(1, "the cluster is not new")
+	}
+
+	c.Down()
+	for _, name := range founders {
+		format(name).Succeeded()
+	}
+	for _, name := range slices.Concat(spares, founders, []string{"root-0"}) {
+		c.Start(name)
+	}
+	for _, name := range founders {
+		awaitEmptied(t, c, name)
+	}
+	c.Save(late)
+	c.RequireHolds(since, all)
+}
+
+func TestASpareIsNeitherAShardNorAStore(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	c.Save(early)
+	if o := c.Sluice("delete", "--match", `{__name__=~".+"}`, "--all-time", "--yes").Succeeded(); o.Stderr != "" {
+		t.Errorf("a deletion warns: %s", o.Stderr)
+	}
+	response, err := c.HTTP.Get(c.Node("spare-0").URL + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), `sluice_ready{node="spare-0",role="spare"} 1`) {
+		t.Errorf("the alert for shards without a quorum would count the spare:\n%s", text)
+	}
+}
