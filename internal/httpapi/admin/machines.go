@@ -99,9 +99,9 @@ func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 		return Awaited{}, err
 	}
 	silent := cfg.silent(ctx, cfg.Topology.Snapshot().Spares())
-	t, err := cfg.give(ctx, heal.Drain(req.Names, silent...))
+	t, err := cfg.give(ctx, heal.DrainDespite(silent, req.Names))
 	if fault.Is(err, fault.BadRequest) && len(silent) > 0 && timing.Sleep(ctx, reopenTime) {
-		t, err = cfg.give(ctx, heal.Drain(req.Names, cfg.silent(ctx, silent)...))
+		t, err = cfg.give(ctx, heal.DrainDespite(cfg.silent(ctx, silent), req.Names))
 	}
 	if err != nil {
 		return Awaited{}, err

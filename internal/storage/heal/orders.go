@@ -162,9 +162,12 @@ func Named(t *topology.Topology, names []string) (nodes []*topology.Node, _ erro
 	return nodes, nil
 }
 
-// Drain moves all replicas off some nodes, and gives them no others. It refuses unless the spares that remain will do,
-// without the silent ones: a dead machine's nodes count as spares once they are replaced. A drain that has begun is never refused.
-func Drain(names []string, silent ...*topology.Node) Order {
+// Drain moves all replicas off some nodes, and gives them no others. It refuses unless the spares that remain will do.
+// A drain that has begun is never refused.
+func Drain(names []string) Order { return DrainDespite(nil, names) }
+
+// DrainDespite is Drain without counting on some silent spares. A dead machine's nodes are such, once they are replaced.
+func DrainDespite(silent []*topology.Node, names []string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		nodes, err := Named(t, names)
 		isDrained := func(n *topology.Node) bool { return slices.Contains(m.Drained, n.Name) }

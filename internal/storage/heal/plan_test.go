@@ -152,7 +152,7 @@ func TestADrainNeedsASpareForEachReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.learn("spare-0", "storage-0-a")
-	if err := f.give(Drain([]string{"storage-0-a"}, f.file.Spares()...)); err != nil {
+	if err := f.give(DrainDespite(f.file.Spares(), []string{"storage-0-a"})); err != nil {
 		t.Errorf("a drain that is under way is refused: %v", err)
 	}
 	if err := f.give(Drain([]string{"spare-1"})); err == nil || !strings.Contains(err.Error(), "none is left for storage-1-a") {
