@@ -39,6 +39,8 @@ type Layout struct {
 	// Seats names the nodes of the shards that have moved, and Learners those that are being filled.
 	Seats    map[int][Replicas]string `json:",omitempty"`
 	Learners map[int]Learner          `json:",omitempty"`
+	// SeatedAt has the term and index of the roster that each shard's Seats are from.
+	SeatedAt map[int][2]uint64 `json:",omitempty"`
 }
 
 // A Learner is a node that is to take a seat, once it has caught up.
@@ -49,7 +51,8 @@ type Learner struct {
 
 // Clone returns a copy that may be changed, but for its nodes.
 func (l Layout) Clone() Layout {
-	c := Layout{l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}}
+	c := Layout{l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}}
+	maps.Copy(c.SeatedAt, l.SeatedAt)
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)
 	return c

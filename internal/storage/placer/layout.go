@@ -40,13 +40,15 @@ func (m *Map) catchUp(known *topology.Topology) {
 	}
 }
 
-// followMarks gives each seat to the node that its shard has last reported there.
+// followMarks gives each seat to the node that its shard has last reported there. After catchUp a mark may be
+// older than the layout. It would then seat nodes that have been emptied since, and an override would begin from those.
 func (m *Map) followMarks(t *topology.Topology) {
 	if t.Layout().Revision != m.Layout.Revision {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {
-		if row.Mark.Term == 0 || shard >= t.Shards {
+		at := m.Layout.SeatedAt[shard]
+		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(raft.Position{Term: at[0], Index: at[1]}) {
 			continue
 		}
 		var names [topology.Replicas]string
@@ -59,6 +61,7 @@ func (m *Map) followMarks(t *topology.Topology) {
 		}
 		if hasMoved {
 			m.Relayout(func(l *topology.Layout) {
+				l.SeatedAt[shard] = [2]uint64{row.Mark.Term, row.Mark.Index}
 				if l.Seats[shard] = names; slices.Contains(names[:], l.Learners[shard].Node) {
 					delete(l.Learners, shard)
 				}

@@ -110,6 +110,9 @@ func (m *Map) Apply(req Request) {
 	}
 	if req.Record != nil && req.Record.Revision == row.Revision {
 		row.record(*req.Record)
+		if _, hasMoved := m.Layout.SeatedAt[req.Shard]; hasMoved { // a reseed's seats hold, whatever its term
+			m.Relayout(func(l *topology.Layout) { l.SeatedAt[req.Shard] = [2]uint64{row.Mark.Term, row.Mark.Index} })
+		}
 	}
 	row.Lineage = row.Lineage.With(req.Lineage)
 	if m.Rows == nil {

@@ -217,3 +217,20 @@ func TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard(t *testing.T) {
 		c.expect(c.want, A, G)
 	})
 }
+
+func TestAMapThatGoesBackSeatsNoEmptiedNode(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		var disks []*vfs.MemFS
+		for i := range c.machines {
+			disks = append(disks, c.backup(i))
+		}
+		c.replace(A)
+		c.replace(B)
+		c.awaitHolders(G, A, C)
+		c.kill(C)
+		c.rewindMap(disks)
+		c.pass(time.Minute)
+		c.mustOverride()
+		c.awaitHolders(G, A, B)
+	})
+}

@@ -249,7 +249,7 @@ func (s *schedule) returnUnderAFence() {
 func (s *schedule) split() {
 	var side []*topology.Node
 	var names []string
-	for _, m := range slices.Concat(s.machines[:], s.twins) {
+	for _, m := range slices.Concat(s.machines, s.twins) {
 		if s.random.IntN(2) == 0 {
 			side, names = append(side, m.node), append(names, m.name)
 		}

@@ -151,6 +151,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"case s.view.Load().isGuest:", "case false:"},
 		"an override asks only the map's nodes": {"TestAnOverrideFindsAVoterOfWhichTheMapHasNotHeard", "../override/survey.go",
 			"if named == s.nodes {", "if true {"},
+		"an old mark moves the seats back": {"TestAMapThatGoesBackSeatsNoEmptiedNode", "../placer/layout.go",
+			"row.Mark.Position().Less(", "false && row.Mark.Position().Less("},
 		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leadership/leave.go",
 			" && m.fenceAbsent()", ""},
 		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",

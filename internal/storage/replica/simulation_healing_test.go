@@ -83,8 +83,8 @@ func (h *healing) chooseMoves() []func() {
 		h.die, h.drain, h.drain, h.undrain, h.undrain, h.troubleLearner, h.remember, h.ageLayout, h.dropMap, h.operate, h.damage,
 	}
 	// Only the map keeps retired nodes on old disks from forming their old roster.
-	if h.random.IntN(4) == 0 {
-		kinds = append(kinds, h.rewindMap)
+	if h.random.IntN(4) == 0 || *often == "putMapBack" {
+		kinds = append(kinds, h.putMapBack)
 	} else {
 		kinds = append(kinds, h.spoil, h.spoil, h.returnRetired)
 	}
@@ -162,7 +162,9 @@ func (h *healing) claim(machine int) bool {
 	counted, ok := h.counted()
 	isOtherBad := func(i int) bool { return i != machine && h.spoiled[i] != nil }
 	for _, members := range counted {
-		ok = ok && !(slices.Contains(members, machine) && slices.ContainsFunc(members, isOtherBad))
+		if slices.Contains(members, machine) && slices.ContainsFunc(members, isOtherBad) {
+			return false
+		}
 	}
 	if ok && h.spoiled[machine] == nil {
 		h.spoiled[machine] = &badDisk{replica: machine}
@@ -271,15 +273,9 @@ func (h *healing) dropMap() {
 	h.disturbances = append(h.disturbances, disturbance{raft.None, h.cutMap()})
 }
 
-// rewindMap cuts the power, and puts every copy of the map back to one time.
-func (h *healing) rewindMap() {
+func (h *healing) putMapBack() {
 	h.note("the map goes back")
-	h.crash(h.all()...)
-	h.restartRoots()
-	for i, disk := range pick(h.random, h.copies...) {
-		h.replaceFolder(i, placer.Dir, disk)
-	}
-	h.start(h.all()...)
+	h.rewindMap(pick(h.random, h.copies...))
 }
 
 func (h *healing) isBlocked() bool {

@@ -12,7 +12,7 @@ import (
 
 // isOlder reports whether a replica runs any version but the newest.
 func (s *schedule) isOlder() bool {
-	return slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.knows != 0 })
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.knows != 0 })
 }
 
 // changeRelease upgrades a replica, or takes it back while another has never been upgraded.

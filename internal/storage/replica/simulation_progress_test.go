@@ -72,7 +72,7 @@ func (s *schedule) calm() {
 	s.note("calm")
 	s.soothe()
 	time.Sleep(noticeTime)
-	down := slices.IndexFunc(s.machines[:], func(m *machine) bool { return s.process(m.node) == nil })
+	down := slices.IndexFunc(s.machines, func(m *machine) bool { return s.process(m.node) == nil })
 	if down < 0 {
 		s.awaitReady(A, B, C)
 		s.insist()
@@ -261,7 +261,7 @@ func (s *schedule) fillAll() {
 			failures = 0
 			continue
 		}
-		if slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.replica.session.Load().isFull() }) {
+		if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.replica.session.Load().isFull() }) {
 			break
 		}
 		if failures++; failures == 10 {

@@ -102,7 +102,7 @@ func (s *shard) awaitPlacers(count int) {
 	s.await("placed", func() bool {
 		reply, err := s.roots[0].Do(s.t.Context(), placer.Request{})
 		isUnsettled := func(m *machine) bool { return m.replica != nil && m.placer != nil && !m.placer.IsSettled() }
-		return err == nil && len(reply.Placers) == count && !slices.ContainsFunc(s.machines[:], isUnsettled)
+		return err == nil && len(reply.Placers) == count && !slices.ContainsFunc(s.machines, isUnsettled)
 	})
 }
 

@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -105,6 +108,16 @@ func (s *shard) seatOf(machine int) topology.Seat {
 func (s *shard) kill(machine int) {
 	s.crash(machine)
 	s.machines[machine].isGone = true
+}
+
+// rewindMap cuts the power, and gives every machine the map of an earlier copy of its disk.
+func (s *shard) rewindMap(disks []*vfs.MemFS) {
+	s.crash(s.all()...)
+	s.restartRoots()
+	for i, disk := range disks {
+		s.replaceFolder(i, placer.Dir, disk)
+	}
+	s.start(s.all()...)
 }
 
 func (s *shard) spreader(root int) heal.Spreader {

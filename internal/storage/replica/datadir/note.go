@@ -13,7 +13,11 @@ import (
 // A note is a small file of JSON with a checksum. A replica can do without any of them.
 
 // The notes on a replica's store: its known damage, and how far the two parts of its scrub are.
-const DamageNote, ScrubNote, CompareNote = "damage", "scrub", "compare"
+const (
+	DamageNote  = "damage"
+	ScrubNote   = "scrub"
+	CompareNote = "compare"
+)
 
 // ReadNote returns what a note holds, or the zero value if it is missing or damaged.
 func ReadNote[T any](d Dir, name string) (value T) {
