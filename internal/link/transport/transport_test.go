@@ -98,9 +98,11 @@ func TestAStaleTopologyIsRefused(t *testing.T) {
 		"shard":     func(_ *topology.Topology, n *topology.Node) { n.Shard++ },
 		"replica":   func(_ *topology.Topology, n *topology.Node) { n.Replica++ },
 	} {
-		topo, node := *root.cfg.Topology.Snapshot(), *storage.cfg.Self
-		spoil(&topo, &node)
-		if _, err := newTestNetwork(t, &topo, "root-0").Call(t.Context(), &node, "echo", nil); err == nil || !strings.Contains(err.Error(), "topology mismatch") {
+		topo := root.cfg.Topology.Snapshot().Flattened() // a file with nodes of its own
+		node := topo.Node(storage.cfg.Self.Name)
+		node.Address = storage.cfg.Self.Address
+		spoil(topo, node)
+		if _, err := newTestNetwork(t, topo, "root-0").Call(t.Context(), node, "echo", nil); err == nil || !strings.Contains(err.Error(), "topology mismatch") {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
