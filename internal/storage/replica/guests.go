@@ -136,7 +136,14 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 //
 // A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
 // disk is a copy from before its release. The voters may be waiting for it in that seat.
-func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) error {
+//
+// After nil the replica has stopped, or it could become a voter again before its disk is emptied.
+func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (err error) {
+	defer func() {
+		if err == nil {
+			r.stop()
+		}
+	}()
 	s := r.session.Load()
 	v := s.view.Load()
 	if isEmpty := v.Last.Index == 0 && s.store.Load().Applied() == 0; v.isGuest && (isEmpty || next != topology.NoSeat) {

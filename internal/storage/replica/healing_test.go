@@ -24,6 +24,7 @@ type cluster struct {
 
 func inCluster(t *testing.T, test func(*cluster)) {
 	t.Helper()
+	t.Parallel()
 	inShard(t, options{healAfter: 3 * time.Second, limits: tinyLimits}, func(s *shard) {
 		s.kill(H)
 		s.kill(I)
@@ -121,18 +122,20 @@ func TestAVoterMakesWayOnlyForALearnerThatIsSound(t *testing.T) {
 
 // The disk is for a seat that it may leave only once three voters are whole, and it is one of those.
 func TestAVoterReturnsOnADiskFromItsFormerSeat(t *testing.T) {
-	for _, isBlank := range []bool{false, true} {
-		inCluster(t, func(c *cluster) {
-			disk := c.backup(A)
-			if isBlank {
-				disk = vfs.NewCrashableMem()
-			}
-			c.replace(A)
-			c.replace(C)
-			c.awaitHolders(G, B, A)
-			c.restore(A, disk)
-			c.start(A)
-			c.awaitHolders(G, B, A)
+	for name, isBlank := range map[string]bool{"an old copy": false, "a blank one": true} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				disk := c.backup(A)
+				if isBlank {
+					disk = vfs.NewCrashableMem()
+				}
+				c.replace(A)
+				c.replace(C)
+				c.awaitHolders(G, B, A)
+				c.restore(A, disk)
+				c.start(A)
+				c.awaitHolders(G, B, A)
+			})
 		})
 	}
 }
@@ -232,5 +235,32 @@ func TestAMapThatGoesBackSeatsNoEmptiedNode(t *testing.T) {
 		c.pass(time.Minute)
 		c.mustOverride()
 		c.awaitHolders(G, A, B)
+	})
+}
+
+// It has never restarted, so it is still a follower of the one voter that is left.
+func TestARetiredFollowerStandsInBesideTheLeaderAlone(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.retireC()
+		c.kill(G)
+		c.await("a pair", func() bool { return c.status(A).Fenced != "" && c.status(B).Fenced != "" })
+		c.pass(noticeTime)
+		c.kill(slices.IndexFunc([]int{A, B}, func(i int) bool { return c.status(i).Leader != c.machines[i].node.Name }))
+		c.must(c.give(heal.Undrain, C))
+		c.await("stood in", func() bool { return c.status(C).Ready })
+		c.expect(c.want, C)
+	})
+}
+
+func TestAReplicaThatMayLeaveTakesNoFurtherPart(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.retireC()()
+		c.await("released", func() bool { return c.machines[C].tenancy.next.Load() != nil })
+		c.must(c.give(heal.Undrain, C))
+		c.must(c.give(heal.Drain, G))
+		if time.Sleep(time.Minute); c.holders(0)[C] != G {
+			c.t.Fatal("C votes, on a disk that it is about to empty")
+		}
+		c.awaitHolders(A, B, C)
 	})
 }

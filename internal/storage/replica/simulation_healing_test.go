@@ -83,7 +83,7 @@ func (h *healing) chooseMoves() []func() {
 		h.die, h.drain, h.drain, h.undrain, h.undrain, h.troubleLearner, h.remember, h.ageLayout, h.dropMap, h.operate, h.damage,
 	}
 	// Only the map keeps retired nodes on old disks from forming their old roster.
-	if h.random.IntN(4) == 0 || *often == "putMapBack" {
+	if h.random.IntN(4) == 0 {
 		kinds = append(kinds, h.putMapBack)
 	} else {
 		kinds = append(kinds, h.spoil, h.spoil, h.returnRetired)
@@ -278,8 +278,10 @@ func (h *healing) putMapBack() {
 	h.rewindMap(pick(h.random, h.copies...))
 }
 
+// isBlocked reports whether the map or a replica waits for an operator.
 func (h *healing) isBlocked() bool {
-	return slices.ContainsFunc(h.all(), func(i int) bool { return h.status(i).Blocked })
+	_, err := h.roots[0].Do(h.t.Context(), placer.Request{})
+	return err != nil || slices.ContainsFunc(h.all(), func(i int) bool { return h.status(i).Blocked })
 }
 
 // operate ends the passing faults, and overrides if a shard still waits. With one bad disk that loses nothing.
@@ -288,6 +290,7 @@ func (h *healing) operate() {
 	h.start(h.all()...)
 	if h.pass(noticeTime); h.isBlocked() && h.override() {
 		h.note("override")
+		h.pass(noticeTime) // until both have joined and caught up, only the seed's disk and the map have the new history whole
 	}
 }
 
