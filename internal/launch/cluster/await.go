@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
@@ -99,18 +102,18 @@ func (n Node) get(ctx context.Context, client *http.Client, path string) (io.Rea
 	return resp.Body, nil
 }
 
-// await probes the nodes in turn. While one fails, it also looks for any node
+// await waits for the nodes in turn. While one fails, it also looks for any node
 // that has exited, since that may be the very thing that the first waits for.
 func (f *folder) await(ctx context.Context, nodes []Node, probe func(context.Context, Node) error) error {
 	var lastSweep time.Time
-	for _, n := range nodes {
-		var reason, exit error
+	for n, reason := range failing(ctx, nodes, probe) {
+		var exit error
 		done := poll(ctx, func() bool {
 			err := probe(ctx, n)
 			if err == nil {
 				return true
 			}
-			if ctx.Err() == nil || reason == nil {
+			if ctx.Err() == nil {
 				reason = err
 			}
 			suspects := []Node{n}
@@ -131,6 +134,28 @@ func (f *folder) await(ctx context.Context, nodes []Node, probe func(context.Con
 		}
 	}
 	return f.firstExit(nodes)
+}
+
+// probesAtOnce keeps thousands of nodes from taking seconds to ask, when they all become ready together.
+const probesAtOnce = 64
+
+// failing probes each node once, a few ahead of its caller, and yields in order those that fail.
+func failing(ctx context.Context, nodes []Node, probe func(context.Context, Node) error) iter.Seq2[Node, error] {
+	return func(yield func(Node, error) bool) {
+		for group := range slices.Chunk(nodes, probesAtOnce) {
+			failures := make([]error, len(group))
+			var probes sync.WaitGroup
+			for i, n := range group {
+				probes.Go(func() { failures[i] = probe(ctx, n) })
+			}
+			probes.Wait()
+			for i, n := range group {
+				if failures[i] != nil && !yield(n, failures[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // firstExit returns an error that explains the first node that is not running, or nil.
