@@ -102,7 +102,7 @@ func (r *Record) Unacknowledged(loss int64) int64 {
 func (r *Record) Keep(ctx context.Context, placers Placers, shard int, log *slog.Logger) {
 	endWaits := sync.OnceFunc(func() { close(r.compared) })
 	for {
-		reply, err := placers.Do(ctx, placer.Request{Shard: shard, Lineage: r.Times()})
+		reply, err := placers.Do(ctx, placer.Request{Shard: shard, Lineage: r.Times(), InCrowd: true})
 		if err := r.Learn(reply.Row.Lineage); err != nil {
 			log.Warn("the record of the lineage is not saved", "error", err)
 		}

@@ -16,6 +16,9 @@ const (
 	// A node that has a request is pinged every pingEvery, and joined by the next only if it is silent,
 	// since rivals slow each other.
 	pingEvery = 500 * time.Millisecond
+	// A request InCrowd is first pinged after crowdWait for each shard. Otherwise a cold start of thousands of nodes
+	// buries the first placer in pings, and then makes rivals of all the others. See journal/what-version-5-costs.md.
+	crowdWait, maxCrowdWait = 9 * time.Millisecond, requestTimeout / 3
 	// requestTimeout bounds a request, however many nodes it asks.
 	requestTimeout = 30 * time.Second
 )
@@ -145,7 +148,7 @@ func (c *Client) watch(ctx context.Context, name string, req Request, answers ch
 	pending, answered := context.WithCancel(ctx)
 	defer answered()
 	go func() {
-		for c.localNamed(name) == nil && timing.Sleep(pending, pingEvery) {
+		for wait := c.firstPingAfter(req); c.localNamed(name) == nil && timing.Sleep(pending, wait); wait = pingEvery {
 			ctx, cancel := context.WithTimeout(pending, callTimeout)
 			_, err := call[struct{}](ctx, c.Network, c.Topology, name, pingCall, struct{}{})
 			if cancel(); err != nil && pending.Err() == nil {
@@ -156,6 +159,13 @@ func (c *Client) watch(ctx context.Context, name string, req Request, answers ch
 	}()
 	reply, err := c.ask(ctx, name, req)
 	answers <- answer{reply, name, err}
+}
+
+func (c *Client) firstPingAfter(req Request) time.Duration {
+	if !req.InCrowd {
+		return pingEvery
+	}
+	return min(max(pingEvery, time.Duration(c.Topology.Snapshot().Shards)*crowdWait), maxCrowdWait)
 }
 
 func (c *Client) learn(served string, stoodIn bool, placers []string) {

@@ -116,6 +116,8 @@ type site struct {
 	onWrite sync.Map
 	// refusing holds the nodes whose processes have ended.
 	refusing sync.Map
+	// onCall holds what a call to a node calls first.
+	onCall sync.Map
 }
 
 func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
@@ -157,6 +159,9 @@ func (o outlet) Call(ctx context.Context, to *topology.Node, method string, requ
 	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf {
 		timing.Sleep(ctx, dialTimeout)
 		return nil, fault.New(fault.Unavailable, "%s does not answer", to.Name)
+	}
+	if hook, ok := o.onCall.Load(to.Name); ok {
+		hook.(func(context.Context))(ctx)
 	}
 	_, refuses := o.refusing.Load(to.Name)
 	h, _ := o.handlers.Load(to.Name + " " + method)

@@ -57,6 +57,8 @@ type Request struct {
 	Lineage Lineage `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
+	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
+	InCrowd bool `json:"-"`
 }
 
 // A Report tells of a committed roster, from a replica that has recovered.

@@ -163,7 +163,9 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		v.Members = o.placers
 	}
 	t.move(ctx, v.Members, isLeaving)
-	t.open(ctx)
+	if !isLeaving { // every placer that stops would call every query server, and run a round
+		t.open(ctx)
+	}
 	return true
 }
 

@@ -1,0 +1,56 @@
+package placer
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
+)
+
+func TestACrowdWaitsForABusyFirstPlacer(t *testing.T) {
+	const shards = 300
+	cases := map[string]struct {
+		request   Request
+		busyFor   time.Duration
+		asksOther bool
+	}{
+		"in a crowd":           {Request{InCrowd: true}, shards * crowdWait, false},
+		"alone":                {Request{}, shards * crowdWait, true},
+		"in a crowd, too long": {Request{InCrowd: true}, shards*crowdWait + 2*callTimeout, true},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				site, placers := startPlacers(t, onThreeMachines(shards))
+				time.Sleep(moveAfter)
+				idleAt := time.Now().Add(c.busyFor)
+				site.onCall.Store("storage-0-a", func(ctx context.Context) { timing.Sleep(ctx, time.Until(idleAt)) })
+				client := placers["storage-9-b"].Client
+				if _, err := client.Do(t.Context(), c.request); err != nil {
+					t.Fatal(err)
+				}
+				client.mu.Lock()
+				defer client.mu.Unlock()
+				if (client.standIn != "") != c.asksOther {
+					t.Errorf("the stand-in is %q", client.standIn)
+				}
+			})
+		})
+	}
+}
+
+func TestAPlacerThatStopsCallsNoQueryServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(1)
+		site, placers := startPlacers(t, cluster)
+		time.Sleep(moveAfter)
+		var calls atomic.Int32
+		site.onCall.Store("root-0", func(context.Context) { calls.Add(1) })
+		if placers["storage-0-b"].Leave(); calls.Load() > 0 {
+			t.Errorf("the root has had %d calls", calls.Load())
+		}
+	})
+}
