@@ -123,7 +123,7 @@ func (s *session) salvagingPeer(v *view) int {
 	r := v.reseed
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
-		isSeed := reachable && status.Node == r.Seed && status.Role == raft.Recovering && status.Last == r.Roster.Position()
+		isSeed := reachable && status.Node == r.Seed && !status.Lost && status.Role == raft.Recovering && status.Last == r.Roster.Position()
 		if r.Salvages && r.History.ID == v.History.ID && isSeed && v.Commit.Index < r.Roster.Index {
 			return peer
 		}

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,16 +42,19 @@ func NameHistory(fs vfs.FS, dir string, id raft.HistoryID) error {
 		return err
 	}
 	wanted := fmt.Sprintf("%s%016x", historyPrefix, uint64(id))
-	for _, name := range names {
-		if _, ok := numberAfter(historyPrefix, name, 16); !ok {
-			continue
-		}
+	names = slices.DeleteFunc(names, func(name string) bool { _, ok := numberAfter(historyPrefix, name, 16); return !ok })
+	if slices.Equal(names, []string{wanted}) {
+		return nil
+	}
+	for _, name := range names { // a crash may have left two
 		if name == wanted {
-			return nil
+			continue
 		}
 		if err := fs.Rename(fs.PathJoin(dir, name), fs.PathJoin(dir, wanted)); err != nil {
 			return disk.WriteError(err)
 		}
+	}
+	if len(names) > 0 {
 		return disk.SyncDir(fs, dir)
 	}
 	return disk.Replace(fs, dir, wanted, nil)

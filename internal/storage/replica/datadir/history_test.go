@@ -1,0 +1,29 @@
+package datadir_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+func TestAStoreWithTwoNamesKeepsOnlyTheNewOne(t *testing.T) {
+	for _, id := range []raft.HistoryID{1, 2, 3, 4} {
+		fs := vfs.NewMem()
+		for _, name := range []string{"HISTORY-0000000000000002", "HISTORY-0000000000000003"} {
+			if err := disk.Replace(fs, "/", name, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := datadir.NameHistory(fs, "/", id); err != nil {
+			t.Fatal(err)
+		}
+		names, _ := fs.List("/")
+		if got, _, err := datadir.ReadHistory(fs, "/"); got != id || err != nil || len(names) != 1 {
+			t.Errorf("named %d, it reads as %d, %v, and has %q", id, got, err, names)
+		}
+	}
+}
