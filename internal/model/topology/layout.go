@@ -31,7 +31,8 @@ func (n *Node) In(seat Seat) *Node {
 // A Layout is how a running cluster differs from its topology file. The map has the current one. A node that knows
 // only an earlier one may be slow to find a shard's replicas, but is never misled: those say themselves who votes.
 type Layout struct {
-	// Revision rises with each change.
+	// Origin is the id of the map that has made it, and Revision rises with each change.
+	Origin   uint64 `json:",omitzero"`
 	Revision uint64 `json:",omitzero"`
 	// Added holds the spares that have joined, and Removed names the nodes that have left.
 	Added   []*Node  `json:",omitempty"`
@@ -49,9 +50,18 @@ type Learner struct {
 	Seat int
 }
 
+// Disowns reports whether a map is not the one under which replicas have moved. Nodes that have been retired and
+// formatted again can found such a second map, which knows nothing of the moves.
+func (l Layout) Disowns(origin uint64) bool { return len(l.Seats) > 0 && l.Origin != origin }
+
+// Supersedes reports whether a node that has another layout should take l instead.
+func (l Layout) Supersedes(other Layout) bool {
+	return !other.Disowns(l.Origin) && (l.Revision > other.Revision || l.Disowns(other.Origin))
+}
+
 // Clone returns a copy that may be changed, but for its nodes.
 func (l Layout) Clone() Layout {
-	c := Layout{l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}}
+	c := Layout{l.Origin, l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}}
 	maps.Copy(c.SeatedAt, l.SeatedAt)
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)

@@ -29,7 +29,7 @@ const (
 
 // An exchange leaves both ends with the later of their layouts.
 type exchange struct {
-	Revision uint64
+	Origin, Revision uint64
 	// Layout is set if the other end may lack it.
 	Layout *topology.Layout `json:",omitzero"`
 	// A reply also has the placers that the node knows, and a storage node's Holds.
@@ -60,26 +60,27 @@ func (s Spreader) take(theirs exchange) exchange {
 		s.Placers.Adopt(*theirs.Layout)
 	}
 	own := s.Placers.Topology.Snapshot().Layout()
-	if own.Revision > theirs.Revision {
-		return exchange{Revision: own.Revision, Layout: &own}
+	if own.Revision > theirs.Revision || own.Disowns(theirs.Origin) {
+		return exchange{Origin: own.Origin, Revision: own.Revision, Layout: &own}
 	}
-	return exchange{Revision: own.Revision}
+	return exchange{Origin: own.Origin, Revision: own.Revision}
 }
 
 // Exchange leaves this node and another with the later of their layouts, and returns what that one Holds.
 func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := exchange{Revision: s.Placers.Topology.Snapshot().Layout().Revision}
-	for {
+	own := s.Placers.Topology.Snapshot().Layout()
+	for request := (exchange{Origin: own.Origin, Revision: own.Revision}); ; {
+		hasSent := request.Layout != nil
 		reply, err := wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, request)
 		if err != nil {
 			return nil, err
 		}
-		if reply.Placers != nil && (s.Placers.Placers() == nil || reply.Layout != nil) {
+		if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil) {
 			s.Placers.Remember(reply.Placers)
 		}
-		if request = s.take(reply); request.Layout == nil {
+		if request = s.take(reply); request.Layout == nil || hasSent {
 			return reply.Holds, nil
 		}
 	}

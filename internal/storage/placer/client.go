@@ -121,7 +121,10 @@ func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 		}
 		select {
 		case a := <-answers:
-			if pending--; a.err == nil {
+			if pending--; a.err == nil && c.Topology.Snapshot().Layout().Disowns(a.Origin) {
+				a.err = errSecondMap
+			}
+			if a.err == nil {
 				if a.Layout != nil {
 					c.Adopt(*a.Layout)
 				}

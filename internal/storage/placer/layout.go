@@ -14,7 +14,7 @@ import (
 func (c *Client) Adopt(l topology.Layout) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t := c.Topology.Snapshot(); l.Revision > t.Layout().Revision {
+	if t := c.Topology.Snapshot(); l.Supersedes(t.Layout()) {
 		_ = c.Topology.Replace(t.With(l)) // it has the same settings
 	}
 }
@@ -22,7 +22,7 @@ func (c *Client) Adopt(l topology.Layout) {
 // Relayout changes the layout.
 func (m *Map) Relayout(change func(*topology.Layout)) {
 	m.Layout = m.Layout.Clone()
-	m.Layout.Revision++
+	m.Layout.Origin, m.Layout.Revision = m.Origin, m.Layout.Revision+1
 	change(&m.Layout)
 }
 
@@ -34,16 +34,16 @@ func (m *Map) admit(spare *topology.Node) {
 }
 
 // catchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
-func (m *Map) catchUp(known *topology.Topology) {
-	if known.Layout().Revision > m.Layout.Revision {
-		m.Layout = known.Layout()
+func (m *Map) catchUp(known topology.Layout) {
+	if known.Origin == m.Origin && known.Revision > m.Layout.Revision {
+		m.Layout = known
 	}
 }
 
 // followMarks gives each seat to the node that its shard has last reported there. After catchUp a mark may be
 // older than the layout. It would then seat nodes that have been emptied since, and an override would begin from those.
 func (m *Map) followMarks(t *topology.Topology) {
-	if t.Layout().Revision != m.Layout.Revision {
+	if l := t.Layout(); l.Origin != m.Layout.Origin || l.Revision != m.Layout.Revision {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {

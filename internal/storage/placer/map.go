@@ -19,6 +19,8 @@ const mapVersion = 1
 // A Map is what the placers keep.
 type Map struct {
 	Version int
+	// Origin is drawn when the map is founded.
+	Origin uint64
 	// IsOpen says that no query server of release fd531f7c was running, so that shards may go on to version 5.
 	IsOpen bool            `json:",omitzero"`
 	Rows   map[int]Row     `json:",omitempty"`
@@ -88,6 +90,7 @@ type Record struct {
 
 // A Reply answers a Request.
 type Reply struct {
+	Origin  uint64
 	Row     Row
 	IsOpen  bool
 	Placers []string

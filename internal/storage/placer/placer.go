@@ -227,7 +227,7 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	if <-b.done; b.err != nil {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
-	reply := Reply{Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
+	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
 	if b.outcome.Layout.Revision > req.Layout {
 		reply.Layout = &b.outcome.Layout
 	}
@@ -264,17 +264,12 @@ func (p *Placer) change(ctx context.Context, c register.Change, edit func(*Map))
 }
 
 func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*Map)) (o outcome, _ error) {
-	c.Data = func(current []byte) ([]byte, error) {
-		if o.Map = (Map{Version: mapVersion}); len(current) > 0 {
-			if err := json.Unmarshal(current, &o.Map); err != nil {
-				return nil, err
-			}
-		}
-		if o.Version > mapVersion {
-			return nil, errors.New("the map was written by a newer version of Sluice")
-		}
+	c.Data = func(current []byte) (_ []byte, err error) {
 		known := p.Topology.Snapshot()
-		if o.catchUp(known); edit != nil {
+		if o.Map, err = p.decode(current, known.Layout(), c.Force); err != nil {
+			return nil, err
+		}
+		if edit != nil {
 			edit(&o.Map)
 		}
 		o.followMarks(known)
@@ -302,6 +297,27 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 	}
 }
 
+var errSecondMap = fault.New(fault.Unavailable, "nodes that were formatted again have founded a second map").Because(fault.MapWaits)
+
+// decode returns the map that a round begins with. One that the node's layout disowns is good only for being rebuilt.
+func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m Map, _ error) {
+	if len(data) > 0 {
+		if err := json.Unmarshal(data, &m); err != nil {
+			return m, err
+		}
+	}
+	switch isDisowned := known.Disowns(m.Origin); {
+	case m.Version > mapVersion:
+		return m, errors.New("the map was written by a newer version of Sluice")
+	case len(data) == 0, isDisowned && isRebuilt:
+		m = Map{Version: mapVersion, Origin: cmp.Or(known.Origin, p.cfg.Random())}
+	case isDisowned:
+		return m, errSecondMap
+	}
+	m.catchUp(known)
+	return m, nil
+}
+
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
 func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
@@ -312,8 +328,11 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited 
 	if err == nil || <-isServed {
 		return "", nil
 	}
+	waited = err.Error()
 	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
-	if !lacksQuorum {
+	if errors.Is(err, errSecondMap) {
+		lack = new(register.QuorumError)
+	} else if !lacksQuorum {
 		return "", err
 	}
 	var running error
@@ -336,7 +355,7 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited 
 	}
 	p.Remember(o.placers)
 	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
-	return lack.Error(), nil
+	return waited, nil
 }
 
 // isServedByAnother reports whether any other node reaches a quorum. It asks all at once, since each takes long to say no.

@@ -1,8 +1,11 @@
 package healing_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -121,4 +124,38 @@ func TestASpareIsNeitherAShardNorAStore(t *testing.T) {
 	if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), `sluice_ready{node="spare-0",role="spare"} 1`) {
 		t.Errorf("the alert for shards without a quorum would count the spare:\n%s", text)
 	}
+}
+
+// Chance decides which of the two maps prevails.
+func TestRetiredFoundersThatAreFormattedAndStartedAloneLeaveTheirShardAlone(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "3")...)
+	c.Save(early)
+	c.Sluice("drain", founders...).Succeeded()
+	c.Down()
+	for _, name := range founders {
+		c.Wipe(name)
+		e2e.Run(t, "init", "--topology", c.TopologyFile(), "--name", name).Succeeded()
+		c.Start(name)
+	}
+	c.AwaitReady(founders...)
+	for _, name := range append([]string{"root-0"}, spares...) {
+		c.Start(name)
+	}
+	e2e.Eventually(t, func() error {
+		for _, name := range spares {
+			if _, err := os.Stat(filepath.Join(c.Node(name).DataDir, "store")); err != nil {
+				t.Fatal("a real replica has emptied its disk:", err)
+			}
+		}
+		said := c.Sluice("override", "--all", "--accept-data-loss")
+		if slices.ContainsFunc(founders, func(name string) bool {
+			_, err := os.Stat(filepath.Join(c.Node(name).DataDir, "store"))
+			return err == nil
+		}) {
+			return errors.New("a retired node still has a store, after:\n" + said.Stdout + c.Sluice("status").Stdout)
+		}
+		return nil
+	})
+	c.RequireHolds(since, early)
 }
