@@ -47,7 +47,10 @@ type tenancy struct {
 
 // openTenancy takes the node's replica, or nil for a spare.
 func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy, error) {
-	spreader := heal.Spreader{Placers: placers, Self: n.Self, Holds: new(n.Self.Seat())}
+	spreader := heal.Spreader{Placers: placers, Self: n.Self}
+	if r != nil {
+		spreader.IsFull = r.IsFull
+	}
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}
 	if r != nil {

@@ -34,7 +34,7 @@ const (
 type Sighting struct {
 	// SilentFor is how long it has not answered, or 0 if it has answered the last call.
 	SilentFor time.Duration
-	// Holds is the seat whose data it has, if it has answered and can take part.
+	// Holds is the seat whose data it has, if it has answered and has room.
 	Holds *topology.Seat
 }
 
@@ -106,6 +106,8 @@ func (s Scene) isHeld(n *topology.Node) bool { return s.Now.UnixMilli() < s.Map.
 
 func (s Scene) mayTake(spare *topology.Node) bool { return !s.isDrained(spare) && !s.isHeld(spare) }
 
+func (s Scene) isSeen(name string) bool { _, ok := s.Seen[name]; return ok }
+
 // holding returns those of the nodes that have answered, and have a seat's data.
 func (s Scene) holding(seat topology.Seat, nodes []*topology.Node) []*topology.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Node) bool {
@@ -120,6 +122,8 @@ func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
 	learner, leaver, out := s.Topology.Node(l.Node), s.Topology.Replicas(shard)[l.Seat], s.Map.Out(shard)
 	switch {
 	case learner == nil || s.isDrained(learner) || s.Seen[l.Node].SilentFor > min(s.healAfter(), learnerPatience):
+		return false
+	case s.Seen[l.Node] == Sighting{} && s.isSeen(l.Node): // it has no room
 		return false
 	case out != raft.None && out != l.Seat:
 		return s.Seen[s.Topology.Replicas(shard)[out].Name].SilentFor < s.healAfter()

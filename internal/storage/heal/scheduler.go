@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -22,6 +23,8 @@ type Scheduler struct {
 
 	// silent holds since when each watched node has not answered. A placer that comes to lead counts anew.
 	silent map[string]time.Time
+	// full holds when nodes last lacked room. One that has emptied its disk since would only fill it again.
+	full map[string]time.Time
 	// told is the last layout that the scheduler has sent out.
 	told topology.Layout
 }
@@ -29,7 +32,7 @@ type Scheduler struct {
 // Run returns when ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
 	for s.Placer.AwaitLead(ctx) {
-		s.silent = map[string]time.Time{}
+		s.silent, s.full = map[string]time.Time{}, map[string]time.Time{}
 		for s.Placer.Leads() && ctx.Err() == nil {
 			changed := s.Placers.Topology.Changed()
 			var next <-chan time.Time
@@ -103,6 +106,11 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	seen, silent := map[string]Sighting{}, map[string]time.Time{}
 	for _, n := range watched {
 		holds, hasAnswered := answers[n.Name]
+		if hasAnswered && holds == nil {
+			s.full[n.Name] = began
+		} else if began.Sub(s.full[n.Name]) < cmp.Or(t.HealAfter, DefaultAfter) {
+			holds = nil
+		}
 		if seen[n.Name] = (Sighting{Holds: holds}); hasAnswered {
 			continue
 		}

@@ -32,7 +32,7 @@ type exchange struct {
 	Origin, Revision uint64
 	// Layout is set if the other end may lack it.
 	Layout *topology.Layout `json:",omitzero"`
-	// A reply also has the placers that the node knows, and a storage node's Holds.
+	// A reply also has the placers that the node knows, and what a storage node holds.
 	Placers []string       `json:",omitempty"`
 	Holds   *topology.Seat `json:",omitzero"`
 }
@@ -41,15 +41,23 @@ type exchange struct {
 type Spreader struct {
 	Placers *placer.Client
 	Self    *topology.Node
-	// Holds is the seat whose data a storage node has. It is nil if the node can take none.
-	Holds *topology.Seat
+	// IsFull reports whether a storage node's replica lacks room. Any other node has none.
+	IsFull func() bool
+}
+
+// holds returns the seat whose data a storage node has, or nil if the node could not fill one.
+func (s Spreader) holds() *topology.Seat {
+	if s.Self.Role != topology.Storage || s.IsFull != nil && s.IsFull() {
+		return nil
+	}
+	return new(s.Self.Seat())
 }
 
 // Register starts answering.
 func (s Spreader) Register() {
 	wire.HandleJSON(s.Placers.Network, layoutCall, func(_ *topology.Node, theirs exchange) (exchange, error) {
 		reply := s.take(theirs)
-		reply.Placers, reply.Holds = s.Placers.Placers(), s.Holds
+		reply.Placers, reply.Holds = s.Placers.Placers(), s.holds()
 		return reply, nil
 	})
 }
@@ -66,7 +74,7 @@ func (s Spreader) take(theirs exchange) exchange {
 	return exchange{Origin: own.Origin, Revision: own.Revision}
 }
 
-// Exchange leaves this node and another with the later of their layouts, and returns what that one Holds.
+// Exchange leaves this node and another with the later of their layouts, and returns what that one holds.
 func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -86,7 +94,7 @@ func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.
 	}
 }
 
-// ExchangeAll exchanges with nodes at once, and tells of each that has answered what it Holds.
+// ExchangeAll exchanges with nodes at once, and tells of each that has answered what it holds.
 func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
 	var (
 		calls   sync.WaitGroup
@@ -95,7 +103,7 @@ func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[s
 	)
 	for _, node := range nodes {
 		calls.Go(func() {
-			holds, err := s.Holds, error(nil)
+			holds, err := s.holds(), error(nil)
 			if !node.Is(s.Self) {
 				holds, err = s.Exchange(ctx, node)
 			}

@@ -264,3 +264,16 @@ func TestAReplicaThatMayLeaveTakesNoFurtherPart(t *testing.T) {
 		c.awaitHolders(A, B, C)
 	})
 }
+
+func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		copies := c.countRequests(func(r route) bool { return r.method == wire.Snapshot })
+		release := c.impose(true, func(r route) bool { return r.method == "reply to "+wire.Snapshot })
+		c.kill(C)
+		c.awaitMoves("copying", func() bool { return copies.Load() > 0 })
+		c.start(H)
+		c.machines[G].fill(true)
+		release()
+		c.awaitHolders(A, B, H)
+	})
+}

@@ -259,6 +259,9 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	emit("damaged_disks_total", "Times that corruption was found on disk.", counter, r.damages.Load())
 }
 
+// IsFull reports whether the disk lacks room for the log or the store.
+func (r *Replica) IsFull() bool { return r.session.Load().isFull() }
+
 func (s *session) isFull() bool {
 	return s.view.Load().full || errors.Is(s.applier.Failure(), store.ErrFull)
 }

@@ -35,7 +35,10 @@ type tenancy struct {
 }
 
 func (s *shard) openTenancy(m *machine, self *topology.Node, dir datadir.Dir) {
-	spreader := heal.Spreader{Placers: m.placer.Client, Self: self, Holds: new(self.Seat())}
+	spreader := heal.Spreader{Placers: m.placer.Client, Self: self}
+	if m.replica != nil {
+		spreader.IsFull = m.replica.IsFull
+	}
 	spreader.Register()
 	ctx, stop := context.WithCancel(context.Background())
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: dir}, stop: stop}
