@@ -271,6 +271,7 @@ func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
 		release := c.impose(true, func(r route) bool { return r.method == "reply to "+wire.Snapshot })
 		c.kill(C)
 		c.awaitMoves("copying", func() bool { return copies.Load() > 0 })
+		c.machines[H].isGone = false
 		c.start(H)
 		c.machines[G].fill(true)
 		release()
