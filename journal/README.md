@@ -70,6 +70,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
 - [Noticing two bad disks](noticing-two-bad-disks.md) †: roots as witnesses, and leaps of the term.
+- [Spares and learners](spares-and-learners.md): a scheduler that can only waste a copy, and a disk that is emptied only on the voters' word.
 - [A map that outlasts old disks](a-map-that-outlasts-old-disks.md): Paxos for members that may forget.
 - [Lineage in the map, with a copy on each disk](lineage-in-the-map.md): why `lineage.json` stays, and how a loss is acknowledged.
 - [Histories and reseeds](histories-and-reseeds.md): one recorded fact in place of eras, branches and adoption.
@@ -179,6 +180,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
 - [The simulation asks for progress while a fault lasts](progress-while-a-fault-lasts.md): what the replicas' simulation could not see, and what it found once it could.
+- [Walks on five nodes](walks-on-five-nodes.md): the bare state machines under rosters and reseeds, and nine faults that they found.
 - [Judging responses as they stream, through relays](outside-check.md): how `sluice-check` works.
 - [One machine, seven faults](one-machine-seven-faults.md): the longest waits of writes and reads beside each.
 - [What the benchmark trusts](what-the-benchmark-trusts.md) †: checking every answer that is timed.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 15 are open in whole or in part, and 556 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 15 are open in whole or in part, and 559 are fixed or closed.
 
 ## Open
 
@@ -330,6 +330,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
+- [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
@@ -358,6 +359,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
+- [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
@@ -448,6 +450,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
+- [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
@@ -498,8 +501,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [On a full server, a write waited for the memory of its own body](a-write-waited-for-its-own-body.md)
 - [On a full server, writers took the slots of small queries](writers-took-the-slots-of-small-queries.md)
 - [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md)
-- [On three machines, an empty disk in each of two shards stopped every shard](two-empty-disks-of-two-shards-stopped-the-map.md)
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
+- [One fault in each shard cost the map its quorum](two-empty-disks-of-two-shards-stopped-the-map.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
 - [One root's expired certificate failed commands that named a sound spare](one-expired-root-failed-its-spares.md)
