@@ -30,6 +30,8 @@ const (
 type Freeze struct {
 	Seat    topology.Seat
 	History raft.HistoryID
+	// IsNamed says that a peer's log gives the node that seat, though it takes itself for a guest.
+	IsNamed bool
 }
 
 const (
@@ -172,7 +174,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	for seat, node := range s.nodes {
 		if ids[seat] = raft.NodeID(node.ID()); s.errs[seat] == nil {
 			freezes.Go(func() (err error) {
-				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, Freeze{s.seat(seat), history.ID}); err != nil {
+				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, Freeze{s.seat(seat), history.ID, s.surveys[seat].IsGuest}); err != nil {
 					return fmt.Errorf("%s has not taken the override: %w", node.Name, err)
 				}
 				return nil

@@ -3,6 +3,7 @@ package override
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -18,6 +19,8 @@ type Survey struct {
 	Waiting  string
 	Obstacle raft.Obstacle
 	History  raft.HistoryID
+	// IsGuest says that another node has its seat, as far as it knows.
+	IsGuest bool
 	// Nodes are those that it takes to have the seats, and Last is the end of its log.
 	Nodes [raft.Size]raft.NodeID
 	Last  raft.Position
@@ -51,7 +54,8 @@ func (s *shardSurvey) seat(replica int) topology.Seat {
 // could tell the map of those, or the map may have gone back.
 func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
 	s := cfg.surveyNodes(ctx, shard, cfg.Topology.Replicas(shard))
-	best := slices.MaxFunc(s.surveys[:], func(a, b Survey) int {
+	seated := slices.DeleteFunc(slices.Clone(s.surveys[:]), func(v Survey) bool { return v.IsGuest })
+	best := slices.MaxFunc(append(seated, Survey{}), func(a, b Survey) int {
 		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
 	})
 	named := s.nodes
@@ -60,10 +64,15 @@ func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
 			named[seat] = node
 		}
 	}
-	if named == s.nodes {
-		return s
+	if named != s.nodes {
+		s = cfg.surveyNodes(ctx, shard, named)
 	}
-	return cfg.surveyNodes(ctx, shard, named)
+	for seat, node := range s.nodes { // a guest that the best log names has only missed its addition
+		if s.surveys[seat].IsGuest && best.Nodes[seat] != raft.NodeID(node.ID()) {
+			s.surveys[seat], s.errs[seat] = Survey{}, errors.New("another node has its seat")
+		}
+	}
+	return s
 }
 
 func (cfg Config) surveyNodes(ctx context.Context, shard int, nodes [raft.Size]*topology.Node) *shardSurvey {

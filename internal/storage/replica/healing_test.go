@@ -174,9 +174,9 @@ func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
 		root, ctx := c.process(c.topology.Tier(1)[0]), c.t.Context()
 		for machine, seat := range map[int]topology.Seat{C: {Shard: 0, Replica: C}, D: {Shard: 0, Replica: A}, A: {Shard: 0, Replica: B}} {
 			node := c.machines[machine].node
-			_, surveyErr := wire.CallJSON[override.Survey](ctx, root, node, override.SurveyCall, seat)
+			survey, surveyErr := wire.CallJSON[override.Survey](ctx, root, node, override.SurveyCall, seat)
 			_, freezeErr := wire.CallJSON[raft.Disk](ctx, root, node, override.FreezeCall, override.Freeze{Seat: seat, History: raft.NewHistoryID(1)})
-			if wire.IsRunning(surveyErr) || wire.IsRunning(freezeErr) {
+			if wire.IsRunning(surveyErr) && !survey.IsGuest || wire.IsRunning(freezeErr) {
 				c.t.Errorf("%s answers an override for %v: %v, %v", letter(machine), seat, surveyErr, freezeErr)
 			}
 		}

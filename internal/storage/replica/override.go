@@ -23,11 +23,11 @@ import (
 const rollCallTimeout = 1500 * time.Millisecond
 
 // checkSeat fails unless the replica is the one of a seat. To an override, any other node is as good as absent.
-func (s *session) checkSeat(seat topology.Seat) error {
+func (s *session) checkSeat(seat topology.Seat, mayBeGuest bool) error {
 	switch {
 	case seat != s.cfg.Self.Seat():
 		return fault.New(fault.Unavailable, "its disk is for another seat, in shard %d", s.cfg.Self.Shard)
-	case s.view.Load().isGuest:
+	case s.view.Load().isGuest && !mayBeGuest:
 		return fault.New(fault.Unavailable, "another node has its seat")
 	default:
 		return nil
@@ -36,7 +36,7 @@ func (s *session) checkSeat(seat topology.Seat) error {
 
 func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.Survey, error) {
 	s := r.session.Load()
-	if err := s.checkSeat(seat); err != nil {
+	if err := s.checkSeat(seat, true); err != nil {
 		return override.Survey{}, err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, rollCallTimeout)
@@ -51,7 +51,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	}
 	calls.Wait()
 	v := s.view.Load()
-	survey.Nodes, survey.Last = v.occupants, v.Last
+	survey.IsGuest, survey.Nodes, survey.Last = v.isGuest, v.occupants, v.Last
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && v.Roster.Term > 0
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
@@ -71,7 +71,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 
 func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.Disk, error) {
 	s := r.session.Load()
-	if err := s.checkSeat(req.Seat); err != nil {
+	if err := s.checkSeat(req.Seat, req.IsNamed); err != nil {
 		return raft.Disk{}, err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, freezeTimeout/2)
