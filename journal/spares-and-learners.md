@@ -26,6 +26,7 @@ A model that had not written the code then tried real processes. None of this wa
 |---|---|---|
 | **All of a shard's data was given up,** while two true voters ran. | A map that had gone back took the later layout from its node, and then undid it by its old reports. Emptied nodes got their old seats, and an override began from them. | The layout records the roster that each shard's seats are from. |
 | **The real voters emptied their disks.** | Shard 0's retired first nodes were formatted again, founded a second map, and consented as an empty shard. | A map has a random id, and a node that knows of a move refuses any other. Guards in `init` alone had failed 3 of 3 times while no root ran. |
+| A second override gave up saved writes. | The map had gone back just after the first one's record. A replica that had joined the new history, and lagged, then passed for the later. | Where such a disk has a log, the logs decide. |
 | A voter emptied its disk. | Between its release and its restart it was chosen again, caught up, and was added. | A replica stops when it is released. |
 | A root that restarted under load refused a shard's writes for good. | A stalled call kept the replicas with which it began, and lived while writes came. | A call reads the current layout at each use. Reads do too. |
 | One old disk blocked a shard for good. | A voter came back on a disk from its former seat. It could leave that only on the word of three voters, and was one of them. | A guest that is empty, or to which the map has given a next seat, need not ask. |

@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 15 are open in whole or in part, and 559 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 16 are open in whole or in part, and 559 are fixed or closed.
 
 ## Open
 
@@ -11,6 +11,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
+- [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)

@@ -118,7 +118,8 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 	return r, parent
 }
 
-// compareHistory orders disks by how late their histories are. Only one that the map does not know is later than its own.
+// compareHistory orders disks by how late their histories are. One that the map does not know is later than its own,
+// but a disk may have joined it and have nothing of it yet. So where it has a log, that decides.
 func (d Disk) compareHistory(other Disk, row Row) int {
 	rank := func(d Disk) int {
 		switch _, known := row.Continues(d.History.ID); {
@@ -128,12 +129,15 @@ func (d Disk) compareHistory(other Disk, row Row) int {
 			return 2
 		case known:
 			return 1
+		case d.Store <= d.Last.Index:
+			return 2
 		default:
 			return 3
 		}
 	}
 	return cmp.Or(cmp.Compare(rank(d), rank(other)),
-		cmp.Compare(max(d.Last.Term, d.History.ID.firstTerm()), max(other.Last.Term, other.History.ID.firstTerm())))
+		cmp.Compare(max(d.Last.Term, d.History.ID.firstTerm()), max(other.Last.Term, other.History.ID.firstTerm())),
+		cmp.Compare(d.Last.Index, other.Last.Index))
 }
 
 // bestLog returns the best of the logs that hold the last entry which any disk knows to be committed, and that entry's index.
