@@ -127,27 +127,27 @@ func (m *Map) Apply(req Request) {
 }
 
 func (r *Row) record(rec Record) {
-	current, through := r.Reseed.History.ID, rec.Reseed.Through
+	current, through, lossless := r.Reseed.History.ID, rec.Reseed.Through, rec.Reseed.Lossless
 	// What an earlier history shares with the current one, it shares with the next only if that continues the current.
 	if !r.IsCurrent(rec.Parent) {
-		through = 0
+		through, lossless = 0, false
 	}
-	ancestors := []raft.Ancestor{{ID: rec.Parent, Through: rec.Reseed.Through}}
+	ancestors := []raft.Ancestor{{ID: rec.Parent, Through: rec.Reseed.Through, Lossless: rec.Reseed.Lossless}}
 	for _, a := range r.Ancestors {
-		ancestors = addAncestor(ancestors, a.ID, min(a.Through, through))
+		ancestors = addAncestor(ancestors, raft.Ancestor{ID: a.ID, Through: min(a.Through, through), Lossless: a.Lossless && lossless})
 	}
 	for _, id := range append(rec.Abandons, current) {
-		ancestors = addAncestor(ancestors, id, 0)
+		ancestors = addAncestor(ancestors, raft.Ancestor{ID: id})
 	}
 	r.Row = raft.Row{Reseed: rec.Reseed, Ancestors: ancestors, Mark: rec.Reseed.Roster}
 	r.Revision++
 }
 
-func addAncestor(ancestors []raft.Ancestor, id raft.HistoryID, through uint64) []raft.Ancestor {
-	if slices.ContainsFunc(ancestors, func(a raft.Ancestor) bool { return a.ID == id }) {
+func addAncestor(ancestors []raft.Ancestor, added raft.Ancestor) []raft.Ancestor {
+	if slices.ContainsFunc(ancestors, func(a raft.Ancestor) bool { return a.ID == added.ID }) {
 		return ancestors
 	}
-	return append(ancestors, raft.Ancestor{ID: id, Through: through})
+	return append(ancestors, added)
 }
 
 // report raises the mark. A shard that runs in a history of which the map knows nothing shows that the map was

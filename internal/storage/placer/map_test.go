@@ -15,6 +15,11 @@ func reseed(revision uint64, id, parent raft.HistoryID, through uint64, abandons
 	return Request{Record: &Record{Revision: revision, Reseed: r, Parent: parent, Abandons: abandons}}
 }
 
+func lossless(req Request) Request {
+	req.Record.Reseed.Lossless = true
+	return req
+}
+
 func report(id raft.HistoryID, term, index uint64) Request {
 	return Request{Report: &Report{History: raft.History{ID: id}, Roster: raft.Roster{Term: term, Index: index}}}
 }
@@ -49,6 +54,15 @@ func TestTheRulesOfARow(t *testing.T) {
 		"a seed of an earlier history gives up the later ones": {
 			[]Request{reseed(0, first, 0, 7), reseed(1, second, 0, 9, third)},
 			second, 10, ancestors{{ID: 0, Through: 9}, {ID: third}, {ID: first}}},
+		"a history has all of a grandparent if neither reseed has lost anything": {
+			[]Request{lossless(reseed(0, first, 0, 7)), lossless(reseed(1, second, first, 30))},
+			second, 31, ancestors{{ID: first, Through: 30, Lossless: true}, {ID: 0, Through: 7, Lossless: true}}},
+		"not if the first has": {
+			[]Request{reseed(0, first, 0, 7), lossless(reseed(1, second, first, 30))},
+			second, 31, ancestors{{ID: first, Through: 30, Lossless: true}, {ID: 0, Through: 7}}},
+		"nor if the second has": {
+			[]Request{lossless(reseed(0, first, 0, 7)), reseed(1, second, first, 30)},
+			second, 31, ancestors{{ID: first, Through: 30}, {ID: 0, Through: 7}}},
 		"a report shows that the map has forgotten a reseed": {
 			[]Request{reseed(0, first, 0, 7), report(second, 500, 40)}, second, 40, ancestors{{ID: first}, {ID: 0}}},
 	} {

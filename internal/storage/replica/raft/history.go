@@ -1,6 +1,9 @@
 package raft
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A history is one line of a shard's committed entries. A reseed ends it, and begins the next from one replica.
 // Every message, log and store names its history. Replicas of different ones do not hear each other, and only the
@@ -40,6 +43,8 @@ func (h *History) learn(same History) {
 type Ancestor struct {
 	ID      HistoryID
 	Through uint64
+	// Lossless says that every reseed since has been.
+	Lossless bool `json:",omitzero"`
 }
 
 // Everything is the Through of a history that is continued whole.
@@ -69,6 +74,11 @@ func (r Row) Continues(id HistoryID) (through uint64, known bool) {
 		}
 	}
 	return 0, id.IsFounding()
+}
+
+// hasAllOf reports whether the current history has all that an earlier one had committed.
+func (r Row) hasAllOf(id HistoryID) bool {
+	return slices.ContainsFunc(r.Ancestors, func(a Ancestor) bool { return a.ID == id && a.Lossless })
 }
 
 // A Question is what a replica asks the map. The answer is the shard's Row.
@@ -124,7 +134,7 @@ func (n *Node) Placed(q Question, row Row) {
 		n.outcome = LogGivenUp
 	case n.reach() <= through || n.isSeedOf(row.Reseed):
 		n.join(row.Reseed)
-	case row.Reseed.Lossless && row.Ancestors[0].ID == n.state.History.ID: // the seed should have had all that it has
+	case row.hasAllOf(n.state.History.ID): // the seed should have had all that it has
 		n.outcome = Contradicted
 	default:
 		n.outcome = GivenUp
@@ -149,7 +159,7 @@ func (n *Node) isBlank() bool {
 
 // enter makes the disk one of another history. The caller then gives the store its name, and calls Stamped.
 func (n *Node) enter(h History) {
-	n.state.Former, n.state.History = &Ancestor{n.state.History.ID, n.reach()}, h
+	n.state.Former, n.state.History = &Ancestor{ID: n.state.History.ID, Through: n.reach()}, h
 	if !h.ID.IsFounding() {
 		n.state.Joined = [Size]uint64{} // nobody has recovered in it yet
 	}
