@@ -195,3 +195,22 @@ func TestAStoreThatMissedALossOfVersion4IsRefilled(t *testing.T) {
 		}
 	})
 }
+
+// Version 5 has a larger state file.
+func TestALogTakesVersion5OnAFullDisk(t *testing.T) {
+	fs, state := newSizedDisk(vfs.NewMem(), 0, nil), raft.NewState(false)
+	opts := wal.Options{FS: fs, Dir: "/log"}
+	state.Version = version4
+	if err := wal.Create(opts, state); err != nil {
+		t.Fatal(err)
+	}
+	log, _, err := wal.Open(opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fs.resize(fs.used)
+	state.Version = raft.NamesNodes
+	if err := errors.Join(log.Save(raft.Update{State: state}), log.Close()); err != nil {
+		t.Error(err)
+	}
+}

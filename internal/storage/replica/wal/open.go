@@ -67,6 +67,7 @@ func Open(opts Options) (*Log, Contents, error) {
 	if err := l.readState(path); err != nil {
 		return nil, Contents{}, errors.Join(err, l.Close())
 	}
+	_ = l.stateFile.Preallocate(0, maxStateBytes) // version 4's grows, perhaps on a full disk; one that is full now must open too
 	contents, err := l.load()
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, l.Close())

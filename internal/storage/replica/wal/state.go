@@ -23,6 +23,7 @@ const (
 	// Version 4 has small slots. It finds a later version in a small one that comes first, and holds nothing else.
 	smallSlotBytes, slotBytes = 1024, 1536
 	slotHeaderBytes           = 4 + 8 + 8 + 4
+	maxStateBytes             = smallSlotBytes + 2*slotBytes
 )
 
 // The reasons why a log cannot be opened. Damage to the state file is a disk.ErrCorrupt.
@@ -99,7 +100,7 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 // writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
 func (l *Log) writeState() error {
 	version := max(oldestVersion, l.state.Raft.Version)
-	file, size := make([]byte, 0, smallSlotBytes+2*slotBytes), smallSlotBytes
+	file, size := make([]byte, 0, maxStateBytes), smallSlotBytes
 	if version >= raft.NamesNodes || len(l.encoded) > size-slotHeaderBytes-disk.ChecksumBytes {
 		file, size = appendSlot(file, size, NewestVersion, raft.Position{}, nil), slotBytes
 	}
@@ -119,7 +120,7 @@ func appendSlot(dst []byte, size int, version uint64, commit raft.Position, enco
 }
 
 func (l *Log) readState(path string) error {
-	file := make([]byte, smallSlotBytes+2*slotBytes)
+	file := make([]byte, maxStateBytes)
 	n, err := l.stateFile.ReadAt(file, 0)
 	if n < smallSlotBytes {
 		return disk.ReadError(path, err)
