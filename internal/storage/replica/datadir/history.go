@@ -43,9 +43,6 @@ func NameHistory(fs vfs.FS, dir string, id raft.HistoryID) error {
 	}
 	wanted := fmt.Sprintf("%s%016x", historyPrefix, uint64(id))
 	names = slices.DeleteFunc(names, func(name string) bool { _, ok := numberAfter(historyPrefix, name, 16); return !ok })
-	if slices.Equal(names, []string{wanted}) {
-		return nil
-	}
 	for _, name := range names { // a crash may have left two
 		if name == wanted {
 			continue
@@ -54,7 +51,7 @@ func NameHistory(fs vfs.FS, dir string, id raft.HistoryID) error {
 			return disk.WriteError(err)
 		}
 	}
-	if len(names) > 0 {
+	if len(names) > 0 { // even the right name may not be synced yet
 		return disk.SyncDir(fs, dir)
 	}
 	return disk.Replace(fs, dir, wanted, nil)

@@ -1,6 +1,7 @@
 package datadir_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,5 +26,18 @@ func TestAStoreWithTwoNamesKeepsOnlyTheNewOne(t *testing.T) {
 		if got, _, err := datadir.ReadHistory(fs, "/"); got != id || err != nil || len(names) != 1 {
 			t.Errorf("named %d, it reads as %d, %v, and has %q", id, got, err, names)
 		}
+	}
+}
+
+// A process that is killed may have renamed the file, and not synced that.
+func TestANameThatIsAlreadyRightOutlastsAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	err := errors.Join(datadir.NameHistory(fs, "/", 1),
+		fs.Rename("/HISTORY-0000000000000001", "/HISTORY-0000000000000002"), datadir.NameHistory(fs, "/", 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, _, err := datadir.ReadHistory(fs.CrashClone(vfs.CrashCloneCfg{}), "/"); got != 2 || err != nil {
+		t.Errorf("it reads as %d, %v", got, err)
 	}
 }
