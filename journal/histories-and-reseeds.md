@@ -55,6 +55,11 @@ The simulation of real replicas found these. None was released.
 | A store from before a reseed without loss was set aside, and refilled. | Its id differed from its log's. | A history that has never lost anything continues the founding one. |
 | A disk that was further than a reseed without loss was set aside silently. | That can only follow two bad disks. | It halts the shard, as any fork does. |
 | The map was never born in a cluster whose disks had been replaced during the upgrade. | Two placers counted as lost, though no map had ever existed. | A disk that was refilled before its shard had a map has lost none. |
+| The same disk was set aside if two such reseeds had passed. | The map knew only of the last reseed that it had lost nothing. | Each ancestor records whether all reseeds since were without loss. |
+| Four placers became a pair. That stopped with one failing disk, and with two old ones hid a loss. | A placer that had been cut off took the others for silent, and dropped those whose first answers were late. | Silence counts only while a quorum answers. |
+| The map lost its quorum to two empty disks, though the first node had been ready. | A replica recovers beside two sound peers without the map, and readiness waited only 300 ms for that. | A placer on an empty disk is not ready until it has the map. |
+| A sound log was set aside after a plain crash, and so two disks were lost. | An earlier crash had left the store the names of two histories, and the greater was read. | Naming a store leaves one name, and always syncs it. |
+| Replicas on full disks restarted for ever as they took version 5. | The log's state file grows from 2,048 to 4,096 bytes. | A log allocates that room when it opens. |
 
 ## Cost
 

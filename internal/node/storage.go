@@ -100,6 +100,8 @@ func (s *storageNode) health() (status.State, string) {
 		return status.CatchingUp, replica.Waiting
 	case replica.Blocked:
 		return status.Blocked, replica.Waiting
+	case s.placer.IsEmpty():
+		return status.CatchingUp, "waits for its copy of the map, which needs a quorum of the placers"
 	default:
 		return status.Ready, replica.Waiting
 	}

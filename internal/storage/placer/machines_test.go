@@ -106,6 +106,26 @@ func TestARebuildWaitsForNoNodeAfterAnother(t *testing.T) {
 	})
 }
 
+// A pair would stop with either's disk, and could lose the map with both.
+func TestAPlacerThatWasCutOffDropsNobodyWhoAnswersLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(1)
+		cluster.Node("root-0").Address = "db3:9400"
+		site, placers := startPlacers(t, cluster)
+		time.Sleep(moveAfter)
+		site.dead.Store("db0", true)
+		time.Sleep(2 * moveAfter)
+		for _, name := range []string{"storage-0-c", "root-0"} {
+			site.onCall.Store(name, func(ctx context.Context) { timing.Sleep(ctx, callTimeout*11/10) })
+		}
+		site.dead.Delete("db0")
+		time.Sleep(moveAfter - callTimeout)
+		if v, _ := placers["storage-0-a"].member.Accepted(); len(v.Members) != 4 {
+			t.Errorf("the placers are %v", v.Members)
+		}
+	})
+}
+
 // dialTimeout ends a call to a dead machine.
 const dialTimeout = 5 * time.Second
 

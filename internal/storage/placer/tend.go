@@ -86,6 +86,11 @@ func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.keepsMap, t.hasQuorum = keepsMap, hasQuorum
+	if !hasQuorum { // it may be this node that is cut off, so the others' time begins anew
+		for name, s := range t.silent {
+			t.silent[name] = silence{time.Now(), s.called}
+		}
+	}
 }
 
 func (t *tender) run() {
@@ -117,6 +122,12 @@ func (p *Placer) IsSettled() bool {
 	p.tender.mu.Lock()
 	defer p.tender.mu.Unlock()
 	return p.tender.isSettled
+}
+
+// IsEmpty reports whether the node may be a placer, and has not got back the copy of the map that it has lost.
+func (p *Placer) IsEmpty() bool {
+	promise, err := members{p}.prepareHere(register.Ballot{}, noValue)
+	return err == nil && promise.Memory == register.Lost && !p.IsSettled()
 }
 
 // Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.

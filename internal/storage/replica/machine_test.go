@@ -172,6 +172,9 @@ func (m *machine) folder(log *slog.Logger) datadir.Dir {
 // hasBooted reports whether the machine has a process, though that may have lost its power at a sync.
 func (m *machine) hasBooted() bool { return m.replica != nil || m.tenancy != nil }
 
+// lacksMap reports whether the machine's node is not ready, whatever its replica says.
+func (m *machine) lacksMap() bool { return m.placer != nil && m.placer.IsEmpty() }
+
 // seeded returns a source of random numbers that any goroutine may use.
 func seeded(seed uint64) func() uint64 {
 	var draws atomic.Uint64

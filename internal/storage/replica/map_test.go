@@ -44,6 +44,24 @@ func TestAColdStartWaitsForTheMap(t *testing.T) {
 	})
 }
 
+// Its replica recovers without the map, and the next empty disk would leave that no quorum.
+func TestAPlacerIsEmptyUntilItHasTheMapAgain(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.awaitPlacers(4)
+		heal := s.cutMap()
+		s.wipe(A)
+		s.start(A)
+		s.awaitReady(A)
+		s.crash(B)
+		s.start(B)
+		if time.Sleep(time.Minute); !s.machines[A].lacksMap() || s.machines[B].lacksMap() {
+			s.t.Error("A should lack the map, and B should not")
+		}
+		heal()
+		s.await("given the map", func() bool { return !s.machines[A].lacksMap() })
+	})
+}
+
 // replaceMaps cuts the power, and gives every copy of the map the place of that on another disk, or of none.
 func (s *story) replaceMaps(disks [raft.Size]*vfs.MemFS) {
 	s.crash(A, B, C)

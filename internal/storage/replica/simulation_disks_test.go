@@ -47,7 +47,7 @@ func (s *schedule) isGoodAgain(bad *badDisk) bool {
 		}
 	}
 	isRead := bad.passes <= 0 && s.machines[bad.replica].starts >= bad.unreadUntil
-	return isRead && status.Ready && status.Voting && status.DamagedFiles == 0
+	return isRead && status.Ready && status.Voting && status.DamagedFiles == 0 && !s.machines[bad.replica].lacksMap()
 }
 
 func (s *schedule) backUp() {
@@ -172,7 +172,7 @@ func (s *schedule) replaceDisksInTurn() {
 	s.await("ready on a new disk", func() bool {
 		status := s.status(first)
 		hasCopiedDamage = hasCopiedDamage || status.DamagedFiles > 0
-		return status.Ready
+		return status.Ready && !s.machines[first].lacksMap()
 	})
 	if hasCopiedDamage {
 		s.tally("refill has copied damage")
