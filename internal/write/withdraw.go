@@ -13,8 +13,9 @@ import (
 // withdrawalBytes is what a withdrawal holds for each shard: a span in a queue, and then in a call.
 const withdrawalBytes = 64
 
-// ErrWithdrawn ends a request whose client has withdrawn it.
-var ErrWithdrawn = fault.New(fault.Cancelled, "the client has withdrawn this request")
+// ErrWithdrawn ends a request whose client has withdrawn it, or may have: an override can lose a withdrawal.
+var ErrWithdrawn = fault.New(fault.Cancelled,
+	"the client has withdrawn this request, or has named it without an epoch to a shard that has had an override")
 
 type attemptKey struct{}
 
