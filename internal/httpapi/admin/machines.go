@@ -98,10 +98,9 @@ func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 		_, err := cfg.give(ctx, heal.Undrain(req.Names))
 		return Awaited{}, err
 	}
-	silent := cfg.silent(ctx, cfg.Topology.Snapshot().Spares())
-	t, err := cfg.give(ctx, heal.DrainDespite(silent, req.Names))
-	if fault.Is(err, fault.BadRequest) && len(silent) > 0 && timing.Sleep(ctx, reopenTime) {
-		t, err = cfg.give(ctx, heal.DrainDespite(cfg.silent(ctx, silent), req.Names))
+	t, err := cfg.give(ctx, heal.DrainDespite(cfg.unusable(ctx), req.Names))
+	if fault.Is(err, fault.BadRequest) && timing.Sleep(ctx, reopenTime) {
+		t, err = cfg.give(ctx, heal.DrainDespite(cfg.unusable(ctx), req.Names))
 	}
 	if err != nil {
 		return Awaited{}, err
@@ -110,10 +109,11 @@ func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 	return cfg.awaited(ctx, nodes), err
 }
 
-// silent returns those of the nodes that do not answer.
-func (cfg Config) silent(ctx context.Context, nodes []*topology.Node) []*topology.Node {
-	holds := cfg.Spreader.ExchangeAll(ctx, nodes)
-	return slices.DeleteFunc(nodes, func(n *topology.Node) bool { return holds[n.Name] != nil })
+// unusable returns all nodes but the spares that answer. The map may know of a spare that this server does not.
+func (cfg Config) unusable(ctx context.Context) []*topology.Node {
+	t := cfg.Topology.Snapshot()
+	holds := cfg.Spreader.ExchangeAll(ctx, t.Spares())
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return holds[n.Name] != nil })
 }
 
 // awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk, unless it is silent.
