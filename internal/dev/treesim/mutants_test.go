@@ -93,7 +93,7 @@ var mutations = map[string]mutation{
 		here, "TestScatteredOddSamplesAreLeftOutOverALongLink", "the listing took"},
 	"short waits for a third have no limit": {"query/refill.go", "if in.isOverdue() { //", "if false { //",
 		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},
-	"an override is named from its own time on": {"storage/scan.go", "last > max(0, s.req.Start)", "last > max(0, s.req.Start-1)",
+	"an override is named from its own time on": {"storage/scan.go", "last > max(0, start)", "last > max(0, start-1)",
 		here, "TestAnOverrideIsNamedOnlyByQueriesThatReadItsPast", "from its time on"},
 	"the end of a stream has no notes": {"link/transport/outbound.go", "if err == nil {\n\t\tout.sendNotes()", "if false {\n\t\tout.sendNotes()",
 		here, "TestSchedules", "names overrides"},

@@ -162,8 +162,8 @@ func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
 		for i := range s.machines {
 			s.stop(i)
 			s.must(initialise(i))
-			s.start(i)
 		}
+		s.start(A, B, C)
 		s.awaitReady(A, B, C)
 		s.save(x.with(1))
 		s.crash(A)
