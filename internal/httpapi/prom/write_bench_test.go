@@ -32,11 +32,7 @@ type idleLeaders struct{ delay time.Duration }
 func (idleLeaders) Handle(string, transport.CallHandler) {}
 
 func (l idleLeaders) Call(_ context.Context, _ *topology.Node, _ string, request []byte) ([]byte, error) {
-	req, err := wire.ParseWriteRequest(request)
-	if err != nil {
-		return nil, err
-	}
-	if req.Kind == wire.Locate {
+	if wire.KindOf(request) == wire.Locate {
 		return wire.WriteReply{Outcome: wire.Leading, Term: 1}.Append(nil), nil
 	}
 	time.Sleep(l.delay)
