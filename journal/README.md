@@ -174,6 +174,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The night, written to a bucket by 37 machines](the-night-in-a-bucket.md) †: `--in-cluster` at full size.
 - [The roofline of the night](the-roofline-of-the-night.md): each stage beside its floor, and where the rest goes.
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
+- [What version 5 costs](what-version-5-costs.md): exports, writes and queries against fd531f7c, and the map under 2,841 processes.
 - [What the fixes cost](what-the-fixes-cost.md): exports, small queries and writes, beside commit 3d8839f.
 
 ## Checking
