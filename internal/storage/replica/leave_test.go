@@ -59,6 +59,7 @@ func TestAStopWaitsForTheLiftOfAFence(t *testing.T) {
 			heal()
 			s.stop(stopped)
 			s.save(y.with(2))
+			s.requireNoReseed(leader)
 		})
 	}
 }

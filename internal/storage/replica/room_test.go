@@ -47,6 +47,7 @@ func TestAFullDiskKeepsNoFenceUp(t *testing.T) {
 				s.start(away)
 				s.awaitReady(away)
 				s.save(y.with(2))
+				s.requireNoReseed(away)
 			})
 		})
 	}
@@ -347,5 +348,13 @@ func TestAStuckStoreKeepsItsLogWithinItsMemory(t *testing.T) {
 			s.awaitReady(stuck)
 			s.expect(written, leader, stuck)
 		})
+	}
+}
+
+// requireNoReseed is for rules that keep a shard going while the map is down, and whose lack a reseed would hide.
+func (s *shard) requireNoReseed(replica int) {
+	s.t.Helper()
+	if s.live(replica).session.Load().view.Load().History.ID != 0 {
+		s.t.Error("the shard has needed a reseed")
 	}
 }
