@@ -31,7 +31,7 @@ func mergeByLength(t *testing.T, s *Store, manyDays bool) {
 	v := must(s.acquire())
 	defer v.release()
 	inputs := where(v.Segments, func(f *segmentFile) bool { return periodOf(f.Times).level > 0 == manyDays })
-	l := newLayout(&v.contents, conditions{removals: v.removals(false), colocation: v.colocation})
+	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
 	check(t, s.run(l, job{kind: merge, segments: inputs}))
 }
 

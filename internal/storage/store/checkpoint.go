@@ -85,7 +85,6 @@ type segmentFile struct {
 	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
 	Provisional uint64 `json:",omitzero"`
 	overrides
-	Half half `json:",omitzero"`
 }
 
 func (f *segmentFile) open() *segment.File {

@@ -23,15 +23,13 @@ const (
 	lastMerge   jobKind = "last merge"   // of a finished day
 	split       jobKind = "split"        // of a period into shorter ones
 	pack        jobKind = "pack"         // of small days into one segment
-	colocate    jobKind = "colocate"     // divides a day into its halves
-	excerpt     jobKind = "excerpt"      // rewrites a table, with an excerpt of the colocated series
 	mergeTables jobKind = "merge tables" // also without the series that were dropped
 	repair      jobKind = "mend"         // of a damaged file; Mend runs it, and not the scheduler
 )
 
 // yields reports whether nothing waits for such a job, so that it takes only what writes and scans leave.
 func (k jobKind) yields() bool {
-	return k == lastMerge || k == split || k == pack || k == colocate || k == excerpt
+	return k == lastMerge || k == split || k == pack
 }
 
 func (j job) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
@@ -54,8 +52,8 @@ func (s *Store) run(l *layout, j job) error {
 		return nil
 	case inspect:
 		return s.inspectSegments(l.contents, l.removals, j.segments)
-	case mergeTables, excerpt:
-		return s.mergeTables(l.contents, j.tables, j.kind)
+	case mergeTables:
+		return s.mergeTables(l.contents, j.tables)
 	default:
 		return s.mergeSegments(l, j)
 	}

@@ -24,9 +24,8 @@ type layout struct {
 
 // conditions are what a layout depends on beside the files.
 type conditions struct {
-	removals   removals
-	colocation *colocation
-	room       int64 // what a job may write
+	removals removals
+	room     int64 // what a job may write
 	// finished are the days that are due for their last merge, by their starts.
 	finished map[int64]bool
 	// scattered says that the writes are spread over many days, as in a restore.
@@ -37,7 +36,7 @@ type conditions struct {
 
 // A group is the segments that are merged with one another. Those of provisional mends are left out.
 type group struct {
-	place
+	period
 	segments []*segmentFile // those that no job has, the smallest first
 	byAge    []*segmentFile // all, the oldest first
 	// below counts the samples in the shorter periods within this one.
@@ -49,11 +48,6 @@ func (g *group) add(f *segmentFile) {
 	if f.available() {
 		g.segments = append(g.segments, f)
 	}
-}
-
-type place struct {
-	period
-	half half
 }
 
 const (
@@ -72,11 +66,11 @@ const (
 
 func newLayout(c *contents, now conditions) *layout {
 	l := &layout{contents: c, conditions: now}
-	groups := make(map[place]*group)
+	groups := make(map[period]*group)
 	for _, f := range c.Segments {
-		at := l.placeOf(f)
+		at := periodOf(f.Times)
 		if groups[at] == nil {
-			groups[at] = &group{place: at}
+			groups[at] = &group{period: at}
 		}
 		if f.Provisional <= c.State.Index {
 			groups[at].add(f)
@@ -86,32 +80,20 @@ func newLayout(c *contents, now conditions) *layout {
 			l.dayBytes = max(l.dayBytes, f.Size)
 		}
 	}
-	l.groups = slices.SortedFunc(maps.Values(groups), comparePlaces)
+	l.groups = slices.SortedFunc(maps.Values(groups), comparePeriods)
 	for _, g := range l.groups {
 		slices.SortStableFunc(g.segments, bySamples)
 		for level := g.level + 1; level <= topLevel; level++ {
-			for _, h := range slices.Compact([]half{{}, g.half}) {
-				if above := groups[place{g.within(level), h}]; above != nil {
-					above.below += samplesOf(g.segments)
-				}
+			if above := groups[g.within(level)]; above != nil {
+				above.below += samplesOf(g.segments)
 			}
 		}
 	}
 	return l
 }
 
-func (l *layout) placeOf(f *segmentFile) place {
-	return place{periodOf(f.Times), l.colocation.halfOfSegment(f)}
-}
-
-func comparePlaces(a, b *group) int {
-	rank := func(h half) int {
-		if h.Matching {
-			return -1
-		}
-		return len(h.Colocation)
-	}
-	return cmp.Or(cmp.Compare(a.start(), b.start()), b.level-a.level, rank(a.half)-rank(b.half))
+func comparePeriods(a, b *group) int {
+	return cmp.Or(cmp.Compare(a.start(), b.start()), b.level-a.level)
 }
 
 func (l *layout) longBytes() int64 { return max(l.total/longShare, smallBytes) }
@@ -176,7 +158,7 @@ func (l *layout) rewrites(q queue) iter.Seq[job] {
 		case tablePurges:
 			l.tablePurges(yield)
 		case rearrangements:
-			_ = l.splits(yield) && l.lastMerges(yield) && l.packs(yield) && l.colocations(yield)
+			_ = l.splits(yield) && l.lastMerges(yield) && l.packs(yield)
 		}
 	}
 }
@@ -315,7 +297,7 @@ func (l *layout) isMuchOfItsDays(segments []*segmentFile) bool {
 	return inDays > 0 && inDays <= lateShare*samplesOf(segments)
 }
 
-// lastMerges makes each finished day one segment, or one for each half.
+// lastMerges makes each finished day one segment.
 func (l *layout) lastMerges(yield func(job) bool) bool {
 	for _, g := range slices.Backward(l.groups) {
 		if g.level == 0 && l.finished[g.start()] && !l.offer(yield, lastMerge, allButAFewSamples(g.segments)) {
@@ -346,43 +328,18 @@ func (l *layout) packs(yield func(job) bool) bool {
 
 // groupsAt returns the groups that there would be if those of the lower levels were joined at this one.
 func (l *layout) groupsAt(level int) []*group {
-	joined := make(map[place]*group)
+	joined := make(map[period]*group)
 	for _, g := range l.groups {
 		if g.level > level {
 			continue
 		}
-		at := place{g.within(level), g.half}
+		at := g.within(level)
 		if joined[at] == nil {
-			joined[at] = &group{place: at}
+			joined[at] = &group{period: at}
 		}
 		joined[at].segments = append(joined[at].segments, g.segments...)
 	}
-	for _, g := range joined {
-		if undivided := joined[place{g.period, half{}}]; undivided != nil && undivided != g {
-			undivided.below += samplesOf(g.segments)
-		}
-	}
-	return slices.SortedFunc(maps.Values(joined), comparePlaces)
-}
-
-// colocations rewrites the tables and divides the days that were written under another Options.Colocate, or none.
-func (l *layout) colocations(yield func(job) bool) bool {
-	if l.colocation.name == "" || !l.mayDivide {
-		return true
-	}
-	for i, f := range l.Tables {
-		tables := l.Tables[i : i+1]
-		if f.Excerpt.Name != l.colocation.name && f.available() && l.fits(filesOf(tables)) &&
-			!yield(job{kind: excerpt, tables: tables}) {
-			return false
-		}
-	}
-	for _, g := range slices.Backward(l.groups) {
-		if g.level == 0 && g.half == (half{}) && !l.offer(yield, colocate, g.segments) {
-			return false
-		}
-	}
-	return true
+	return slices.SortedFunc(maps.Values(joined), comparePeriods)
 }
 
 func (h *handle) available() bool { return !h.busy && !h.damaged.Load() }

@@ -2,11 +2,8 @@ package store
 
 import (
 	"flag"
-	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -294,58 +291,12 @@ func TestASeriesWithLongLabelsLeavesTheDaysApart(t *testing.T) {
 	holds(t, s, m)
 }
 
-func TestColocatedSeriesAreReadAlone(t *testing.T) {
-	large(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const count, parts, minutes = 3000, 3, 20
-		m := newMeters(t, count, chunk.WindowStart(time.Now().UnixMilli()), Options{Colocate: filterFor(`{plan="p07"}`)})
-		for part := range parts {
-			for i := range count {
-				m.save(m.run(i, part*minutes, minutes))
-			}
-			flush(t, m.store)
-		}
-		// share returns the part of the segments that a scan of a plan's series reads.
-		share := func(store *Store, plan string) float64 {
-			match, want := fmt.Sprintf(`{plan=%q}`, plan), 0
-			for i := range count {
-				if filterFor(match).Matches(fleetKey(i)) {
-					want += parts * minutes
-				}
-			}
-			m.store = store
-			return float64(m.readDay(0, match, want)) / float64(m.disk.tally().samples)
-		}
-		requireColocated := func(plan, other string) {
-			t.Helper()
-			if alone, scattered := share(m.store, plan), share(m.store, other); alone > 0.04 || scattered < 0.1 {
-				t.Errorf("%s reads %.2f of the day, and %s %.2f", plan, alone, other, scattered)
-			}
-			m.readDay(0, "*", m.samples[0])
-		}
-		requireColocated("p07", "p08")
-
-		m.reopen(Options{Colocate: filterFor(`{plan="p08"}`)})
-		share(m.store, "p08") // while the day is being divided anew
-		leaveAlone()
-		requireColocated("p08", "p07")
-
-		// A peer with other selectors takes the files as they are.
-		snapshot := must(m.store.Snapshot())
-		defer snapshot.Close()
-		copied := vfs.NewMem()
-		check(t, Restore(copied, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
-		share(openStore(t, Options{FS: copied, Colocate: filterFor(`{plan="p09"}`), Version3: never}), "p08")
-	})
-}
-
 func TestAStoreKeepsTheLastReleasesFormatUntilItsPeersKnowTheNew(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		m := oneGiant(t, 20, 10)
 		agreed := time.Now().Add(time.Hour)
-		m.reopen(Options{Colocate: filterFor(`{phase="1"}`), Version3: func() bool { return time.Now().After(agreed) }})
+		m.reopen(Options{Version3: func() bool { return time.Now().After(agreed) }})
 		leaveAlone()
 		if data := must(m.store.readManifest()); !strings.HasPrefix(string(data), manifestMagic+"\x02\x00\x00\x00{") {
 			t.Fatalf("the manifest begins with %.20q", data)
@@ -354,7 +305,7 @@ func TestAStoreKeepsTheLastReleasesFormatUntilItsPeersKnowTheNew(t *testing.T) {
 		// A replica that starts does not know at once what was agreed.
 		m.reopen(Options{Version3: never})
 		v := m.store.view.Load()
-		if v.Version != 3 || len(v.Segments) != 20 || !slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.Half.Matching }) {
+		if v.Version != 3 || len(v.Segments) != 10 {
 			t.Errorf("there are %d segments, of version %d", len(v.Segments), v.Version)
 		}
 	})

@@ -29,7 +29,7 @@ func (c *contents) noteMendAhead(damaged *segmentFile, outputs []*segmentFile, r
 	for _, out := range outputs {
 		out.Provisional = max(out.Provisional, reach)
 	}
-	kept := segmentFile{Info: damaged.Info, Provisional: damaged.Provisional, Half: damaged.Half}
+	kept := segmentFile{Info: damaged.Info, Provisional: damaged.Provisional}
 	kept.Sum, kept.Moved = 0, segment.Front{} // later edits may have made an exact copy wrong
 	if len(c.overriddenBy(damaged)) > 0 {
 		kept.overrides = damaged.overrides

@@ -161,7 +161,7 @@ func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
 	v := must(s.acquire())
 	defer v.release()
 	oneDay := where(v.Segments, func(f *segmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
-	l := newLayout(&v.contents, conditions{removals: v.removals(false), colocation: v.colocation})
+	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
 	check(t, s.run(l, job{kind: merge, segments: oneDay}))
 	holds(t, s, m)
 }
@@ -236,7 +236,7 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 			t.Fatal("the mend has not waited for the purge")
 		}
 		flip()
-		began := newLayout(&before.contents, conditions{removals: before.removals(false), colocation: before.colocation})
+		began := newLayout(&before.contents, conditions{removals: before.removals(false)})
 		check(t, s.run(began, job{kind: purge, segments: []*segmentFile{old}}))
 		flip()
 		release()

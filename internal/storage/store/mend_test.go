@@ -282,7 +282,7 @@ func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
 	cmd := deletion(s, "*", epoch+minute, epoch+minute)
 	must(apply(s, cmd))
 	flush(t, s)
-	began := newLayout(&before.contents, conditions{removals: before.removals(false), colocation: before.colocation})
+	began := newLayout(&before.contents, conditions{removals: before.removals(false)})
 	check(t, s.run(began, job{kind: merge, segments: before.Segments}))
 	if v := s.view.Load(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
 		t.Fatalf("%d segments have become %+v", len(before.Segments), v.contents)

@@ -37,10 +37,6 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 	}
 	outputs, err := s.writeSegments(j.cuts, func(w *segmentWriter) error {
 		w.pause = pause
-		// A layout merges only segments of one half.
-		if w.half = l.colocation.halfOfSegment(inputs[0]); w.half == (half{}) {
-			w.divideDays(timesOf(inputs))
-		}
 		if rest != nil {
 			w.from, w.through = inputs[0].Moved.End().Key, rest[0].Moved.End()
 		}
@@ -89,9 +85,9 @@ func replaceFiles[F comparable](all, inputs, outputs []F) []F {
 }
 
 // mergeTables writes one table in the place of some neighbours, without the dropped series.
-func (s *Store) mergeTables(c *contents, inputs []*tableFile, kind jobKind) error {
+func (s *Store) mergeTables(c *contents, inputs []*tableFile) error {
 	rows := s.rowsOf(tableCursors(inputs, nil, allNumbers, nil))
-	return s.replaceTables(c, inputs, s.newThrottle(kind), func(add func(table.Row) error) error {
+	return s.replaceTables(c, inputs, s.newThrottle(mergeTables), func(add func(table.Row) error) error {
 		return rows(func(row table.Row) error {
 			if c.Dropped.has(row.Number) {
 				return nil

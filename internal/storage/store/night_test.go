@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"runtime"
 	"runtime/debug"
@@ -125,57 +124,4 @@ func TestAScanReusesTheMemoryOfTheLast(t *testing.T) {
 	if garbage := (after.TotalAlloc - before.TotalAlloc) / scans; garbage > 32<<10 {
 		t.Errorf("a scan leaves %d bytes of garbage", garbage)
 	}
-}
-
-func TestAScanOfColocatedSeriesReadsNoOtherKeys(t *testing.T) {
-	large(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const colocated = `{plan=~"p07|p08"}`
-		tables := &meteredDisk{FS: vfs.NewMem(), suffix: tableSuffix}
-		s, _ := nightStore(t, Options{FS: tables}, 50_000, 1)
-		scan := func(match string) ([]stream.Record, int64) {
-			tables.pages.Store(0)
-			records := must(drain(s.Scan(stream.Request{End: day}, filterFor(match))))
-			return records, tables.pages.Load()
-		}
-		want := make(map[string][]stream.Record)
-		within := []string{colocated, `{plan="p07"}`, `{plan="p08",phase="1"}`}
-		for _, match := range append(within, `{plan=~"p07|p09"}`, `{phase="1"}`, `{plan!="p07",phase="1"}`) {
-			want[match], _ = scan(match)
-		}
-		_, scattered := scan(colocated)
-
-		// Each time, the tables that it finds have no excerpt, or that of another selector.
-		for _, text := range []string{colocated, `{phase="0"}`, colocated} {
-			check(t, s.Close())
-			s = openStore(t, Options{FS: tables, Colocate: filterFor(text)})
-			for _, rewritten := range []bool{false, true} {
-				for match := range want {
-					got, pages := scan(match)
-					if err := compare(got, want[match]); err != nil || len(got) == 0 {
-						t.Fatalf("%s under %s has %d series: %v", match, text, len(got), err)
-					}
-					if rewritten && text == colocated && slices.Contains(within, match) && pages > scattered/8 {
-						t.Errorf("%s reads %d pages of the table, and %d without colocation", match, pages, scattered)
-					}
-				}
-				leaveAlone()
-			}
-		}
-	})
-}
-
-func TestADamagedExcerptIsMendedWithoutAPeer(t *testing.T) {
-	t.Parallel()
-	fs, req, filter := vfs.NewMem(), stream.Request{End: day}, filterFor(`{plan="p07"}`)
-	s, _ := nightStore(t, Options{FS: fs, Colocate: filter}, 500, 1)
-	want := must(drain(s.Scan(req, filter)))
-	f := s.view.Load().Tables[0]
-	flipBit(t, fs, f.disk.Path, (float64(f.Excerpt.Keys.Offset)+1.5)/float64(f.Size))
-	if _, err := drain(s.Scan(req, filter)); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("the scan ended with %v", err)
-	}
-	check(t, mend(s))
-	check(t, compare(must(drain(s.Scan(req, filter))), want))
 }

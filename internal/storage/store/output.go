@@ -43,9 +43,6 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 				return err
 			}
 			w = table.NewWriter(out, s.reserve.outputs(), s.filePath(f.Number, ""), s.hasher, s.budget.job())
-			if c := s.view.Load().colocation; c.name != "" && s.usesVersion3() {
-				w.AddExcerpt(c.name, c.filter.Matches)
-			}
 		}
 		return w.Add(row.Key, row.Number)
 	})
@@ -68,12 +65,9 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 type segmentWriter struct {
 	store *Store
 	cuts  []int64
-	parts [][2]segmentPart // for each range: all its series or else the other half, and the matching half
+	parts []segmentPart // one for each range
 
-	half       half         // that all the series are known to belong to
-	colocation *colocation  // divides the ranges for which divided is set
-	divided    []bool       // nil if there are none
-	pause      func() error // if set, is called before each pauseBytes
+	pause func() error // if set, is called before each pauseBytes
 	// copy takes the series from one key on, and the samples through a position. Zero values are no bounds.
 	from    series.Key
 	through series.Cursor
@@ -85,46 +79,30 @@ const pauseBytes = 256 << 10
 
 type segmentPart struct {
 	number int64
-	half   half
 	out    *tree.Output
 	writer *segment.Writer // nil until it gets a sample
 }
 
 // writeSegments writes what fill adds. The cuts must be starts of days. After a failure it leaves no file.
 func (s *Store) writeSegments(cuts []int64, fill func(*segmentWriter) error) (files []*segmentFile, err error) {
-	w := &segmentWriter{store: s, cuts: cuts, parts: make([][2]segmentPart, len(cuts)+1), unpaused: pauseBytes}
+	w := &segmentWriter{store: s, cuts: cuts, parts: make([]segmentPart, len(cuts)+1), unpaused: pauseBytes}
 	err = fill(w)
-	for _, halves := range w.parts {
-		for _, part := range halves {
-			if part.writer == nil {
-				continue
-			}
-			f := &segmentFile{record: record{Number: part.number}, Half: part.half}
-			files = append(files, f)
-			if err == nil {
-				f.Info, err = part.writer.Finish()
-			}
-			part.out.Abandon()
+	for _, part := range w.parts {
+		if part.writer == nil {
+			continue
 		}
+		f := &segmentFile{record: record{Number: part.number}}
+		files = append(files, f)
+		if err == nil {
+			f.Info, err = part.writer.Finish()
+		}
+		part.out.Abandon()
 	}
 	if err != nil {
 		s.discardAll(filesOf(files))
 		return nil, err
 	}
 	return files, nil
-}
-
-// divideDays has each range that takes only one day of times written in two halves, if the store colocates.
-func (w *segmentWriter) divideDays(times piece.Range) {
-	w.colocation = w.store.view.Load().colocation
-	if w.colocation.name == "" || len(w.parts) > maxParts/2 || !w.store.usesVersion3() {
-		return
-	}
-	starts := slices.Concat([]int64{times.Start}, w.cuts, []int64{times.End + 1})
-	for i := range w.parts {
-		first, last := max(starts[i], times.Start), min(starts[i+1]-1, times.End)
-		w.divided = append(w.divided, chunk.WindowStart(first) == chunk.WindowStart(last))
-	}
 }
 
 // add appends a fragment. Fragments must come in order of key and time. It may change the bytes of encoded.
@@ -136,25 +114,20 @@ func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte
 		}
 	}
 	i, _ := slices.BinarySearch(w.cuts, summary.MinTime+1)
-	part, h := &w.parts[i][0], w.half
-	if w.divided != nil && w.divided[i] {
-		if h = w.colocation.halfOfSeries(row.Key); h.Matching {
-			part = &w.parts[i][1]
-		}
-	}
+	part := &w.parts[i]
 	if part.writer == nil {
 		part.number, part.out, err = w.store.create(segmentSuffix, w.bufferBytes())
 		if err != nil {
 			return err
 		}
-		part.half, part.writer = h, segment.NewWriter(part.out, w.bufferBytes())
+		part.writer = segment.NewWriter(part.out, w.bufferBytes())
 	}
 	return part.writer.Add(row.Key, row.Number, summary, encoded)
 }
 
 // bufferBytes is the size of each of a part's two buffers. All of them take half of the job's memory at most.
 func (w *segmentWriter) bufferBytes() int {
-	parts := int64(len(w.parts) + len(w.divided))
+	parts := int64(len(w.parts))
 	return max(min(w.store.budget.buffer(), int(w.store.budget.job()/4/parts)), 4<<10)
 }
 

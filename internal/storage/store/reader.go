@@ -31,7 +31,6 @@ type reader struct {
 	large      []*memtable // those that are worth warming
 	tombstones *tombstoneFinder
 	overriders []*segment.Cursor // segments that take samples away, and add none
-	colocation *colocation       // nil unless it tells some of the segments apart
 
 	span    piece.Range
 	numbers numberRange // of all that it reads
@@ -55,14 +54,12 @@ type reader struct {
 type focusedSeries struct {
 	key    series.Key
 	number uint64
-	half   half
 	span   piece.Range
 	turn   uint64 // counts the calls of focus
 }
 
 type segmentReader struct {
 	*segmentFile
-	half         half
 	pool         *segment.Pool
 	readAhead    int64
 	cursor       *segment.Cursor // nil until it is needed
@@ -93,22 +90,15 @@ func newReader(segments []*segmentFile, tombstones *tombstoneFinder, readAhead i
 
 // newViewReader returns a reader of all that v holds in span.
 func newViewReader(v *view, span piece.Range) *reader {
-	return newHalfReader(v, half{}, span, 0)
+	return newReaderOf(v, v.Segments, span, 0)
 }
 
-// newHalfReader is newViewReader for the series of one half.
-func newHalfReader(v *view, h half, span piece.Range, readAhead int64) *reader {
-	segments := where(v.Segments, func(f *segmentFile) bool {
-		return f.Times.Overlaps(span) && (h == half{} || v.colocation.halfOfSegment(f).includes(h))
-	})
+// newReaderOf is newViewReader with segments that stand in for those of v.
+func newReaderOf(v *view, segments []*segmentFile, span piece.Range, readAhead int64) *reader {
+	segments = where(segments, func(f *segmentFile) bool { return f.Times.Overlaps(span) })
 	tombstones := v.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
 	r.span, r.skipsDeleted = span, true
-	for _, f := range r.segments {
-		if its := v.colocation.halfOfSegment(f.segmentFile); h == (half{}) && its != h {
-			f.half, r.colocation = its, v.colocation
-		}
-	}
 	for m := range v.memtables {
 		r.addMemtable(m, m == v.active)
 	}
@@ -159,7 +149,7 @@ func (r *reader) subtractOverriders(c *contents) {
 
 // focus turns to a series, in the memtables and in the segments that overlap span. It reads no file.
 func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
-	r.series = focusedSeries{key, number, r.halfOf(key), span, r.series.turn + 1}
+	r.series = focusedSeries{key, number, span, r.series.turn + 1}
 	r.matched = r.tombstones.appendMatches(r.matched[:0], key)
 	for _, c := range r.overriders {
 		c.Focus(key, number)
@@ -176,14 +166,6 @@ func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 	r.enter(span.Start)
 }
 
-// halfOf returns a series' half, if that lets r pass over any segment.
-func (r *reader) halfOf(key series.Key) half {
-	if r.colocation == nil {
-		return half{}
-	}
-	return r.colocation.halfOfSeries(key)
-}
-
 // enter gives the union the layers of the window that t lies in, and returns its end.
 func (r *reader) enter(t int64) (end int64) {
 	w, s := r.windows.at(t), &r.series
@@ -193,7 +175,7 @@ func (r *reader) enter(t int64) (end int64) {
 	r.window, r.layers, r.masked = w, r.layers[:0], 0
 	for _, i := range w.segments {
 		f := r.segments[i]
-		if !f.mayHold(s.number, s.half) || !f.Times.Overlaps(s.span) || r.skipsDeleted && r.isDeletedFrom(f) {
+		if !f.mayHold(s.number) || !f.Times.Overlaps(s.span) || r.skipsDeleted && r.isDeletedFrom(f) {
 			continue
 		}
 		if f.turn != s.turn {
@@ -274,9 +256,7 @@ func (r *reader) Has(start, end int64) (bool, error) {
 	}
 }
 
-func (f *segmentReader) mayHold(number uint64, h half) bool {
-	return f.numbers().has(number) && f.half.includes(h)
-}
+func (f *segmentReader) mayHold(number uint64) bool { return f.numbers().has(number) }
 
 func (f *segmentReader) focus(key series.Key, number uint64) *segment.Cursor {
 	if f.cursor == nil {
@@ -320,21 +300,10 @@ func tablesOf(files []*tableFile, numbers numberRange) []*tableFile {
 func tableCursors(
 	files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection,
 ) []table.Cursor {
-	return halfCursors(half{}, files, fresh, numbers, selection)
-}
-
-// halfCursors is tableCursors for a selection within one half.
-func halfCursors(
-	h half, files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection,
-) []table.Cursor {
 	files = tablesOf(files, numbers)
 	var cursors []table.Cursor
 	for _, f := range files {
-		cursor := (*table.File).Cursor
-		if h.Matching && f.Excerpt.Name == h.Colocation {
-			cursor = (*table.File).ExcerptCursor
-		}
-		cursors = append(cursors, cursor(f.open(), selection, tableReadAheadBytes/int64(len(files))))
+		cursors = append(cursors, f.open().Cursor(selection, tableReadAheadBytes/int64(len(files))))
 	}
 	for _, f := range fresh {
 		if first, next := f.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {

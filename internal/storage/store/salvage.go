@@ -100,7 +100,7 @@ func newSalvager(s *Store, r *reader) *salvager {
 // findLosses reads what the overriders have of a series in span. It comes before the reader's focus.
 func (in *salvager) findLosses(row table.Row, span piece.Range) error {
 	for _, o := range in.overriders {
-		if o.lost = o.lost[:0]; !o.mayHold(row.Number, in.reader.halfOf(row.Key)) {
+		if o.lost = o.lost[:0]; !o.mayHold(row.Number) {
 			continue
 		}
 		o.cursor.Focus(row.Key, row.Number)

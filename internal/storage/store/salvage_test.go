@@ -392,7 +392,7 @@ func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 	flush(t, s)
 	sealed := must(s.acquire())
 	defer sealed.release()
-	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false), colocation: sealed.colocation})
+	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false)})
 	check(t, s.run(l, job{kind: merge, segments: sealed.Segments}))
 	return s, m
 }

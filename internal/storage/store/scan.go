@@ -49,7 +49,6 @@ type scan struct {
 	store  *Store
 	req    stream.Request
 	filter *selector.Prefilter
-	half   half // that all of filter's series belong to
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
@@ -74,9 +73,7 @@ type scan struct {
 }
 
 func newScan(s *Store, req stream.Request, filter selector.Filter) *scan {
-	return &scan{
-		store: s, req: req, filter: selector.NewPrefilter(filter), half: s.view.Load().colocation.halfOfAll(filter),
-	}
+	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
 }
 
 func (s *scan) start() error {
@@ -116,7 +113,7 @@ func (s *scan) open() (err error) {
 		return fault.Expired(s.view.state.Cutoff)
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
-	s.reader = newHalfReader(s.view, s.half, s.span, readAheadBytes)
+	s.reader = newReaderOf(s.view, s.view.Segments, s.span, readAheadBytes)
 
 	after := s.req.After
 	if s.record != nil {
@@ -154,7 +151,7 @@ func (s *scan) tableCursors() []table.Cursor {
 		numbers = s.listed
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
-	return halfCursors(s.half, s.view.Tables, fresh, numbers, selection)
+	return tableCursors(s.view.Tables, fresh, numbers, selection)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the

@@ -89,7 +89,7 @@ func (q *scheduler) startSeal(v *view) {
 func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
 	for q.jobs < maxJobs && q.draining == 0 {
 		now := conditions{
-			removals: v.removals(!q.fullSince.IsZero()), colocation: v.colocation, room: room,
+			removals: v.removals(!q.fullSince.IsZero()), room: room,
 			scattered: q.calendar.scattered, mayDivide: version3,
 		}
 		// A day's last samples may be in a memtable that is being sealed. It is merged once, with them.

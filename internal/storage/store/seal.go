@@ -31,12 +31,10 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		tombstones []*tombstone
 		days       dayCounts
 		overriding overrides
-		times      = noTimes
 	)
 	for _, f := range batch {
 		fresh, overriding = append(fresh, f.series), overriding.with(f.overrides)
 		days.addAll(&f.days)
-		times = times.Hull(f.extent().times)
 		if f.tombstone != nil {
 			tombstones = append(tombstones, f.tombstone)
 		}
@@ -58,7 +56,6 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() { keys, keysErr = s.writeTable(s.rowsOf(tableCursors(nil, fresh, allNumbers, nil))) })
 	segments, err := s.writeSegments(sealCuts(&days), func(w *segmentWriter) error {
-		w.divideDays(times)
 		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()

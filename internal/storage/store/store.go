@@ -131,7 +131,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
 	s.cache.generation = c.generationAt(&c.State)
-	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, colocation: newColocation(opts.Colocate)}
+	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State}
 	v.gatherTombstones()
 	s.view.Store(v)
 	for f := range c.files {

@@ -17,8 +17,7 @@ type view struct {
 	frozen []*frozen // oldest first; they wait to be sealed
 	active *memtable
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
-	state      state
-	colocation *colocation
+	state state
 	// tombstones are those on disk and those in memory, but for the backlog.
 	tombstones *tombstoneSet
 	// unsweptSince is when the first removal after the last sweep came, or else when that sweep ended.

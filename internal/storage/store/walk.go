@@ -194,7 +194,7 @@ func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segm
 	w.wanted = w.wanted[:0]
 	for _, row := range rows {
 		if row.Selected && w.req.Wants(row.Key) {
-			w.wanted = append(w.wanted, focusedSeries{key: row.Key, number: row.Number, half: w.reader.halfOf(row.Key)})
+			w.wanted = append(w.wanted, focusedSeries{key: row.Key, number: row.Number})
 		}
 	}
 	for _, f := range segments {
@@ -203,7 +203,7 @@ func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segm
 			f.cursor.Rewind()
 		}
 		for _, s := range w.wanted {
-			if !f.mayHold(s.number, s.half) {
+			if !f.mayHold(s.number) {
 				continue
 			}
 			if err := visit(f.focus(s.key, s.number), &prefetcher); err != nil {
@@ -283,10 +283,9 @@ const prefetchBytes = 4 << 20
 // prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
 func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
 	r.rewind()
-	h := r.halfOf(key)
 	for _, i := range r.windows.at(t).segments {
 		f := r.segments[i]
-		if !f.mayHold(number, h) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
+		if !f.mayHold(number) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
 			continue
 		}
 		prefetcher := tree.Prefetcher{File: f.disk}

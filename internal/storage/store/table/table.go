@@ -18,7 +18,7 @@ var (
 	be = binary.BigEndian
 )
 
-// Info describes a table file, which is four trees, a Filter and maybe an Excerpt.
+// Info describes a table file, which is four trees and a Filter.
 type Info struct {
 	tree.Extent
 	FirstNumber, LastNumber uint64
@@ -28,15 +28,6 @@ type Info struct {
 	// from a number to the uvarint ordinal in Keys.
 	Keys, Postings, IDs, Numbers tree.Root
 	Filter                       tree.Block
-	Excerpt                      Excerpt `json:",omitzero"`
-}
-
-// An Excerpt has the keys and postings of some of a file's series once more. A scan of a scattered 2% of
-// the series reads nearly every page of keys, but of an excerpt of that 2% it reads a fiftieth as many.
-type Excerpt struct {
-	// Name tells the file's user which series those are.
-	Name           string
-	Keys, Postings tree.Root
 }
 
 // Len returns the number of series.
@@ -44,20 +35,13 @@ func (i *Info) Len() int64 { return i.IDs.Entries }
 
 // CursorBytes returns the most that a cursor holds, apart from what it reads ahead.
 func (i *Info) CursorBytes() int {
-	return int(max(i.Keys.CursorBytes, i.Excerpt.Keys.CursorBytes)) + i.LongestKey*5/2 + groupSpan/8
+	return int(i.Keys.CursorBytes) + i.LongestKey*5/2 + groupSpan/8
 }
 
 // A File is an open table file. It is safe for concurrent use.
 type File struct {
 	Info
 	Disk *disk.File
-}
-
-// ExcerptCursor is Cursor for the series of the Excerpt alone.
-func (f *File) ExcerptCursor(selection *Selection, readAhead int64) Cursor {
-	excerpt := *f
-	excerpt.Keys, excerpt.Postings = f.Excerpt.Keys, f.Excerpt.Postings
-	return excerpt.Cursor(selection, readAhead)
 }
 
 // A Finder looks up single series in a File. It keeps the pages that it read last.

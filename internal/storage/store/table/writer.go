@@ -21,64 +21,27 @@ type Writer struct {
 	memory int64
 	info   Info
 
-	all, excerpt indexWriter
-	inExcerpt    func(series.Key) bool // nil without one
+	keys         keysWriter
+	postings     postingsWriter
 	count        int64
 	ids, numbers sorter
-}
-
-// An indexWriter writes the trees that a cursor reads.
-type indexWriter struct {
-	keys     keysWriter
-	postings postingsWriter
-}
-
-func newIndexWriter(out *tree.Output, clusterBytes int, postingsBytes int64) indexWriter {
-	return indexWriter{
-		keysWriter{tree: tree.NewWriter(out, clusterBytes)},
-		postingsWriter{tree: tree.NewWriter(out, 0), maxBytes: postingsBytes, byLabel: make(map[string]*posting)},
-	}
-}
-
-func (w *indexWriter) add(key series.Key, number uint64) (ordinal int64) {
-	ordinal = w.keys.add(key, number)
-	w.postings.add(key, ordinal)
-	return ordinal
-}
-
-// finish also frees w's memory.
-func (w *indexWriter) finish() (keys, postings tree.Root) {
-	w.postings.flush()
-	keys, postings = w.keys.finish(), w.postings.tree.Finish()
-	*w = indexWriter{}
-	return keys, postings
 }
 
 // NewWriter starts a table in out, which has the given path. The writer holds about memory bytes.
 func NewWriter(out *tree.Output, fs vfs.FS, path string, hasher series.Hasher, memory int64) *Writer {
 	return &Writer{
 		out: out, hasher: hasher, memory: memory, info: Info{FirstNumber: math.MaxUint64},
-		all:     newIndexWriter(out, 0, memory/2),
-		ids:     sorter{fs: fs, path: path + ".ids" + ScratchSuffix, memory: memory / 4},
-		numbers: sorter{fs: fs, path: path + ".numbers" + ScratchSuffix, memory: memory / 4},
+		keys:     keysWriter{tree: tree.NewWriter(out, 0)},
+		postings: postingsWriter{tree: tree.NewWriter(out, 0), maxBytes: memory / 2, byLabel: make(map[string]*posting)},
+		ids:      sorter{fs: fs, path: path + ".ids" + ScratchSuffix, memory: memory / 4},
+		numbers:  sorter{fs: fs, path: path + ".numbers" + ScratchSuffix, memory: memory / 4},
 	}
-}
-
-// AddExcerpt gives the file an Excerpt of some series. It must precede Add.
-func (w *Writer) AddExcerpt(name string, includes func(series.Key) bool) {
-	const maxClusterBytes = 256 << 10 // its pages would otherwise lie scattered among all the others
-	share := w.memory / 16
-	w.all.postings.maxBytes -= 3 * share
-	w.excerpt = newIndexWriter(w.out, int(min(share, maxClusterBytes)), 2*share)
-	w.info.Excerpt.Name, w.inExcerpt = name, includes
 }
 
 // Add appends a series. Keys must rise.
 func (w *Writer) Add(key series.Key, number uint64) error {
-	ordinal := w.all.add(key, number)
-	if w.inExcerpt != nil && w.inExcerpt(key) {
-		w.excerpt.add(key, number)
-	}
+	ordinal := w.keys.add(key, number)
+	w.postings.add(key, ordinal)
 	w.count++
 	w.info.FirstNumber, w.info.LastNumber = min(w.info.FirstNumber, number), max(w.info.LastNumber, number)
 	w.info.LongestKey = max(w.info.LongestKey, len(key))
@@ -92,10 +55,9 @@ func (w *Writer) Add(key series.Key, number uint64) error {
 
 // Finish makes the file's contents durable, and closes it.
 func (w *Writer) Finish() (info Info, err error) {
-	w.info.Keys, w.info.Postings = w.all.finish()
-	if w.inExcerpt != nil {
-		w.info.Excerpt.Keys, w.info.Excerpt.Postings = w.excerpt.finish()
-	}
+	w.postings.flush()
+	w.info.Keys, w.info.Postings = w.keys.finish(), w.postings.tree.Finish()
+	w.postings = postingsWriter{} // the filter takes its memory
 
 	var key, value []byte
 	ids, filter := tree.NewWriter(w.out, 0), newFilter(w.count, w.memory/2)
