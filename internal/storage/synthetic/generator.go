@@ -90,15 +90,6 @@ func (g *Generator) hasSample(s Series, start, end int64) bool {
 	return false
 }
 
-// AppendKey appends s's key. No name or value needs escaping.
-func (f *Fleet) AppendKey(key series.Key, s Series) series.Key {
-	for l := range Labels {
-		key = append(append(key, l.String()...), 0)
-		key = append(f.AppendValue(key, s, l), 0)
-	}
-	return key
-}
-
 // search returns the number of the first series whose key is not below key, and whether it is equal.
 func (f *Fleet) search(key series.Key) (number int64, found bool) {
 	var probe series.Key

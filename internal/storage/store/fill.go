@@ -1,0 +1,159 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A Past is live writes that a store is to hold without having applied them. Benchmarks make one up.
+type Past struct {
+	// Numbers has each series' number, in key order. They count from 1, in the order in which the series began.
+	Numbers []uint32
+	Seals   []PastSeal
+	// Open returns a reader for one goroutine.
+	Open func() PastReader
+}
+
+// A PastSeal is what a seal took of one day.
+type PastSeal struct {
+	Times piece.Range
+	// Samples need only be in proportion to those of the other seals.
+	Samples int64
+	// LastNumber is that of the newest series so far.
+	LastNumber uint32
+}
+
+// A PastReader computes series by their index in Past.Numbers. A result is valid until the next call of its kind.
+type PastReader interface {
+	Key(index int) series.Key
+	// Samples returns at most chunk.MaxSamples. The times are those of a segment.
+	Samples(index int, times piece.Range) chunk.Samples
+}
+
+// SealInterval returns about how often a store seals, if so many series report each minute and memory is ample.
+func SealInterval(seriesCount int64) time.Duration {
+	const commandBytes = 6 // of a live sample
+	minutes := maxReplayCost * bytesPerCost / (bytesPerCost + commandBytes) / max(seriesCount, 1)
+	return min(time.Duration(max(minutes, 1))*time.Minute, maxMemtableAge)
+}
+
+// Fill gives an empty store the files that the seals of p, and the merges between them, would have left.
+// It writes each sample once. Every day but the last has had its last merge. It returns the segments' times.
+func (s *Store) Fill(ctx context.Context, p Past) ([]piece.Range, error) {
+	if s.view.Load().State.NextNumber != 1 {
+		return nil, errors.New("only an empty store can be filled")
+	}
+	if err := s.fillTables(ctx, p); err != nil {
+		return nil, err
+	}
+	spans := mergedSpans(p.Seals)
+	written := make([][]*segmentFile, len(spans))
+	var writers errgroup.Group
+	writers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, span := range spans {
+		writers.Go(func() (err error) {
+			written[i], err = s.writeSegments(nil, func(w *segmentWriter) error { return p.copy(ctx, w, span) })
+			return err
+		})
+	}
+	err := writers.Wait()
+	segments := slices.Concat(written...)
+	if err != nil {
+		s.discardAll(filesOf(segments))
+		return nil, err
+	}
+	return spans, s.commit(filesOf(segments), nil, func(c *contents) { c.Segments = segments })
+}
+
+// fillTables writes each seal's new series, and waits for the merges that follow.
+func (s *Store) fillTables(ctx context.Context, p Past) error {
+	var sealed uint32
+	for _, seal := range p.Seals {
+		if seal.LastNumber == sealed {
+			continue
+		}
+		tables, err := s.writeTable(p.rows(numberRange{uint64(sealed) + 1, uint64(seal.LastNumber)}))
+		if err != nil {
+			return err
+		}
+		sealed = seal.LastNumber
+		err = s.commit(filesOf(tables), nil, func(c *contents) {
+			c.Tables, c.State.NextNumber = append(c.Tables, tables...), uint64(sealed)+1
+		})
+		s.jobs.update(nil)
+		if err := cmp.Or(err, s.jobs.await(ctx, func() (bool, error) { return s.jobs.jobs == 0, nil })); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p Past) rows(numbers numberRange) rowSource {
+	return func(visit func(table.Row) error) error {
+		reader := p.Open()
+		for i, number := range p.Numbers {
+			if !numbers.has(uint64(number)) {
+				continue
+			}
+			if err := visit(table.Row{Key: reader.Key(i), Number: uint64(number)}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (p Past) copy(ctx context.Context, w *segmentWriter, span piece.Range) error {
+	var (
+		reader  = p.Open()
+		encoder chunk.Encoder
+		encoded []byte
+	)
+	for i, number := range p.Numbers {
+		samples := reader.Samples(i, span)
+		if samples.Len() == 0 {
+			continue
+		}
+		encoded = encoder.Append(encoded[:0], samples)
+		err := w.add(table.Row{Key: reader.Key(i), Number: uint64(number)}, samples.Summarize(), encoded)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergedSpans plays the merges through on segments that have only their times and counts.
+func mergedSpans(seals []PastSeal) (spans []piece.Range) {
+	outline := func(times piece.Range, samples int64) []*segmentFile {
+		var f segmentFile
+		f.Times, f.Samples, f.handle = times, samples, new(handle)
+		return []*segmentFile{&f}
+	}
+	var day []*segmentFile
+	for _, seal := range seals {
+		if len(day) > 0 && periodOf(seal.Times) != periodOf(day[0].Times) {
+			spans, day = append(spans, timesOf(day)), nil
+		}
+		day = append(day, outline(seal.Times, seal.Samples)...)
+		for inputs := similar(day); inputs != nil; inputs = similar(day) {
+			inputs = slices.Clone(inputs)
+			day = replaceFiles(day, inputs, outline(timesOf(inputs), samplesOf(inputs)))
+		}
+	}
+	for _, f := range day {
+		spans = append(spans, f.Times)
+	}
+	return spans
+}
