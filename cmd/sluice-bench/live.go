@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,6 +36,23 @@ func showTimeline(cmd *cobra.Command, t *bench.Traffic) {
 	if t.Rate > 0 {
 		t.Timeline = cmd.ErrOrStderr()
 	}
+}
+
+// withWaitLog gives a command the flag --log.
+func withWaitLog(cmd *cobra.Command, t *bench.Traffic) *cobra.Command {
+	path, run := cmd.Flags().String("log", "", "append each second's counts and histogram of waits to this `file`"), cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *path == "" {
+			return run(cmd, args)
+		}
+		file, err := os.OpenFile(*path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		t.WaitLog = file
+		return errors.Join(run(cmd, args), file.Close())
+	}
+	return cmd
 }
 
 func (r *runner) live() *cobra.Command {
@@ -87,7 +104,7 @@ func (r *runner) send() *cobra.Command {
 			return s.Backfill(cmd.Context(), servers, stride)
 		}
 		showTimeline(cmd, &s.Traffic)
-		return s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		return s.Send(cmd.Context(), servers, logTo(cmd))
 	}
 	cmd := r.remoteCommand("send", "Send live traffic to a cluster elsewhere", &s, func(cmd *cobra.Command) error {
 		err := errors.Join(require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"), checkStride(stride))
@@ -101,8 +118,9 @@ func (r *runner) send() *cobra.Command {
 	cmd.Flags().IntVar(&s.Part, "part", 0, "this process's share, from 0")
 	cmd.Flags().BoolVar(&backfill, "backfill", false, "send the same samples at full speed, many of each series at a time")
 	cmd.Flags().Int64Var(&stride, "stride", 1440, "`minutes` of a series in each request of --backfill")
+	cmd.Flags().DurationVar(&s.Ramp, "ramp", 0, "the time in which --rate is reached")
 	cmd.MarkFlagsMutuallyExclusive("backfill", "rate")
-	return cmd
+	return withWaitLog(cmd, &s.Traffic)
 }
 
 func (r *runner) check() *cobra.Command {
@@ -131,7 +149,7 @@ func (r *runner) ask() *cobra.Command {
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	cmd.Flags().DurationVar(&pause, "pause", 200*time.Millisecond, "time between queries")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "how long to go on, unless interrupted")
-	return cmd
+	return withWaitLog(cmd, &s.Traffic)
 }
 
 const totalsForm = `{"series":%d,"samples":%d,"checksum":"%016x"}`

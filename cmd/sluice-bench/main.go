@@ -28,6 +28,8 @@ func main() {
 	}
 }
 
+const today = "today"
+
 // A scenario is one measurement, which may be run several times on a rig.
 type scenario interface {
 	Run(context.Context, *bench.Rig) (bench.Figures, error)
@@ -59,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&cfg.Keep, "keep", false, "leave the cluster in --dir running")
 	flags.BoolVar(&cfg.Secure, "secure", false, "turn on TLS and tokens")
 	flags.StringArrayVar(&cfg.Match, "match", nil, "`selector` of the export; may repeat (default: every series)")
-	flags.StringVar(&r.day, "day", "2026-01-05", "the `date` to export, in UTC")
+	flags.StringVar(&r.day, "day", "2026-01-05", "the `date` to export, in UTC, or "+today)
 	flags.Int64Var(&cfg.Data.Minutes, "minutes", 1440, "use only the first so many minutes of --day")
 	flags.Int64Var(&cfg.Data.StoredSeries, "stored-series", 0, "write this many series by remote write, and measure on those")
 	flags.IntVar(&cfg.Data.Days, "stored-days", 1, "days of the stored series, ending with --day")
@@ -68,7 +70,7 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
-	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.send(), r.check(), r.ask(), r.totals())
+	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.load(), r.send(), r.check(), r.ask(), r.totals())
 	root.AddCommand(sinkCommand(), watchCommand(), r.links(), r.disk(), r.roofline())
 	return root
 }
@@ -81,7 +83,7 @@ func (r *runner) command(name, short string, s scenario, prepare func() error) *
 			if err := errors.Join(r.prepare(), prepare()); err != nil {
 				return err
 			}
-			r.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			r.config.Log = logTo(cmd)
 			rig, err := bench.Open(cmd.Context(), r.config)
 			if err != nil {
 				return err
@@ -100,6 +102,10 @@ func (r *runner) command(name, short string, s scenario, prepare func() error) *
 			return r.print(cmd, report)
 		},
 	}
+}
+
+func logTo(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }
 
 func (r *runner) print(cmd *cobra.Command, report bench.Report) error {
@@ -121,6 +127,9 @@ func (r *runner) printRun(cmd *cobra.Command) func(bench.Figures, error) error {
 
 func (r *runner) prepare() (err error) {
 	cfg := &r.config
+	if r.day == today {
+		r.day = time.Now().UTC().Format(time.DateOnly)
+	}
 	if cfg.Data.Day, err = time.Parse(time.DateOnly, r.day); err != nil {
 		return fmt.Errorf("--day: %w", err)
 	}

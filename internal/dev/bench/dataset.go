@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -103,6 +104,24 @@ func (c *cursor) key(number int64) series.Key {
 	}
 	c.keyBuffer = key
 	return key
+}
+
+// appendLabels is protofield.AppendLabels of the series' key, without making that key. It does not join devices.
+func (c *cursor) appendLabels(dst []byte, number int64) []byte {
+	s := c.fleet.Series(number)
+	for label := range synthetic.Labels {
+		name, start := label.String(), len(dst)
+		dst = append(append(dst, byte(protofield.SeriesLabel), 0, byte(protofield.LabelName), byte(len(name))), name...)
+		dst = append(dst, byte(protofield.LabelValue), 0)
+		value := len(dst)
+		if name == "source" {
+			dst = append(dst, c.source...)
+		} else {
+			dst = c.fleet.AppendValue(dst, s, label)
+		}
+		dst[start+1], dst[value-1] = byte(len(dst)-start-2), byte(len(dst)-value) // each is below 128
+	}
+	return dst
 }
 
 func (c *cursor) samples(number, start, end int64) chunk.Samples {

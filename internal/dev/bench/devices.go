@@ -74,10 +74,7 @@ func (d Devices) Run(ctx context.Context, r *Rig) (Figures, error) {
 func (d Devices) list(data *dataset, most int64, random *rand.Rand) (devices []*device) {
 	start, end := max(data.start, data.end+1-60*minute), data.end
 	byName, c := make(map[string]*device), data.cursor()
-	for n := range data.size {
-		if data.fleet.Series(n).Device() >= most {
-			continue
-		}
+	for n := range data.fleet.Keys(0, min(most, data.fleet.Devices()), data.source) {
 		key := c.key(n)
 		name := string(key.Get("device"))
 		if name == hugeDevice {

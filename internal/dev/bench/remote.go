@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -107,7 +108,7 @@ func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
 }
 
 // Ask queries the last hour of one device after another, with pauses, until ctx ends. It checks every answer.
-func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) (Figures, error) {
+func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) (f Figures, err error) {
 	client, err := fetch.New(fetch.Config{Servers: servers})
 	if err != nil {
 		return nil, err
@@ -120,17 +121,19 @@ func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) 
 		answer bytes.Buffer
 		times  []time.Duration
 	)
+	waits := startWaitLog(ctx, r.WaitLog)
+	defer func() { err = errors.Join(err, waits.close()) }()
 	for timing.Sleep(ctx, pause) {
 		device, began := devices[len(times)%len(devices)], time.Now()
 		if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
 			return nil, err
 		}
 		times = append(times, time.Since(began))
+		waits.answered(began, 1)
 		if err := d.check(device, answer.Bytes()); err != nil {
 			return nil, err
 		}
 	}
-	var f Figures
 	f.add("queries", float64(len(times)))
 	f.addSpread("query", times)
 	return f, nil

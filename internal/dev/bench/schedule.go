@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ type schedule struct {
 	began    time.Time
 	// period is the time that a minute of data takes, or zero if all is due at once.
 	period time.Duration
+	ramp   time.Duration
 	// ready holds the groups whose next minute is due, and whose last is saved. It is closed at the end.
 	ready chan *group
 
@@ -35,7 +37,11 @@ func newSchedule(groups []*group, from, to int64, period time.Duration) *schedul
 
 // due returns when a group's request for a minute is.
 func (s *schedule) due(g *group, minute int64) time.Time {
-	return s.began.Add(time.Duration((float64(minute-s.from) + g.phase) * float64(s.period)))
+	atFullRate, ramp := (float64(minute-s.from)+g.phase)*float64(s.period), float64(s.ramp)
+	if atFullRate < ramp/2 { // the rate rises evenly, so what is due grows with the square of the time
+		return s.began.Add(time.Duration(math.Sqrt(2 * atFullRate * ramp)))
+	}
+	return s.began.Add(time.Duration(atFullRate + ramp/2))
 }
 
 // run releases each request when it is due.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
-	"math/big"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -19,9 +17,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
-	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -30,9 +26,6 @@ const (
 	senderPatience = 5 * time.Minute
 	// These are the defaults of Prometheus.
 	minBackoff, maxBackoff = 30 * time.Millisecond, 5 * time.Second
-
-	// The generator computes aheadMinutes of a series for the price of one.
-	aheadMinutes = 8
 )
 
 // Traffic describes live writes as a fleet of Prometheus servers sends them.
@@ -44,6 +37,10 @@ type Traffic struct {
 	Churn float64
 	// Rate, unless it is zero, is the samples that are due a second. A wait then counts from when its request was due.
 	Rate float64
+	// Ramp is the time in which the rate rises from zero.
+	Ramp time.Duration
+	// WaitLog, if set, gets each second's counts and histogram of waits as they come.
+	WaitLog io.Writer
 	// Timeline, if set, gets a row of CSV for each second.
 	Timeline io.Writer
 	// Part, of Parts, is the share of the series that this process sends.
@@ -53,20 +50,18 @@ type Traffic struct {
 // A group is the series that travel together in a request, minute after minute. As from a
 // queue of Prometheus, their next minute leaves only when the last one has been saved.
 type group struct {
-	numbers []int64
-	labels  [][]byte // encoded once, since that is most of a sender's work
-	// ahead holds a row of the series' samples for each of aheadMinutes, from minute aheadFrom on.
-	ahead     chunk.Samples
-	aheadFrom int64
-	minute    int64 // the next to send
-	owed      int64 // the minutes that are due, and not saved
+	first, end int64 // places in the scatter
+	minute     int64 // the next to send
+	owed       int64 // the minutes that are due, and not saved
 	// phase is how far into each minute the group is due, as a share.
 	phase float64
 }
 
-// senders sends a dataset's series a minute at a time.
+// senders sends a dataset's series a minute at a time. They keep nothing for each series.
 type senders struct {
 	data    *dataset
+	traffic Traffic
+	order   scatter
 	groups  []*group
 	series  int64
 	clients []*fetch.Client
@@ -74,16 +69,20 @@ type senders struct {
 	// Only as many requests are encoded at once as there are cores, so that their buffers stay in the caches.
 	encoders chan *requestEncoder
 	retried  atomic.Int64
+	waits    *waitLog // of the current send
 }
 
 type requestEncoder struct {
 	writeproto.Encoder
-	cursor *cursor
-	body   []byte
+	cursor       *cursor
+	labels, body []byte
 }
 
 func newSenders(traffic Traffic, data *dataset, access fetch.Config, log *slog.Logger) (*senders, error) {
-	s := &senders{data: data, log: log, encoders: make(chan *requestEncoder, runtime.GOMAXPROCS(0))}
+	s := &senders{
+		data: data, traffic: traffic, order: newScatter(data.size), log: log,
+		encoders: make(chan *requestEncoder, runtime.GOMAXPROCS(0)),
+	}
 	for range cap(s.encoders) {
 		s.encoders <- &requestEncoder{cursor: data.cursor()}
 	}
@@ -117,42 +116,17 @@ func pickServer(sender, senders, servers int) int {
 // is smaller than a full request, like those that Prometheus sends at its deadline.
 func (s *senders) formGroups(traffic Traffic) {
 	size, parts := s.data.size, int64(max(traffic.Parts, 1))
-	stride := size*618/1000 + 1
-	for new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(size)).Int64() != 1 {
-		stride++
-	}
 	first, end := size*int64(traffic.Part)/parts, size*int64(traffic.Part+1)/parts
 	s.series = end - first
 
 	random := rand.New(rand.NewPCG(s.data.config.Seed, uint64(traffic.Part)))
-	var encoding errgroup.Group
-	encoding.SetLimit(cap(s.encoders))
 	for place := first; place < end; {
 		count := int64(requestSeries)
 		if random.IntN(5) == 0 {
 			count = 1 + random.Int64N(requestSeries)
 		}
-		g := &group{phase: float64(place-first) / float64(s.series)}
-		for last := min(place+count, end); place < last; place++ {
-			g.numbers = append(g.numbers, place*stride%size)
-		}
-		s.groups = append(s.groups, g)
-		encoding.Go(func() error {
-			g.encodeLabels(s.data.cursor())
-			return nil
-		})
-	}
-	_ = encoding.Wait() // none fails
-}
-
-func (g *group) encodeLabels(c *cursor) {
-	const usualBytes = 200
-	all := make([]byte, 0, len(g.numbers)*usualBytes)
-	g.labels = make([][]byte, len(g.numbers))
-	for i, number := range g.numbers {
-		start := len(all)
-		all = protofield.AppendLabels(all, c.key(number))
-		g.labels[i] = all[start:]
+		g := &group{first: place, end: min(place+count, end), phase: float64(place-first) / float64(s.series)}
+		s.groups, place = append(s.groups, g), g.end
 	}
 }
 
@@ -165,11 +139,13 @@ func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*send
 		period = time.Duration(float64(s.series) / rate * float64(time.Second))
 	}
 	plan := newSchedule(s.groups, from, to, period)
+	plan.ramp = s.traffic.Ramp
 	record := &sending{began: plan.began, fixedRate: rate > 0}
 	if from >= to || len(s.groups) == 0 {
 		return record, nil
 	}
 
+	s.waits = startWaitLog(ctx, s.traffic.WaitLog)
 	running, ctx := errgroup.WithContext(ctx)
 	go record.logProgress(ctx, s.log)
 	running.Go(func() error {
@@ -192,7 +168,7 @@ func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*send
 	}
 	err := running.Wait()
 	record.wall = time.Since(record.began)
-	return record, err
+	return record, errors.Join(err, s.waits.close())
 }
 
 // sendTimed is send for the minutes that a scenario measures.
@@ -217,6 +193,7 @@ func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group
 		return fmt.Errorf("writing minute %d: %w", g.minute, err)
 	}
 	record.add(due, left, samples, len(body))
+	s.waits.answered(due, samples)
 	return nil
 }
 
@@ -239,6 +216,7 @@ func (s *senders) write(ctx context.Context, client *fetch.Client, body []byte) 
 }
 
 func (s *senders) noteRetry(cause string) {
+	s.waits.failed()
 	if count := s.retried.Add(1); count&(count-1) == 0 {
 		s.log.Warn("a request is sent again", "so_far", count, "cause", cause)
 	}
@@ -248,38 +226,16 @@ func (s *senders) encode(g *group) (body []byte, samples int) {
 	e := <-s.encoders
 	defer func() { s.encoders <- e }()
 	e.Reset()
-	if from := g.minute / aheadMinutes * aheadMinutes; g.ahead.Len() == 0 || from != g.aheadFrom {
-		g.generate(e.cursor, from)
-	}
-	row := int(g.minute-g.aheadFrom) * len(g.numbers)
-	for i, labels := range g.labels {
-		if g.ahead.Times[row+i] != noSample {
-			e.AddEncoded(labels, g.ahead.Slice(row+i, row+i+1))
+	start := s.data.start + g.minute*minute
+	for place := g.first; place < g.end; place++ {
+		number := s.order.numberAt(place)
+		if samples := e.cursor.samples(number, start, start+minute-1); samples.Len() > 0 {
+			e.labels = e.cursor.appendLabels(e.labels[:0], number)
+			e.AddEncoded(e.labels, samples)
 		}
 	}
 	e.body = e.AppendBody(e.body[:0])
 	return slices.Clone(e.body), e.Samples()
-}
-
-const noSample = math.MinInt64
-
-// generate fills g.ahead from a minute on.
-func (g *group) generate(c *cursor, from int64) {
-	if size := aheadMinutes * len(g.numbers); g.ahead.Len() == 0 {
-		g.ahead = chunk.Samples{Times: make([]int64, size), Values: make([]float64, size)}
-	}
-	for i := range g.ahead.Times {
-		g.ahead.Times[i] = noSample
-	}
-	g.aheadFrom = from
-	start := c.start + from*minute
-	for i, number := range g.numbers {
-		samples := c.samples(number, start, start+aheadMinutes*minute-1)
-		for j, t := range samples.Times {
-			at := int((t-start)/minute)*len(g.numbers) + i
-			g.ahead.Times[at], g.ahead.Values[at] = t, samples.Values[j]
-		}
-	}
 }
 
 // keepSending sends from a minute on, at rate samples a second. Its result stops that, and returns any failure.

@@ -104,6 +104,21 @@ func Up(ctx context.Context, opts Options) (_ *State, failure error) {
 	return state, nil
 }
 
+// Create makes a new cluster on loopback, and does not start it.
+func Create(ctx context.Context, dir string, spec Spec) (*topology.Topology, error) {
+	f, err := createFolder(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	if _, err := os.Lstat(f.file(TopologyFile)); err == nil {
+		return nil, fmt.Errorf("%s has a cluster: %w", f.path, fs.ErrExist)
+	}
+	var guard ports.Guard
+	defer guard.Release()
+	return f.create(ctx, spec, &guard)
+}
+
 // exitGrace covers the moment between a kill and the end of the process.
 const exitGrace = time.Second
 
