@@ -60,6 +60,7 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 		t.Fatalf("got %+v and %+v, %v, want %+v", summary, s.Summarize(), err, want)
 	}
 	requireVersion1(t, e, d, s)
+	compact(t, e, d, s, 1+s.Len()/3)
 	scaled, values, summary, err := d.DecodeScaled(encoded)
 	if err != nil || summary != want || !slices.EqualFunc(values, s.Values, sameBits) {
 		t.Fatalf("got %v, %+v, %v\nwant %v, %+v", values, summary, err, s, want)
@@ -241,6 +242,9 @@ func TestDecodeRefusesDamage(t *testing.T) {
 			t.Errorf("%s: got %v, %v", name, s, err)
 		}
 		if _, _, _, err := new(Decoder).DecodeScaled(encoded); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if _, err := new(Encoder).AppendCompact(nil, encoded, new(Decoder)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if s, err := new(Decoder).Summarize(encoded); !errors.Is(err, ErrMalformed) {

@@ -26,7 +26,7 @@ func (e *Encoder) Append(dst []byte, s Samples) []byte {
 	e.values.convert(s.Values, true)
 	e.trials = e.values.append(e.trials[:0], &e.columns)
 	size, scaleByte, usedRice := len(e.trials), e.values.scaleByte(), e.columns.usedRice
-	if e.collectTable(s.Values, size) {
+	if e.collectTable(s.Values, &e.values, size) {
 		e.trials = e.table.append(e.trials, &e.values, &e.columns)
 		if tabled := e.trials[size:]; len(tabled) < size {
 			return e.finish(append(dst, tabled...), start, tableScale)
@@ -46,10 +46,15 @@ func (e *Encoder) AppendVersion1(dst []byte, s Samples) []byte {
 
 // AppendScaled is Append for a caller that has the values as integers already. It tries no table.
 func (e *Encoder) AppendScaled(dst []byte, s *Scaled) []byte {
-	start := len(dst)
-	dst = e.appendTimes(dst, s, s.Len(), Version)
+	dst, _ = e.appendScaled(dst, s)
+	return dst
+}
+
+func (e *Encoder) appendScaled(dst []byte, s *Scaled) (_ []byte, valueBytes int) {
+	timed := e.appendTimes(dst, s, s.Len(), Version)
 	values := conversion{scale: s.Scale, integers: s.Integers}
-	return e.finish(values.append(dst, &e.columns), start, values.scaleByte())
+	whole := values.append(timed, &e.columns)
+	return e.finish(whole, len(dst), values.scaleByte()), len(whole) - len(timed)
 }
 
 // appendTimes begins a chunk that may use a version. It leaves the first two bytes to finish.
@@ -71,12 +76,12 @@ func (e *Encoder) finish(dst []byte, start int, scaleByte byte) []byte {
 	return dst
 }
 
-// collectTable reports whether values, which have been converted and take size bytes, are worth trying with a table.
-func (e *Encoder) collectTable(values []float64, size int) bool {
+// collectTable reports whether values, which take size bytes as c has them, are worth trying with a table.
+func (e *Encoder) collectTable(values []float64, c *conversion, size int) bool {
 	if len(values) < minTabled || 8*size < minTabledBits*len(values) {
 		return false
 	}
-	if len(e.values.corrections) == 0 && isDense(e.values.integers, e.columns.unit) {
+	if len(c.corrections) == 0 && isDense(c.integers, e.columns.unit) {
 		return false
 	}
 	if e.table == nil {

@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"errors"
 	"math"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -39,35 +40,52 @@ type Piece struct {
 // those that start or end cuts are decoded, however they are spread over the layers. That is what
 // makes fresh data nearly as cheap to read as sealed data.
 func (u *Union) Piece(start, end int64, form Form) (Piece, error) {
+	p, parts, err := u.joinFragments(start, end, form)
+	switch {
+	case errors.Is(err, errNotJoinable):
+		return u.recode(start, end, form)
+	case err != nil || form != Compact || parts < 2 || p.Count == 0:
+		return p, err
+	}
+	if u.codec.Buffer, err = u.codec.AppendCompact(u.codec.Buffer[:0], p.Encoded, &u.codec.Decoder); err != nil {
+		return u.recode(start, end, form) // whose error names the malformed layer
+	}
+	p.Encoded = u.codec.Buffer
+	return p, nil
+}
+
+var errNotJoinable = errors.New("the fragments interleave, or are too many")
+
+// joinFragments returns the piece as the chunks of so many fragments, end to end.
+func (u *Union) joinFragments(start, end int64, form Form) (_ Piece, parts int, _ error) {
 	limit, err := u.pick(start, end)
 	if err != nil {
-		return Piece{}, err
+		return Piece{}, 0, err
 	}
 	var sum chunk.Summary
 	u.encoded = u.encoded[:0]
-	for parts := 0; ; parts++ {
+	for ; ; parts++ {
 		i, rival := u.earliest()
 		if i < 0 || u.picked[i].MinTime > limit || sum.Count == chunk.MaxSamples {
-			return Piece{sum, u.encoded, i < 0 || u.picked[i].MinTime > end}, nil
+			return Piece{sum, u.encoded, i < 0 || u.picked[i].MinTime > end}, parts, nil
 		}
 		next := &u.picked[i]
 		apart := next.MaxTime < rival && (parts == 0 || next.MinTime > sum.MaxTime)
 		cut := next.MinTime < start || next.MaxTime > limit
-		if !apart || sum.Count+next.Count > chunk.MaxSamples ||
-			form == Compact && (parts == 1 || cut) || form == Joined && parts == maxJoinedParts {
-			return u.recode(start, end, form)
+		if !apart || sum.Count+next.Count > chunk.MaxSamples || form == Joined && parts == maxJoinedParts {
+			return Piece{}, 0, errNotJoinable
 		}
 		if err := u.join(&sum, i, cut, Range{start, limit}, form); err != nil {
-			return Piece{}, err
+			return Piece{}, 0, err
 		}
 		if len(u.encoded) > maxJoinedBytes {
-			return u.recode(start, end, form)
+			return Piece{}, 0, errNotJoinable
 		}
 		if next.MaxTime >= end {
-			return Piece{sum, u.encoded, true}, nil
+			return Piece{sum, u.encoded, true}, parts + 1, nil
 		}
 		if *next, err = u.current[i].At(next.MaxTime + 1); err != nil {
-			return Piece{}, err
+			return Piece{}, 0, err
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 // follow judges from the next block how much is worth reading ahead.
 func (r *Reader) follow(b Block) {
 	switch gap, size := b.Offset-r.end, int64(b.Size); {
+	case gap == -size: // the same block again, as when its samples turn out to interleave with others
 	case gap < 0:
 		r.ahead = 0
 	case gap > nearBytes:
