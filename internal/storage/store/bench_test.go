@@ -32,6 +32,7 @@ var (
 	benchStep      = flag.Int("step", 1, "minutes between the samples of a shuffled series; BenchmarkAllTime writes one sample in so many")
 	benchColocate  = flag.String("colocate", "", "a selector of the series that a benchmark's store keeps together")
 	benchDeletions = flag.Int("deletions", 250, "deletions that wait in BenchmarkTombstones")
+	benchShape     = flag.String("shape", "grid", "of a benchmark's samples: grid, scraped or floats")
 	benchMemory    = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
 )
 
@@ -70,6 +71,12 @@ func fleetKey(i int) (key series.Key) {
 func fleetSample(i, m int) (int64, float64) {
 	noise := series.Mix(uint64(i)<<32 | uint64(m))
 	t := firstDay + int64(m)*minute + int64(1+i/20%58)*1000
+	switch *benchShape {
+	case "scraped":
+		return scrapedSample(i, m, noise)
+	case "floats":
+		return t + int64(noise%999), float64(noise>>11)/(1<<53) - 0.5
+	}
 	if i/20%5 == 0 {
 		t += int64(noise >> 40 % 101)
 	}
@@ -82,6 +89,25 @@ func fleetSample(i, m int) (int64, float64) {
 		return t, float64(m / 500 % 2)
 	}
 	return t, 0.9 + float64(noise>>11)/(1<<58)
+}
+
+// scrapedSample is like Prometheus's: every 15 s, but one scrape in four is up to 40 ms late. Of the series,
+// 40% are constant, 30% count events or bytes, 10% are gauges of memory, and 20% add up seconds as floats.
+func scrapedSample(i, scrape int, noise uint64) (int64, float64) {
+	target := uint64(i / 500)
+	t := firstDay + int64(scrape)*15_000 + int64(series.Mix(target)%15_000)
+	if late := series.Mix(target<<32 | uint64(scrape)); late%4 == 0 {
+		t += 3 + int64(late>>8%38)
+	}
+	switch kind, rate := series.Mix(uint64(i))%10, uint64(1)<<(i%23); {
+	case kind < 4:
+		return t, float64(i % 3)
+	case kind < 7:
+		return t, float64(uint64(scrape+5000)*rate + noise%rate)
+	case kind < 8:
+		return t, float64((rate + noise%rate) * 4096)
+	}
+	return t, float64(scrape+5000) + float64(noise>>11)/(1<<53)
 }
 
 func newFleet(b *testing.B, count int) *fleet {

@@ -23,6 +23,7 @@ type fragment struct {
 type folded struct {
 	fragments fragments
 	bytes     int64 // of their chunks
+	newest    int64 // their last time, which is one cache miss nearer here
 	// lent says that a reader may hold fragments, so the next change must copy them first.
 	lent atomic.Bool
 }
@@ -65,31 +66,33 @@ func (f *folded) replace(i, j int, summary chunk.Summary, encoded []byte) {
 	f.fragments = slices.Replace(f.fragments, i, j, fragment{summary, encoded})
 }
 
-// Scratch is the writer's memory for turning samples into fragments. The zero value is ready.
+// Scratch is one goroutine's memory for changing or searching heads. The zero value is ready.
 type Scratch struct {
-	codec               piece.Codec
-	tail, merged, spare chunk.Samples
-	encoded             []byte
+	codec         piece.Codec
+	moved         []sample
+	tail          chunk.Scaled
+	merged, spare chunk.Samples
+	encoded       []byte
 }
 
-func (h *Head) foldTail(s *slot, w *Scratch) error {
-	if s.length == 0 {
-		return nil
+func (h *Head) foldTail(number uint64, tail *uint32, w *Scratch) error {
+	h.lines.read(*tail, &w.tail)
+	for *tail != 0 {
+		*tail = h.lines.release(*tail)
 	}
-	h.readTail(s, &w.tail)
-	h.blocks.release(s.block)
-	s.block, s.length, s.step, s.disordered = 0, 0, 0, false
-	return h.fold(s, w.tail, nil, w)
+	return h.fold(number, chunk.Samples{Times: w.tail.Times, Values: w.tail.Scale.Floats(w.tail.Integers)}, nil, w)
 }
 
-// fold adds samples, and their chunk if that is known, to a series whose tail is empty.
-func (h *Head) fold(s *slot, samples chunk.Samples, encoded []byte, w *Scratch) (err error) {
-	if s.folded == 0 {
-		h.folded = append(h.folded, new(folded))
-		h.foldedBytes += int64(unsafe.Sizeof(folded{})) + 24 // and its place in the list
-		s.folded = uint32(len(h.folded))
+// fold adds samples, and their chunk if that is known, to a series without a tail.
+func (h *Head) fold(number uint64, samples chunk.Samples, encoded []byte, w *Scratch) (err error) {
+	f := h.foldedOf(number)
+	if f == nil {
+		f = new(folded)
+		h.folded = append(h.folded, f)
+		h.foldedBytes += int64(unsafe.Sizeof(folded{})) + 16 // and its place in the list
+		h.folds.reserve(1)
+		*h.folds.place(number) = uint32(len(h.folded))
 	}
-	f := h.folded[s.folded-1]
 	h.foldedBytes -= f.size()
 
 	first, last := samples.Times[0], samples.Times[samples.Len()-1]
@@ -103,7 +106,7 @@ func (h *Head) fold(s *slot, samples chunk.Samples, encoded []byte, w *Scratch) 
 
 	h.foldedBytes += f.size()
 	h.mostFragments = max(h.mostFragments, len(f.fragments))
-	s.last = f.fragments[len(f.fragments)-1].MaxTime
+	f.newest = f.fragments[len(f.fragments)-1].MaxTime
 	return err
 }
 

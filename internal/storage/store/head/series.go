@@ -18,20 +18,15 @@ type Series struct {
 // Load sets dst to a series, and returns its layers, the oldest first. They are valid until dst is loaded again.
 func (h *Head) Load(number uint64, dst *Series) []piece.Layer {
 	layers := dst.layers[:0]
-	s := h.find(number)
-	if s == nil {
-		return layers
-	}
-	if s.folded != 0 {
-		f := h.folded[s.folded-1]
+	if f := h.foldedOf(number); f != nil {
 		if !f.lent.Load() {
 			f.lent.Store(true)
 		}
 		dst.folded.fragments = f.fragments
 		layers = append(layers, &dst.folded)
 	}
-	if s.length > 0 {
-		h.readTail(s, &dst.tail.all)
+	if tail := h.tails.get(number); tail != 0 {
+		h.lines.read(tail, &dst.tail.all)
 		layers = append(layers, &dst.tail)
 	}
 	return layers
@@ -59,19 +54,40 @@ func (l *foldedLayer) Samples(codec *piece.Codec) (chunk.Samples, error) {
 	return codec.Decode(l.picked)
 }
 
-type tailLayer struct{ all, picked chunk.Samples }
+// A tailLayer keeps decimals as integers, so their chunk needs no guess of a scale.
+type tailLayer struct {
+	all, picked chunk.Scaled
+	bits        []int64 // of the picked values
+}
 
 func (l *tailLayer) At(t int64) (chunk.Summary, error) {
-	i, _ := slices.BinarySearch(l.all.Times, t)
-	if i == l.all.Len() {
+	times := l.all.Times
+	first, end := 0, len(times)
+	if t > times[end-1] {
 		return chunk.Summary{}, nil
 	}
-	l.picked, _ = l.all.Slice(i, l.all.Len()).Cut()
-	return l.picked.Summarize(), nil
+	if t > times[0] {
+		first, _ = slices.BinarySearch(times, t)
+	}
+	if midnight := chunk.WindowStart(times[first]) + chunk.Window; times[end-1] >= midnight {
+		end, _ = slices.BinarySearch(times, midnight)
+	}
+	l.picked = l.all
+	l.picked.Keep(first, end)
+	l.bits = append(l.bits[:0], l.picked.Integers...)
+	floats := chunk.Scaled{Times: l.picked.Times, Integers: l.bits, Scale: l.picked.Scale}
+	return floats.Summarize(), nil
 }
 
 func (l *tailLayer) AppendEncoded(dst []byte, codec *piece.Codec) ([]byte, error) {
-	return codec.Append(dst, l.picked), nil
+	if l.picked.Scale == chunk.FloatBits {
+		return codec.Append(dst, l.samples()), nil
+	}
+	return codec.AppendScaled(dst, &l.picked), nil
 }
 
-func (l *tailLayer) Samples(*piece.Codec) (chunk.Samples, error) { return l.picked, nil }
+func (l *tailLayer) Samples(*piece.Codec) (chunk.Samples, error) { return l.samples(), nil }
+
+func (l *tailLayer) samples() chunk.Samples {
+	return chunk.Samples{Times: l.picked.Times, Values: chunk.FloatBits.Floats(l.bits)}
+}

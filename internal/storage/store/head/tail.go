@@ -1,144 +1,102 @@
 package head
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
 )
 
-// maxTail is the length at which a tail is folded. Every scan encodes the tail anew.
-const maxTail = 64
+// maxTail bounds the length of a tail. Every scan encodes the tail anew.
+const maxTail = 128
 
-// isTailFull reports whether the tail should be folded. Live series grow in step, and folding all of them
-// in one minute would stall the writes. So a series' first tail has a length of its own,
-// though no less than a full node has when it seals.
-func (s *slot) isTailFull() bool {
-	return s.length >= maxTail || s.folded == 0 && uint64(s.length) >= maxTail-s.number%(maxTail/2)
+// foldLength returns the length at which a series' tail is folded. Live series grow in step, and folding all of
+// them in one minute would stall the writes. So each has its own, though no less than a full node has when it seals.
+func foldLength(number uint64) int { return maxTail - int(number%(maxTail/2)) }
+
+// A sample is one that waits to be put into a tail again.
+type sample struct {
+	time  int64
+	value value.Scaled
 }
 
-// A block is part of a tail. For each sample it holds the varint by which the time differs from
-// the one before plus the step before that, and the value. A live sample takes about 5 bytes.
-type block struct {
-	previous uint32
-	used     uint8
-	data     [59]byte
-}
-
-// appendWord appends a sample in one store, and reports whether it fits a word, and that the block.
-func (b *block) appendWord(change uint64, encoded []byte) bool {
-	word, size := varint.Word(change & varint.MaxWord)
-	if size+len(encoded) > varint.WordBytes || change > varint.MaxWord ||
-		int(b.used) > len(b.data)-varint.WordBytes || cap(encoded) < varint.WordBytes {
-		return false
+// add puts a sample into the tail whose last line is *tail, in the place of any for the same time.
+func (a *arena) add(tail *uint32, t int64, v value.Scaled, w *Scratch) {
+	if *tail == 0 || t > a.at(*tail).time() {
+		a.append(tail, t, v)
+		return
 	}
-	word |= binary.LittleEndian.Uint64(encoded[:varint.WordBytes]) << (8 * size)
-	binary.LittleEndian.PutUint64(b.data[b.used:], word)
-	b.used += uint8(size + len(encoded))
-	return true
-}
-
-// An arena gives out blocks by index. The index 0 is no block.
-type arena struct {
-	pages []*[pageBlocks]block
-	last  uint32
-	free  uint32 // chained by previous
-}
-
-const pageBlocks = 256
-
-func (a *arena) bytes() int64       { return int64(len(a.pages)) * pageBlocks * 64 }
-func (a *arena) at(i uint32) *block { return &a.pages[i/pageBlocks][i%pageBlocks] }
-
-func (a *arena) allocate(previous uint32) uint32 {
-	i := a.free
-	if i != 0 {
-		a.free = a.at(i).previous
-	} else {
-		a.last++
-		i = a.last
-		if int(i/pageBlocks) == len(a.pages) {
-			a.pages = append(a.pages, new([pageBlocks]block))
+	// Late samples are mostly a little late, so few lines are taken apart.
+	w.moved = w.moved[:0]
+	for ; *tail != 0 && a.at(*tail).time() >= t; *tail = a.release(*tail) {
+		var times, integers [maxLineSamples]int64
+		l := a.at(*tail)
+		l.unpack(times[:], integers[:])
+		for i, time := range slices.Backward(times[:l.len()]) {
+			w.moved = append(w.moved, sample{time, value.Scaled{Integer: integers[i], Places: l.places}})
 		}
 	}
-	b := a.at(i)
-	b.previous, b.used = previous, 0
-	return i
-}
-
-// release frees a block and those before it.
-func (a *arena) release(i uint32) {
-	for i != 0 {
-		b := a.at(i)
-		i, b.previous, a.free = b.previous, a.free, i
-	}
-}
-
-// stepOf returns the step to expect after a difference in time.
-func stepOf(difference int64) int32 {
-	if int64(int32(difference)) != difference {
-		return 0
-	}
-	return int32(difference)
-}
-
-func (h *Head) appendToTail(s *slot, t int64, encoded []byte) {
-	difference := t
-	if s.length > 0 {
-		difference -= s.last
-	}
-	change := varint.Zigzag(difference - int64(s.step))
-	if s.block == 0 || !h.blocks.at(s.block).appendWord(change, encoded) {
-		var room [binary.MaxVarintLen64 + value.MaxBytes]byte
-		sample := append(binary.AppendUvarint(room[:0], change), encoded...)
-		if s.block == 0 || int(h.blocks.at(s.block).used)+len(sample) > len(block{}.data) {
-			s.block = h.blocks.allocate(s.block)
+	placed := false
+	for _, s := range slices.Backward(w.moved) {
+		if !placed && s.time >= t {
+			a.append(tail, t, v)
+			placed = true
 		}
-		b := h.blocks.at(s.block)
-		b.used += uint8(copy(b.data[b.used:], sample))
-	}
-	s.disordered = s.disordered || t <= s.last
-	s.last, s.step = t, stepOf(difference)
-	s.length++
-}
-
-// readTail sets dst to the tail's samples, in order of time.
-func (h *Head) readTail(s *slot, dst *chunk.Samples) {
-	var room [maxTail]uint32
-	chain := room[:0]
-	for i := s.block; i != 0; i = h.blocks.at(i).previous {
-		chain = append(chain, i)
-	}
-	dst.Reset()
-	var t, step int64
-	for _, i := range slices.Backward(chain) {
-		b := h.blocks.at(i)
-		for data := b.data[:b.used]; len(data) > 0; {
-			change, n := binary.Varint(data)
-			v, m := value.Read(data[n:])
-			data = data[n+m:]
-			t += step + change
-			step = int64(stepOf(step + change))
-			dst.Append(t, v)
+		if s.time != t {
+			a.append(tail, s.time, s.value)
 		}
 	}
-	if s.disordered {
-		sortTail(dst)
+}
+
+// append is add for a sample that is later than all others.
+func (a *arena) append(tail *uint32, t int64, v value.Scaled) {
+	last := *tail
+	if last != 0 {
+		l := a.at(last)
+		if integer, ok := v.With(l.places); ok && l.push(t, integer) || l.repack(t, v) {
+			return
+		}
+	}
+	*tail = a.allocate()
+	l := a.at(*tail)
+	l.start(t, v)
+	if last != 0 {
+		l.follow(a.at(last), last)
 	}
 }
 
-// sortTail keeps the last of the samples with one time. It sorts by insertion, since a tail is short.
-func sortTail(s *chunk.Samples) {
-	all := *s
-	s.Reset()
-	for next, t := range all.Times {
-		v := all.Values[next]
-		if i, found := slices.BinarySearch(s.Times, t); found {
-			s.Values[i] = v
-		} else {
-			s.Times, s.Values = slices.Insert(s.Times, i, t), slices.Insert(s.Values, i, v)
+// read sets dst to a tail's samples, with their times listed.
+func (a *arena) read(tail uint32, dst *chunk.Scaled) {
+	last := a.at(tail)
+	n, alike := last.tailLen(), true
+	dst.Times, dst.Integers = slices.Grow(dst.Times[:0], n)[:n], slices.Grow(dst.Integers[:0], n)[:n]
+	dst.Scale = last.places.Scale()
+	for i := tail; i != 0; {
+		l := a.at(i)
+		l.unpack(dst.Times[l.before:], dst.Integers[l.before:])
+		i, alike = l.previous, alike && l.places == last.places
+	}
+	if alike {
+		return
+	}
+	dst.Scale = chunk.FloatBits
+	for i := tail; i != 0; i = a.at(i).previous {
+		l := a.at(i)
+		l.places.Scale().Floats(dst.Integers[l.before:l.tailLen()])
+	}
+}
+
+// valueAt returns the value that a tail has for t.
+func (a *arena) valueAt(tail uint32, t int64) (v value.Scaled, found bool) {
+	var l *line
+	for ; tail != 0 && a.at(tail).time() >= t; tail = l.previous {
+		var times, integers [maxLineSamples]int64
+		l = a.at(tail)
+		l.unpack(times[:], integers[:])
+		if times[0] <= t {
+			i, found := slices.BinarySearch(times[:l.len()], t)
+			return value.Scaled{Integer: integers[i], Places: l.places}, found
 		}
 	}
+	return v, false
 }

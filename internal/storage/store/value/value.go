@@ -1,5 +1,5 @@
 // Package value encodes one float64 in 1 to 9 bytes, bit for bit. The leader encodes each
-// live sample's value once, and the log and the heads of all replicas hold those same bytes.
+// live sample's value once, for the log. A decimal stays an integer from there to its chunk.
 //
 // A decimal is the uvarint 8×zigzag(digits) + places, for up to 6 places. Any other value is
 // the byte 7 and its 8 bytes. A meter reading such as 230.57 takes 3 bytes.
@@ -7,7 +7,6 @@ package value
 
 import (
 	"encoding/binary"
-	"math"
 
 	"kestrelgrid.example/sluice/internal/base/varint"
 )
@@ -21,17 +20,11 @@ var powers = [raw]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
 
 // Append appends the encoding of v to dst. It may overwrite more of its capacity.
 func Append(dst []byte, v float64) []byte {
-	for places, power := range &powers {
-		scaled := math.RoundToEven(v * power)
-		if !(math.Abs(scaled) < 1<<52) {
-			break
-		}
-		digits := int64(scaled)
-		if math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
-			return varint.Append(dst, varint.Zigzag(digits)<<3|uint64(places))
-		}
+	s := Scale(v)
+	if s.Places == raw {
+		return binary.LittleEndian.AppendUint64(append(dst, raw), uint64(s.Integer))
 	}
-	return binary.LittleEndian.AppendUint64(append(dst, raw), math.Float64bits(v))
+	return varint.Append(dst, varint.Zigzag(s.Integer)<<3|uint64(s.Places))
 }
 
 // Size returns the size of the encoding at the front of src, or 0 if it is malformed.
@@ -57,9 +50,6 @@ func Size(src []byte) int {
 
 // Read decodes the value at the front of src, which must have a Size.
 func Read(src []byte) (v float64, size int) {
-	if src[0]&7 == raw {
-		return math.Float64frombits(binary.LittleEndian.Uint64(src[1:])), MaxBytes
-	}
-	word, size := binary.Uvarint(src)
-	return float64(varint.Unzigzag(word>>3)) / powers[word&7], size
+	size = Size(src)
+	return ReadScaled(src[:size]).Float(), size
 }
