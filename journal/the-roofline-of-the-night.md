@@ -1,7 +1,7 @@
 # The roofline of the night
 
 *The reference night* is 30 million stored series of one day, 43.2 billion samples, on 800 shards with 400 leaves, 40 mids and 24 roots. They run with mutual TLS on 24 virtual machines of 8 cores, and `--in-cluster` writes
-Parquet to a sink on each machine's loopback, so that no store is the limit. [`sluice-bench roofline`](../docs/benchmark.md#the-roofline-of-a-night) measures it.
+Parquet to a sink on each machine's loopback, so that no store is the limit. [`sluice-bench roofline`](../docs/benchmark.md#a-cluster-on-other-machines) measures it.
 
 Every fleet of such machines is different. Plain TCP moved the night's 69 GB in 7.4 s on one, 11.0 on the next and 13.5 on a third, and commit 3d8839f took 25 and 38 s on the first two. So we compare only runs that stand side by side,
 and measure the floor on the machines at hand. Their network is a tunnel that runs on their own cores.

@@ -107,7 +107,8 @@ func (r *runner) send() *cobra.Command {
 		return s.Send(cmd.Context(), servers, logTo(cmd))
 	}
 	cmd := r.remoteCommand("send", "Send live traffic to a cluster elsewhere", &s, func(cmd *cobra.Command) error {
-		err := errors.Join(require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"), checkStride(stride))
+		err := errors.Join(require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"),
+			require(stride >= 1 && stride <= 1440, "--stride must be from 1 to 1440"))
 		if err != nil {
 			return err
 		}
@@ -155,14 +156,19 @@ func (r *runner) ask() *cobra.Command {
 const totalsForm = `{"series":%d,"samples":%d,"checksum":"%016x"}`
 
 func (r *runner) totals() *cobra.Command {
-	var s bench.Remote
-	return r.remoteCommand("totals", "Print the trailer that an export of what `send` wrote must have", &s,
+	var (
+		s       bench.Remote
+		stepped bool
+	)
+	cmd := r.remoteCommand("totals", "Print the trailer that an export of what `send` wrote must have", &s,
 		func(cmd *cobra.Command) error {
-			totals, err := s.Totals(cmd.Context(), r.config.Match)
+			totals, err := s.Totals(cmd.Context(), r.config.Match, stepped)
 			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), totalsForm+"\n", totals.Series, totals.Samples, totals.Checksum)
 			return err
 		})
+	cmd.Flags().BoolVar(&stepped, "stepped", false, "for an export with --step 1m")
+	return cmd
 }

@@ -71,7 +71,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
 	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.load(), r.send(), r.check(), r.ask(), r.totals())
-	root.AddCommand(sinkCommand(), watchCommand(), r.links(), r.disk(), r.roofline())
+	root.AddCommand(sinkCommand(), r.watch(), evictCommand(), r.waits(), r.links(), r.disk(), r.roofline())
 	return root
 }
 

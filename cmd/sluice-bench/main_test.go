@@ -45,7 +45,7 @@ func TestScenarios(t *testing.T) {
 		"devices":   {"devices --stored-series 400 --minutes 70 --huge-device 3 --shard-by device --clients 2 --duration 50ms", "queries_per_second", 1},
 		"huge":      {"export --stored-series 400 --minutes 5 --huge-device 3 --shard-by device", "series", 400},
 		"live":      {"live --series 9000 --senders 3 --minutes 4 --churn 20 --roots 2 --night --quiet-for 1ms --crash", "samples", 24000},
-		"night":     {"night --series 500 --stride 240 --quiet-for 1ms --repeat 2", "export_mb", 0.001},
+		"night":     {"night --series 2000 --other-minutes 60 --until 1439 --rate 20000 --duration 200ms --repeat 2", "beside_nights", 1},
 		"priority":  {"priority --synthetic-series 2000 --series 5000 --senders 3 --rate 50000 --duration 200ms --exports 2 --churn 0", "beside_samples", 10000},
 		"write":     {"write --series 3000 --live-minutes 3 --export", "samples", 5900},
 	} {

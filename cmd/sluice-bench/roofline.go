@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,34 +37,70 @@ func sinkCommand() *cobra.Command {
 	return serverCommand("sink", "Be an object store with the bucket "+sink.Bucket+", which drops the parts of uploads", sink.New())
 }
 
-func watchCommand() *cobra.Command {
+func (r *runner) watch() *cobra.Command {
 	var w bench.Watch
 	cmd := serverCommand("watch", "Tell `roofline` what this machine's cores, link and disks have done", &w)
 	cmd.Flags().StringVar(&w.Interface, "interface", "eth0", "the network `interface` that leads to the other machines")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		w.Dir = r.config.Dir
 		_, err := net.InterfaceByName(w.Interface)
 		return err
 	}
 	return cmd
 }
 
+func evictCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "evict FOLDER", Short: "Drop a folder's files from the page cache", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			_, err := os.Stat(args[0])
+			return cmp.Or(err, bench.Evict(args[0]))
+		},
+	}
+}
+
+func (r *runner) waits() *cobra.Command {
+	var from, to int64
+	cmd := &cobra.Command{
+		Use: "waits", Short: "Sum up some seconds of what `send` or `ask` wrote to --log, from standard input", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if from >= to {
+				return errors.New("--from must be below --to")
+			}
+			return r.printRun(cmd)(bench.SumWaits(cmd.InOrStdin(), from, to))
+		},
+	}
+	cmd.Flags().Int64Var(&from, "from", 0, "the first `second`, in Unix time")
+	cmd.Flags().Int64Var(&to, "to", 0, "the `second` after the last")
+	return cmd
+}
+
 func (r *runner) links() *cobra.Command {
 	var (
 		address   string
+		senders   int
 		gigabytes float64
 	)
 	cmd := &cobra.Command{
-		Use: "links PEER...", Short: "Time plain TCP between machines that all run this at once", Args: cobra.MinimumNArgs(1),
+		Use: "links PEER...", Short: "Time plain TCP between machines that all run this at once",
 		RunE: func(cmd *cobra.Command, peers []string) error {
+			if !cmd.Flags().Changed("senders") {
+				senders = len(peers)
+			}
+			if len(peers) == 0 && senders <= 0 {
+				return errors.New("give peers or --senders")
+			}
 			listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", address)
 			if err != nil {
 				return err
 			}
 			defer listener.Close()
-			return r.printRun(cmd)(bench.Links{Peers: peers, Bytes: int64(gigabytes * 1e9)}.Run(cmd.Context(), listener))
+			links := bench.Links{Peers: peers, Senders: senders, Bytes: int64(gigabytes * 1e9)}
+			return r.printRun(cmd)(links.Run(cmd.Context(), listener))
 		},
 	}
 	cmd.Flags().StringVar(&address, "listen", "", "the `address` to listen on")
+	cmd.Flags().IntVar(&senders, "senders", 0, "number of machines that send to this one (default: as many as it sends to)")
 	cmd.Flags().Float64Var(&gigabytes, "gb", 3, "gigabytes that this machine sends")
 	cmd.MarkFlagsOneRequired("listen")
 	return cmd

@@ -62,8 +62,8 @@ func TestTheRooflineOfAnExportToASink(t *testing.T) {
 		t.Errorf("the totals of other data gave %v", err)
 	}
 
-	figures, err = run(t, "night --shards 1 --leaves 1 --mids 0 --series 500 --stride 240 --quiet-for 1ms --tasks 2 --export-to "+store.URL+"/lake/")
-	if err != nil || figures["export_seconds"] <= 0 {
+	figures, err = run(t, "night --shards 1 --leaves 1 --mids 0 --series 500 --parts later --tasks 2 --export-to "+store.URL+"/lake/")
+	if err != nil || figures["first_wall_seconds"] <= 0 {
 		t.Errorf("a night in tasks gave %v, %v", figures, err)
 	}
 }
@@ -82,7 +82,7 @@ func TestLinksAndDisks(t *testing.T) {
 	for i, listener := range listeners {
 		machines.Go(func() error {
 			peers := []string{listeners[(i+1)%3].Addr().String(), listeners[(i+2)%3].Addr().String()}
-			_, err := bench.Links{Peers: peers, Bytes: 10e6}.Run(t.Context(), listener)
+			_, err := bench.Links{Peers: peers, Senders: 2, Bytes: 10e6}.Run(t.Context(), listener)
 			return err
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -86,7 +87,7 @@ func (d Devices) list(data *dataset, most int64, random *rand.Rand) (devices []*
 		}
 		samples := c.samples(n, start, end)
 		if d.Endpoint == "query_range" {
-			samples = atEachMinute(c.samples(n, max(data.start, start-promql.DefaultLookback), end), start, end)
+			samples = atEachMinute(chunk.Samples{}, c.samples(n, max(data.start, start-promql.DefaultLookback), end), start, end)
 		}
 		if samples.Len() > 0 {
 			byName[name].want.Add(key.Hash(), int64(samples.Len()), samples.Summarize().Sum)
@@ -102,16 +103,6 @@ func (d Devices) request(match string, start, end int64) fetch.Request {
 	}
 	form := url.Values{"query": {match}, "start": {moment(start)}, "end": {moment(end)}, "step": {"60"}}
 	return fetch.Form("/api/v1/query_range", form)
-}
-
-// atEachMinute returns what a selector gives for samples.
-func atEachMinute(samples chunk.Samples, start, end int64) (points chunk.Samples) {
-	for t := start; t <= end; t += minute {
-		if recent := samples.Between(t-promql.DefaultLookback+1, t); recent.Len() > 0 {
-			points.Append(t, recent.Values[recent.Len()-1])
-		}
-	}
-	return points
 }
 
 // ask has some clients send one query after another for a time, and returns how long each took.
@@ -143,6 +134,29 @@ func (d Devices) ask(ctx context.Context, r *Rig, devices []*device, clients int
 	}
 	err := group.Wait()
 	return slices.Concat(times...), err
+}
+
+// askForDevices queries the end of data for one device after another, with pauses, until ctx ends. It checks every answer.
+func askForDevices(ctx context.Context, client *fetch.Client, data *dataset, pause time.Duration, log io.Writer) (_ *sending, err error) {
+	const asked = 100
+	d := Devices{Endpoint: "export"}
+	devices := d.list(data, asked, rand.New(rand.NewPCG(data.config.Seed, 0)))
+	record, waits := &sending{began: time.Now()}, startWaitLog(ctx, log)
+	defer func() { err = errors.Join(err, waits.close()) }()
+	var answer bytes.Buffer
+	for i := 0; timing.Sleep(ctx, pause); i++ {
+		device, began := devices[i%len(devices)], time.Now()
+		if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
+			waits.failed()
+			return nil, err
+		}
+		record.add(began, began, 0, 0)
+		waits.answered(began, 1)
+		if err := d.check(device, answer.Bytes()); err != nil {
+			return nil, err
+		}
+	}
+	return record, nil
 }
 
 func readAnswer(ctx context.Context, client *fetch.Client, request fetch.Request, into *bytes.Buffer) error {

@@ -10,11 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // An Export times `sluice export`.
@@ -28,12 +31,15 @@ type Export struct {
 	InCluster string
 	// Cold drops the storage nodes' files from the page cache before each run.
 	Cold bool
+
+	query []string // the flags that say what to export, if that is not the main export
+	env   []string
 }
 
 // Run runs the export once.
 func (e Export) Run(ctx context.Context, r *Rig) (Figures, error) {
 	if e.Cold {
-		if err := r.evictDisks(); err != nil {
+		if err := r.evictDisks(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -77,6 +83,7 @@ func (e Export) Run(ctx context.Context, r *Rig) (Figures, error) {
 
 // An exportRun is what one `sluice export` did.
 type exportRun struct {
+	began     time.Time
 	wall, cpu time.Duration
 	fileBytes int64
 	trailer   result.Trailer
@@ -87,9 +94,12 @@ type exportRun struct {
 }
 
 func (e Export) execute(ctx context.Context, r *Rig) (run exportRun, err error) {
-	args := []string{"export", "--stats", "--format", e.Format, "--start", moment(r.data.start), "--end", moment(r.data.end)}
-	for _, match := range r.Match {
-		args = append(args, "--match", match)
+	args := append([]string{"export", "--stats", "--format", e.Format}, e.query...)
+	if e.query == nil {
+		args = append(args, "--start", moment(r.data.start), "--end", moment(r.data.end))
+		for _, match := range r.Match {
+			args = append(args, "--match", match)
+		}
 	}
 	for _, server := range r.access.Servers {
 		args = append(args, "--server", server)
@@ -113,7 +123,7 @@ func (e Export) execute(ctx context.Context, r *Rig) (run exportRun, err error) 
 	}
 
 	cmd := exec.CommandContext(ctx, r.Program, args...)
-	cmd.Env = append(os.Environ(), "SLUICE_TOKEN="+r.access.Token, "SLUICE_CA_FILE="+r.access.CAFile)
+	cmd.Env = append(slices.Concat(os.Environ(), e.env), "SLUICE_TOKEN="+r.access.Token, "SLUICE_CA_FILE="+r.access.CAFile)
 	if run, err = runExport(cmd); err != nil {
 		return run, err
 	}
@@ -143,11 +153,11 @@ func (r *Rig) checkExport(ctx context.Context, got result.Trailer) error {
 func runExport(cmd *exec.Cmd) (run exportRun, err error) {
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
-	began := time.Now()
+	run.began = time.Now()
 	if err := cmd.Run(); err != nil {
 		return run, fmt.Errorf("sluice export: %w\n%s", err, &stderr)
 	}
-	run.wall, run.cpu = time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
+	run.wall, run.cpu = time.Since(run.began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
 
 	lines := bytes.Split(bytes.TrimSpace(stderr.Bytes()), []byte("\n"))
 	if len(lines) < 2 || json.Unmarshal(lines[len(lines)-2], &run) != nil {
@@ -164,16 +174,15 @@ func checkTrailer(got result.Trailer, want series.Totals) error {
 	return check("the export", got.Totals, want)
 }
 
-func (r *Rig) evictDisks() error {
-	for _, n := range r.state.Nodes {
-		if n.DataDir == "" {
-			continue
-		}
-		if err := eachFile(n.DataDir, func(path string, _ int64) error { return evict(path) }); err != nil {
-			return err
-		}
-	}
-	return nil
+func (r *Rig) evictDisks(ctx context.Context) error {
+	return r.eachNode(ctx, r.state.WithRole(topology.Storage), func(_ context.Context, n cluster.Node) error {
+		return Evict(n.DataDir)
+	})
+}
+
+// Evict drops the files below a folder from the page cache.
+func Evict(dir string) error {
+	return eachFile(dir, func(path string, _ int64) error { return evict(path) })
 }
 
 // eachFile visits the regular files below dir, and skips those that vanish meanwhile.

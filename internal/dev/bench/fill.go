@@ -48,6 +48,14 @@ type Fill struct {
 	OtherMinutes int64
 }
 
+// wholeFrom returns a minute from which no series lacks a sample.
+func (f Fill) wholeFrom() int64 {
+	if f.OtherMinutes < dayMinutes {
+		return f.Until - wholeMinutes
+	}
+	return 0
+}
+
 // Run fills some storage nodes, which must be formatted and empty.
 func (f Fill) Run(ctx context.Context, of Remote, t *topology.Topology, nodes []*topology.Node, log *slog.Logger) (Figures, error) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Node) bool { return n.Role != topology.Storage || n.IsSpare() })

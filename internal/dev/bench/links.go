@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,10 @@ import (
 
 // Links measures plain TCP between all machines at once, which is the floor of an in-cluster export. Each runs its own.
 type Links struct {
-	// Peers are the other machines' addresses.
+	// Peers are the addresses of the machines that this one sends to.
 	Peers []string
+	// Senders is how many machines have this one among their Peers.
+	Senders int
 	// Bytes is what this machine sends, in equal shares.
 	Bytes int64
 }
@@ -33,7 +36,7 @@ func (l Links) Run(ctx context.Context, listener net.Listener) (Figures, error) 
 		defer conn.Close()
 		out = append(out, conn)
 	}
-	for range l.Peers {
+	for range l.Senders {
 		conn, err := listener.Accept()
 		if err != nil {
 			return nil, errors.Join(err, ctx.Err())
@@ -44,19 +47,25 @@ func (l Links) Run(ctx context.Context, listener net.Listener) (Figures, error) 
 
 	before, began := busySeconds(), time.Now()
 	both, ctx := errgroup.WithContext(ctx)
-	for i := range l.Peers {
-		defer context.AfterFunc(ctx, func() { _, _ = in[i].Close(), out[i].Close() })()
-		both.Go(func() error { return sendZeros(out[i].(*net.TCPConn), l.Bytes/int64(len(out))) })
+	for _, conn := range slices.Concat(in, out) {
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	}
+	for _, conn := range out {
+		both.Go(func() error { return sendZeros(conn.(*net.TCPConn), l.Bytes/int64(len(out))) })
+	}
+	for _, conn := range in {
 		both.Go(func() error {
-			_, err := sink.Drop(in[i])
-			return errors.Join(err, in[i].Close())
+			_, err := sink.Drop(conn)
+			return errors.Join(err, conn.Close())
 		})
 	}
 	err := both.Wait()
 	seconds := time.Since(began).Seconds()
 	var f Figures
 	f.add("cores_busy", (busySeconds()-before)/seconds)
-	f.add("sent_mb_per_second", float64(l.Bytes)/1e6/seconds)
+	if len(out) > 0 {
+		f.add("sent_mb_per_second", float64(l.Bytes)/1e6/seconds)
+	}
 	f.add("wall_seconds", seconds)
 	return f, err
 }

@@ -106,7 +106,10 @@ func (s *senders) realRate() float64 { return float64(s.series) / time.Minute.Se
 func (l Live) timeNight(ctx context.Context, r *Rig, s *senders, f *Figures) (err error) {
 	midnight := time.Now()
 	stop := s.keepSending(ctx, r.Data.Minutes, s.realRate())
-	defer func() { err = errors.Join(err, stop()) }()
+	defer func() {
+		_, sendErr := stop()
+		err = errors.Join(err, sendErr)
+	}()
 
 	night := *r
 	night.data, night.expected = s.data, nil
@@ -122,7 +125,7 @@ func (l Live) timeNight(ctx context.Context, r *Rig, s *senders, f *Figures) (er
 }
 
 func timeColdExport(ctx context.Context, r *Rig, prefix string, f *Figures) error {
-	if err := r.evictDisks(); err != nil {
+	if err := r.evictDisks(ctx); err != nil {
 		return err
 	}
 	before := r.storageUse()
@@ -160,7 +163,10 @@ func (r *Rig) awaitQuiet(ctx context.Context, span time.Duration) error {
 // timeCrash kills a replica of the first shard, and starts it again at once.
 func timeCrash(ctx context.Context, r *Rig, s *senders, f *Figures) (err error) {
 	stop := s.keepSending(ctx, r.Data.Minutes, s.realRate())
-	defer func() { err = errors.Join(err, stop()) }()
+	defer func() {
+		_, sendErr := stop()
+		err = errors.Join(err, sendErr)
+	}()
 	name := r.topology.Replicas(0)[0].Name
 	if err := cluster.Signal(r.Dir, name, syscall.SIGKILL); err != nil {
 		return err

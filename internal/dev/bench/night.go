@@ -1,160 +1,226 @@
 package bench
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/sink"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
-	// A winter's day in Oslo begins an hour before that of UTC. Its export starts a quarter of an hour after its end.
-	osloMinutes       = 60
-	nightDelayMinutes = 15
-	nightSource       = "control-room-prometheus"
-	nightMatch        = `{plan="p07"}`
-	// nightRecord, in the cluster's folder, holds the first minute of the day that nobody has sent.
+	nightMatch = `{plan="p07"}`
+	nightZone  = "Europe/Oslo"
+	// nightRecord, in the cluster's folder, exists once the cluster has had its first night.
+	// It holds the first minute that nobody has sent.
 	nightRecord = "benchmark-night.txt"
+
+	scrubbedMetric     = "sluice_replica_checked_timestamp_seconds"
+	excerptsDueMetric  = "sluice_excerpts_due"
+	excerptBytesMetric = "sluice_excerpt_bytes"
+	// learningTime is how long a replica may take to hear of the first night.
+	learningTime = 10 * time.Second
 )
 
-var nightAggregate = rangeQuery{"aggregate", "sum by (region) (" + nightMatch + ")", 1}
+// NightParts are what a Night can time after the first night.
+func NightParts() []string { return []string{"later", "warm", "stepped", "short", "beside"} }
 
-// Night times the nightly job on full nodes: a scattered 2% of a local day that has just ended, from a cold
-// disk, while the writes go on. That day cuts two of UTC, and the second of those is not merged yet.
+// Night times the nightly job on full nodes: a scattered 2% of a local day that has just ended, from cold disks.
+// That day cuts two of UTC, and the second of those is not merged yet.
 type Night struct {
 	Traffic
-	// Stride is how many minutes of a series go into one request, from midnight UTC until the night. 1 is live traffic.
-	Stride int64
-	// QuietFor is how long the storage nodes must be quiet after the writing.
-	QuietFor time.Duration
-	// Tasks, unless it is zero, has the servers export in so many tasks at once, to the bucket of a sink.
-	Tasks int
+	Fill  Fill
+	Parts []string
+	// Tasks is the exports' --parallel. ThroughRoot has the client fetch them, in place of --in-cluster.
+	Tasks       int
+	ThroughRoot bool
+	// Span is how long writes and small queries are timed, alone and then beside nights.
+	Span time.Duration
+	// AfterScrub waits for the scrub that follows each start, whose reads would count as the night's.
+	AfterScrub bool
 
-	wantRaw, wantAggregate *series.Totals
+	sinkEnv             []string
+	loading             Figures
+	raw, stepped, short *nightJob
+	next                int64 // as in nightRecord
+	firstEnded          time.Time
 }
 
-// Run writes the two days unless the cluster has them, and then times one export and one aggregate.
-func (n *Night) Run(ctx context.Context, r *Rig) (f Figures, err error) {
-	cfg := r.topology.Synthetic
-	cfg.Series = n.Series
-	data := newDataset(cfg, nightSource, r.Data.Day, dayMinutes)
-	record := filepath.Join(r.Dir, nightRecord)
-	text, err := os.ReadFile(record)
-	next, _ := strconv.ParseInt(string(text), 10, 64)
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-		next = dayMinutes - osloMinutes + nightDelayMinutes
-		err = n.write(ctx, r, data, next, &f)
-	case err == nil && next >= dayMinutes:
-		err = errors.New("the cluster's day is over; start with an empty --dir")
-	}
-	if err != nil {
-		return nil, err
-	}
-
-	s, err := newSenders(n.Traffic, data, r.access, r.Log)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
-	began, stop := time.Now(), s.keepSending(ctx, next, s.realRate())
-	defer func() {
-		next += 1 + int64(time.Since(began)/time.Minute)
-		err = errors.Join(err, stop(), os.WriteFile(record, strconv.AppendInt(nil, next, 10), 0o644))
-	}()
-
-	local := *r
-	local.data, local.Match = data.during(-osloMinutes, dayMinutes-osloMinutes), []string{nightMatch}
-	if err := n.timeRaw(ctx, &local, &f); err != nil {
-		return nil, err
-	}
-	return f, n.timeAggregate(ctx, &local, &f)
+// A nightJob is an export, and the trailer that it must have.
+type nightJob struct {
+	args []string
+	want func() (series.Totals, error)
 }
 
-// write sends the day before, and the day up to a minute. It returns when the merges that are due have ended.
-func (n *Night) write(ctx context.Context, r *Rig, data *dataset, until int64, f *Figures) error {
-	clients, err := r.writeClients(loadWriters)
-	if err != nil {
-		return err
-	}
-	defer closeAll(clients)
-	r.Log.Info("writing the data", "series", data.size)
-	before := r.storageUse()
-	// The day before ends up as one segment however it comes, so it comes in the quickest way.
-	for _, day := range []load{
-		{data: data, start: data.start - dayMinutes*minute, end: data.start - 1, minutes: dayMinutes, writers: loadWriters},
-		{data: data, start: data.start, end: data.start + until*minute - 1, minutes: n.Stride, writers: loadWriters},
-	} {
-		if err := day.send(ctx, clients); err != nil {
+func (n *Night) source(r *Rig) Remote {
+	return Remote{Traffic: n.Traffic, Generator: r.Spec.Synthetic, Data: r.Data}
+}
+
+// Prepare loads a new cluster, unless the folder has one. Without --export-to, it also starts a sink.
+func (n *Night) Prepare(ctx context.Context, r *Rig) error {
+	if len(r.Spec.ExportTo) == 0 && !n.ThroughRoot {
+		if err := n.startSink(ctx, r); err != nil {
 			return err
 		}
 	}
-	if err := r.awaitQuiet(ctx, n.QuietFor); err != nil {
-		return err
+	t, err := cluster.Create(ctx, r.Dir, r.Spec)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
 	}
-	f.addStorageUse("", before, r.storageUse(), data.size*(dayMinutes+until))
+	if err == nil {
+		n.loading, err = n.Fill.Run(ctx, n.source(r), t, t.Nodes, r.Log)
+	}
+	return err
+}
+
+func (n *Night) startSink(ctx context.Context, r *Rig) error {
+	port := "0"
+	if t, err := topology.Load(filepath.Join(r.Dir, cluster.TopologyFile)); err == nil && len(t.ExportTo) > 0 {
+		earlier, _ := url.Parse(t.ExportTo[0]) // Load has checked it
+		port = earlier.Port()
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:"+port)
+	if err != nil {
+		return fmt.Errorf("starting a sink, for want of --export-to: %w", err)
+	}
+	server, endpoint := &http.Server{Handler: sink.New()}, "http://"+listener.Addr().String()
+	go func() { _ = server.Serve(listener) }() // an export notices a failure
+	r.closers = append(r.closers, server.Close)
+	r.Spec.ExportTo = []string{endpoint + "/" + sink.Bucket + "/"}
+	n.sinkEnv = []string{
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint,
+		"AWS_ACCESS_KEY_ID=made", "AWS_SECRET_ACCESS_KEY=up", "AWS_EC2_METADATA_DISABLED=true",
+	}
 	return nil
 }
 
-func (n *Night) timeRaw(ctx context.Context, r *Rig, f *Figures) error {
-	r.expected = n.wantRaw
-	var run exportRun
-	export := Export{Format: "none"}
-	if n.Tasks > 0 {
-		export = Export{Format: "parquet", Parallel: n.Tasks, InCluster: "s3://" + sink.Bucket}
+// Run times the first night, unless the cluster has had it, and then each of the parts.
+func (n *Night) Run(ctx context.Context, r *Rig) (f Figures, err error) {
+	if n.raw == nil {
+		if err := n.planJobs(ctx, n.source(r).dataset()); err != nil {
+			return nil, err
+		}
 	}
-	err := timeCold(r, "export_", f, func() (_ time.Duration, err error) {
-		run, err = export.execute(ctx, r)
-		return run.wall, err
-	})
-	if err == nil {
-		err = r.checkExport(ctx, run.trailer)
+	parts, record := n.Parts, filepath.Join(r.Dir, nightRecord)
+	text, err := os.ReadFile(record)
+	if n.next, _ = strconv.ParseInt(string(text), 10, 64); errors.Is(err, fs.ErrNotExist) {
+		parts, n.next = append([]string{"first"}, parts...), n.Fill.Until
+	} else if err != nil {
+		return nil, err
 	}
-	n.wantRaw = r.expected
-	f.add("export_mb", run.Stats.WireBytes/1e6)
-	return err
+	defer func() { err = errors.Join(err, os.WriteFile(record, strconv.AppendInt(nil, n.next, 10), 0o644)) }()
+
+	f, n.loading = n.loading, nil
+	for _, part := range parts {
+		if err := n.settle(ctx, r); err != nil {
+			return nil, err
+		}
+		r.Log.Info("timing", "part", part)
+		own, err := n.timePart(ctx, r, part)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", part, err)
+		}
+		if part == "first" {
+			n.firstEnded = time.Now()
+		}
+		f.addAll(part+"_", own)
+	}
+	return f, nil
 }
 
-func (n *Night) timeAggregate(ctx context.Context, r *Rig, f *Figures) error {
-	var got series.Totals
-	err := timeCold(r, "aggregate_", f, func() (wall time.Duration, err error) {
-		got, wall, err = nightAggregate.ask(ctx, r.client, r.data, new(bytes.Buffer))
-		return wall, err
-	})
+func (n *Night) planJobs(ctx context.Context, data *dataset) error {
+	zone, err := time.LoadLocation(nightZone)
 	if err != nil {
 		return err
 	}
-	if n.wantAggregate == nil {
-		written := r.data.during(-dayMinutes, 2*dayMinutes) // the steps also look beyond the local day
-		want, err := written.queryTotals(ctx, nightAggregate.request(r.data))
-		if err != nil {
-			return fmt.Errorf("the reference: %w", err)
-		}
-		n.wantAggregate = &want
+	day := time.UnixMilli(data.start).UTC()
+	start := time.Date(day.Year(), day.Month(), day.Day(), 0, 0, 0, 0, zone)
+	end, date := start.AddDate(0, 0, 1), day.Format(time.DateOnly)
+	if time.Now().In(zone).Format(time.DateOnly) == date {
+		date = "today" // `sluice export` takes only a date that has ended
 	}
-	return check(nightAggregate.text, got, *n.wantAggregate)
+	var (
+		local = data.during(int64(start.Sub(day)/time.Minute), int64(end.Sub(day)/time.Minute))
+		last  = data.during(n.Fill.Until-wholeMinutes, n.Fill.Until)
+		args  = []string{"--match", nightMatch, "--day", date, "--tz", nightZone}
+	)
+	job := func(totals func(context.Context, []string) (series.Totals, error), args ...string) *nightJob {
+		return &nightJob{args, sync.OnceValues(func() (series.Totals, error) { return totals(ctx, args[1:2]) })}
+	}
+	n.raw, n.stepped = job(local.totals, args...), job(local.steppedTotals, append(args, "--step", "1m")...)
+	n.short = job(last.totals, "--match", last.all()[0], "--start", moment(last.start), "--end", moment(last.end))
+	return nil
 }
 
-// timeCold empties the page cache of the stores, and adds what a query then costs all storage nodes together.
-func timeCold(r *Rig, prefix string, f *Figures, query func() (time.Duration, error)) error {
-	if err := r.evictDisks(); err != nil {
-		return err
+// settle waits until the storage nodes have done what a start or a night has set off.
+func (n *Night) settle(ctx context.Context, r *Rig) error {
+	ctx, cancel := context.WithTimeout(ctx, mergePatience)
+	defer cancel()
+	return r.eachNode(ctx, r.state.WithRole(topology.Storage), func(ctx context.Context, node cluster.Node) error {
+		for {
+			metrics, err := node.Metrics(ctx, r.probe)
+			excerpts, learns := metrics[excerptBytesMetric]
+			busy := metrics[excerptsDueMetric] > 0 || n.AfterScrub && metrics[scrubbedMetric] == 0 ||
+				learns && excerpts == 0 && time.Since(n.firstEnded) < learningTime
+			if err != nil || node.Shard == nil || !busy {
+				return err
+			}
+			timing.Sleep(ctx, 200*time.Millisecond)
+		}
+	})
+}
+
+func (n *Night) timePart(ctx context.Context, r *Rig, part string) (Figures, error) {
+	job := n.raw
+	switch part {
+	case "beside":
+		return n.timeBeside(ctx, r)
+	case "stepped":
+		job = n.stepped
+	case "short":
+		job = n.short
 	}
-	before := r.storageUse()
-	wall, err := query()
-	var cpu, read float64
-	for i, after := range r.storageUse() {
-		cpu, read = cpu+after.cpu-before[i].cpu, read+after.read-before[i].read
+	run, err := n.timeCold(ctx, r, job)
+	if part == "warm" && err == nil {
+		run, err = n.time(ctx, r, job)
 	}
-	f.add(prefix+"storage_cpu_seconds", cpu)
-	f.add(prefix+"read_mb", read/1e6)
-	f.add(prefix+"seconds", wall.Seconds())
-	return err
+	return run.figures(), err
+}
+
+func (n *Night) timeCold(ctx context.Context, r *Rig, job *nightJob) (watchedRun, error) {
+	if err := r.evictDisks(ctx); err != nil {
+		return watchedRun{}, err
+	}
+	return n.time(ctx, r, job)
+}
+
+func (n *Night) time(ctx context.Context, r *Rig, job *nightJob) (watchedRun, error) {
+	export := Export{Format: "parquet", InCluster: "s3://" + sink.Bucket}
+	if n.ThroughRoot {
+		export = Export{Format: "none"}
+	}
+	export.Parallel, export.query, export.env = n.Tasks, job.args, n.sinkEnv
+	want, err := job.want()
+	if err != nil {
+		return watchedRun{}, fmt.Errorf("the reference: %w", err)
+	}
+	watch := Watch{Dir: r.Dir}
+	before, _ := watch.read() // zero where there is no /proc
+	run, err := export.execute(ctx, r)
+	after, _ := watch.read()
+	return watchedRun{run, after.since(before)}, cmp.Or(err, checkTrailer(run.trailer, want))
 }

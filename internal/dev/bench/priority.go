@@ -89,9 +89,7 @@ func (p Priority) timeWrites(ctx context.Context, r *Rig, s *senders, from, minu
 	var own Figures
 	own.addSending(record)
 	own.addSpread("query", times)
-	for _, figure := range own {
-		f.add(prefix+figure.Name, figure.Value)
-	}
+	f.addAll(prefix, own)
 	return nil
 }
 

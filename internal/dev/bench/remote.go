@@ -1,15 +1,11 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -54,10 +50,13 @@ func (r Remote) Send(ctx context.Context, servers []string, log *slog.Logger) (F
 }
 
 // Totals returns what an export of the minutes must give once all parts are sent. No match means every series.
-func (r Remote) Totals(ctx context.Context, match []string) (series.Totals, error) {
+func (r Remote) Totals(ctx context.Context, match []string, stepped bool) (series.Totals, error) {
 	data := r.dataset().during(r.From, r.To)
 	if len(match) == 0 {
 		match = data.all()
+	}
+	if stepped {
+		return data.steppedTotals(ctx, match)
 	}
 	return data.totals(ctx, match)
 }
@@ -97,7 +96,7 @@ func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
 	if err != nil {
 		return nil, err
 	}
-	want, err := r.Totals(ctx, nil)
+	want, err := data.totals(ctx, query.Match)
 	if err != nil {
 		return nil, err
 	}
@@ -114,27 +113,11 @@ func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) 
 		return nil, err
 	}
 	defer client.Close()
-	const asked = 100
-	d := Devices{Endpoint: "export"}
-	devices := d.list(r.dataset().during(r.From, r.To), asked, rand.New(rand.NewPCG(r.Generator.Seed, 0)))
-	var (
-		answer bytes.Buffer
-		times  []time.Duration
-	)
-	waits := startWaitLog(ctx, r.WaitLog)
-	defer func() { err = errors.Join(err, waits.close()) }()
-	for timing.Sleep(ctx, pause) {
-		device, began := devices[len(times)%len(devices)], time.Now()
-		if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
-			return nil, err
-		}
-		times = append(times, time.Since(began))
-		waits.answered(began, 1)
-		if err := d.check(device, answer.Bytes()); err != nil {
-			return nil, err
-		}
+	record, err := askForDevices(ctx, client, r.dataset().during(r.From, r.To), pause, r.WaitLog)
+	if err != nil {
+		return nil, err
 	}
-	f.add("queries", float64(len(times)))
-	f.addSpread("query", times)
+	f.add("queries", float64(len(record.requests)))
+	f.addSpread("query", timesOf(record.requests, sentRequest.wait))
 	return f, nil
 }

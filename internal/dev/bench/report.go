@@ -27,6 +27,12 @@ func (f *Figures) add(name string, value float64) {
 	}
 }
 
+func (f *Figures) addAll(prefix string, others Figures) {
+	for _, figure := range others {
+		f.add(prefix+figure.Name, figure.Value)
+	}
+}
+
 // addSpread adds the median, the 99th percentile and the maximum of some times.
 func (f *Figures) addSpread(name string, times []time.Duration) {
 	if len(times) == 0 {

@@ -36,8 +36,10 @@ type Config struct {
 	Spec cluster.Spec
 	// Accept may refuse the cluster that Dir has already.
 	Accept func(existing cluster.Spec) error
-	Secure bool
-	Data   Data
+	// Prepare, if set, runs before the cluster starts.
+	Prepare func(context.Context, *Rig) error
+	Secure  bool
+	Data    Data
 	// Match selects the series of the main export. The default is all of them.
 	Match []string
 	Log   *slog.Logger
@@ -63,7 +65,7 @@ type Rig struct {
 // Open starts the cluster unless it runs, and loads its data unless it has it.
 func Open(ctx context.Context, cfg Config) (*Rig, error) {
 	r := &Rig{Config: cfg}
-	for _, step := range []func(context.Context) error{r.prepare, r.start, r.connect, r.provide} {
+	for _, step := range []func(context.Context) error{r.setUp, r.start, r.connect, r.provide} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -80,7 +82,7 @@ func (r *Rig) Close() error {
 	return errors.Join(errs...)
 }
 
-func (r *Rig) prepare(ctx context.Context) (err error) {
+func (r *Rig) setUp(ctx context.Context) (err error) {
 	if r.scratch, err = os.MkdirTemp("", "sluice-bench-"); err != nil {
 		return err
 	}
@@ -92,7 +94,10 @@ func (r *Rig) prepare(ctx context.Context) (err error) {
 		r.Log.Info("building sluice")
 		r.Program, err = cluster.Build(ctx, r.scratch)
 	}
-	return err
+	if err != nil || r.Prepare == nil {
+		return err
+	}
+	return r.Prepare(ctx, r)
 }
 
 func (r *Rig) start(ctx context.Context) (err error) {

@@ -100,38 +100,57 @@ func (r Roofline) read(ctx context.Context, readings [][]Reading, machine int) e
 	return nil
 }
 
-func (r Roofline) figures(run exportRun, readings [][]Reading) (f Figures) {
-	var all Reading
+// A watchedRun is an export, and what all machines used meanwhile.
+type watchedRun struct {
+	exportRun
+	used Reading
+}
+
+func (w watchedRun) perSample(seconds float64) float64 {
+	return seconds * 1e9 / float64(w.trailer.Samples)
+}
+
+// figures returns those that mean the same on one machine and on many.
+func (w watchedRun) figures() (f Figures) {
+	storage, workers := w.perSample(w.used.Stages[storageStage]), w.perSample(w.used.Stages[workerStage]+w.used.Stages[rootStage])
+	f.add("million_samples", float64(w.trailer.Samples)/1e6)
+	f.add("storage_read_mb", w.used.DiskRead/1e6)
+	f.add("storage_sent_mb", w.used.StorageSent/1e6)
+	f.add("storage_ns_per_sample", storage)
+	f.add("storage_to_floor_ratio", storage/storageFloorNanoseconds)
+	f.add("workers_ns_per_sample", workers)
+	f.add("workers_to_floor_ratio", workers/workerFloorNanoseconds)
+	f.add("roots_ns_per_sample", w.perSample(w.used.Stages[rootStage]))
+	f.add("client_ns_per_sample", w.perSample(w.cpu.Seconds()))
+	f.add("cores_idle_percent", 100*w.used.Idle/(w.used.Idle+w.used.Busy))
+	f.add("wall_seconds", w.wall.Seconds())
+	return f
+}
+
+func (r Roofline) figures(export exportRun, readings [][]Reading) (f Figures) {
+	run := watchedRun{exportRun: export}
 	var received []float64
 	for _, machine := range readings {
 		used := machine[len(machine)-1].since(machine[0])
-		all, received = all.plus(used, 1), append(received, used.Received)
+		run.used, received = run.used.plus(used, 1), append(received, used.Received)
 	}
-	samples, wall := float64(run.trailer.Samples), run.wall.Seconds()
-	perSample := func(seconds float64) float64 { return seconds * 1e9 / samples }
+	all, samples := run.used, float64(run.trailer.Samples)
 	rest := all.Busy
 	for _, seconds := range all.Stages {
 		rest -= seconds
 	}
 
-	f.add("samples", samples)
-	f.add("storage_ns_per_sample", perSample(all.Stages[storageStage]))
-	f.add("storage_to_floor_ratio", perSample(all.Stages[storageStage])/storageFloorNanoseconds)
-	f.add("storage_read_gb", all.DiskRead/1e9)
-	f.add("query_servers_ns_per_sample", perSample(all.Stages[queryStage]))
-	f.add("query_servers_to_floor_ratio", perSample(all.Stages[queryStage])/workerFloorNanoseconds)
-	f.add("sink_ns_per_sample", perSample(all.Stages[sinkStage]))
-	f.add("outside_sluice_ns_per_sample", perSample(rest))
-	f.add("driver_cpu_seconds", run.cpu.Seconds())
-	f.add("cores_idle_percent", 100*all.Idle/(all.Idle+all.Busy))
+	f.add("began_unix_seconds", float64(run.began.UnixMilli())/1e3)
+	f.add("disk_reads", all.DiskReads)
+	f.add("sink_ns_per_sample", run.perSample(all.Stages[sinkStage]))
+	f.add("outside_sluice_ns_per_sample", run.perSample(rest))
 	f.add("links_gb", all.Received/1e9)
 	f.add("links_to_floor_ratio", all.Received/samples/linkFloorBytes)
-	f.add("busiest_link_to_mean_ratio", slices.Max(received)*float64(len(received))/all.Received)
+	f.add("busiest_link_gb", slices.Max(received)/1e9)
 	f.add("first_series_seconds", run.Stats.FirstSeriesSeconds)
-	f.add("cores_floor_seconds", wall*all.Busy/(all.Idle+all.Busy))
+	f.add("cores_floor_seconds", run.wall.Seconds()*all.Busy/(all.Idle+all.Busy))
 	f.add("links_floor_seconds", samples*linkFloorBytes/r.LinkRate)
-	f.add("wall_seconds", wall)
-	return f
+	return append(f, run.figures()...)
 }
 
 // writeTimeline counts each machine's seconds from its first reading, so their clocks need not agree.
@@ -144,7 +163,7 @@ func (r Roofline) writeTimeline(readings [][]Reading) error {
 			rate := Reading{}.plus(machine[n].since(machine[n-1]), 1/seconds)
 			fmt.Fprintf(out, "%s,%.1f,%.0f,%.0f,%.0f,%.2f,%.2f,%.2f,%.2f\n",
 				r.Machines[i], machine[n].At.Sub(machine[0].At).Seconds(), rate.Received/1e6, rate.Sent/1e6,
-				rate.DiskRead/1e6, rate.Stages[storageStage], rate.Stages[queryStage], rate.Busy, rate.Idle)
+				rate.DiskRead/1e6, rate.Stages[storageStage], rate.Stages[workerStage]+rate.Stages[rootStage], rate.Busy, rate.Idle)
 		}
 	}
 	return out.Flush()

@@ -4,9 +4,8 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // A schedule hands groups to senders. At a fixed rate, each request is due at a moment that is set
@@ -20,9 +19,12 @@ type schedule struct {
 	ramp   time.Duration
 	// ready holds the groups whose next minute is due, and whose last is saved. It is closed at the end.
 	ready chan *group
+	// stop, once it is closed, lets no more requests become due.
+	stop chan struct{}
 
-	mu         sync.Mutex
-	unfinished int
+	mu sync.Mutex // for the groups
+	// unfinished counts the requests that are due and not saved, less one once no more will be due.
+	unfinished atomic.Int64
 }
 
 func newSchedule(groups []*group, from, to int64, period time.Duration) *schedule {
@@ -31,7 +33,7 @@ func newSchedule(groups []*group, from, to int64, period time.Duration) *schedul
 	}
 	return &schedule{
 		groups: groups, from: from, to: to, began: time.Now(), period: period,
-		ready: make(chan *group, len(groups)), unfinished: len(groups),
+		ready: make(chan *group, len(groups)), stop: make(chan struct{}),
 	}
 }
 
@@ -46,11 +48,17 @@ func (s *schedule) due(g *group, minute int64) time.Time {
 
 // run releases each request when it is due.
 func (s *schedule) run(ctx context.Context) {
+	defer s.count(-1)
 	for minute := s.from; minute < s.to; minute++ {
 		for _, g := range s.groups {
-			if wait := time.Until(s.due(g, minute)); wait > 0 && !timing.Sleep(ctx, wait) {
+			select {
+			case <-time.After(time.Until(s.due(g, minute))):
+			case <-s.stop:
+				return
+			case <-ctx.Done():
 				return
 			}
+			s.count(1)
 			s.mu.Lock()
 			if g.owed++; g.owed == 1 {
 				s.ready <- g
@@ -60,11 +68,17 @@ func (s *schedule) run(ctx context.Context) {
 	}
 }
 
+func (s *schedule) count(change int64) {
+	if s.unfinished.Add(change) < 0 {
+		close(s.ready)
+	}
+}
+
 // next returns nil once all is saved.
 func (s *schedule) next(ctx context.Context) (*group, error) {
 	select {
 	case g := <-s.ready:
-		return g, nil
+		return g, ctx.Err()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -77,9 +91,6 @@ func (s *schedule) saved(g *group) {
 	g.minute++
 	if g.owed--; g.owed > 0 {
 		s.ready <- g
-	} else if g.minute == s.to {
-		if s.unfinished--; s.unfinished == 0 {
-			close(s.ready)
-		}
 	}
+	s.count(-1)
 }

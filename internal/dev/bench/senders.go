@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -134,17 +136,21 @@ func (s *senders) close() { closeAll(s.clients) }
 
 // send writes the minutes from one up to, but without, another, at rate samples a second or, for zero, at once.
 func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*sending, error) {
+	return s.follow(ctx, s.plan(from, to, rate))
+}
+
+func (s *senders) plan(from, to int64, rate float64) *schedule {
 	var period time.Duration
 	if rate > 0 {
 		period = time.Duration(float64(s.series) / rate * float64(time.Second))
 	}
 	plan := newSchedule(s.groups, from, to, period)
 	plan.ramp = s.traffic.Ramp
-	record := &sending{began: plan.began, fixedRate: rate > 0}
-	if from >= to || len(s.groups) == 0 {
-		return record, nil
-	}
+	return plan
+}
 
+func (s *senders) follow(ctx context.Context, plan *schedule) (*sending, error) {
+	record := &sending{began: plan.began, fixedRate: plan.period > 0}
 	s.waits = startWaitLog(ctx, s.traffic.WaitLog)
 	running, ctx := errgroup.WithContext(ctx)
 	go record.logProgress(ctx, s.log)
@@ -238,19 +244,26 @@ func (s *senders) encode(g *group) (body []byte, samples int) {
 	return slices.Clone(e.body), e.Samples()
 }
 
-// keepSending sends from a minute on, at rate samples a second. Its result stops that, and returns any failure.
-func (s *senders) keepSending(ctx context.Context, from int64, rate float64) (stop func() error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var running errgroup.Group
-	running.Go(func() error {
-		_, err := s.send(ctx, from, from+dayMinutes, rate)
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // being stopped is how it ends
-		}
-		return errors.Join(err, errors.New("the senders ran out of minutes"))
+// keepSending sends from a minute on, at rate samples a second. Its result stops that, once all that was due is saved.
+func (s *senders) keepSending(ctx context.Context, from int64, rate float64) (stop func() (*sending, error)) {
+	var (
+		plan    = s.plan(from, math.MaxInt64, rate)
+		running errgroup.Group
+		record  *sending
+	)
+	running.Go(func() (err error) {
+		record, err = s.follow(ctx, plan)
+		return err
 	})
-	return func() error {
-		cancel()
-		return running.Wait()
+	return func() (*sending, error) {
+		close(plan.stop)
+		err := running.Wait()
+		return record, err
 	}
+}
+
+// progress returns the minutes before which all series are saved, and from which none is.
+func (s *senders) progress() (saved, begun int64) {
+	byMinute := func(a, b *group) int { return cmp.Compare(a.minute, b.minute) }
+	return slices.MinFunc(s.groups, byMinute).minute, slices.MaxFunc(s.groups, byMinute).minute
 }

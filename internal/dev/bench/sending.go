@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,25 @@ func timesOf(requests []sentRequest, of func(sentRequest) time.Duration) []time.
 	return times
 }
 
+// An interval is some time of the wall clock.
+type interval struct {
+	began  time.Time
+	length time.Duration
+}
+
+// waitsDuring returns the waits of the requests that were due in any of the intervals.
+func (s *sending) waitsDuring(intervals ...interval) (waits []time.Duration) {
+	for _, r := range s.requests {
+		if slices.ContainsFunc(intervals, func(i interval) bool {
+			from := i.began.Sub(s.began)
+			return from <= r.due && r.due < from+i.length
+		}) {
+			waits = append(waits, r.wait())
+		}
+	}
+	return waits
+}
+
 // add records a request that has just been saved.
 func (s *sending) add(due, left time.Time, samples, bytes int) {
 	s.mu.Lock()
@@ -71,6 +91,9 @@ func (s *sending) logProgress(ctx context.Context, log *slog.Logger) {
 // rateKept compares the time over which the requests were due with that over which they were saved.
 // A wait that stays the same does not lower it.
 func (s *sending) rateKept() float64 {
+	if len(s.requests) == 0 {
+		return math.NaN()
+	}
 	due := timesOf(s.requests, func(r sentRequest) time.Duration { return r.due })
 	saving := s.requests[len(s.requests)-1].saved - s.requests[0].saved
 	return min(1, float64(slices.Max(due)-slices.Min(due))/float64(saving))

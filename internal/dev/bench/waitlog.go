@@ -59,6 +59,26 @@ func (r *waitRow) add(other waitRow) {
 	}
 }
 
+// SumWaits returns the figures of some seconds, without the last, from the logs of any number of processes.
+func SumWaits(logs io.Reader, from, to int64) (f Figures, _ error) {
+	var sum waitRow
+	for decoder := json.NewDecoder(logs); decoder.More(); {
+		var row waitRow
+		if err := decoder.Decode(&row); err != nil {
+			return nil, err
+		}
+		if from <= row.Second && row.Second < to {
+			sum.add(row)
+		}
+	}
+	f.add("done_per_second", float64(sum.Done)/float64(to-from))
+	f.add("errors", float64(sum.Errors))
+	f.add("wait_p50_ms", sum.Waits.quantile(0.5))
+	f.add("wait_p99_ms", sum.Waits.quantile(0.99))
+	f.add("wait_max_ms", sum.Waits.quantile(1))
+	return f, nil
+}
+
 // A waitLog writes waitRows as lines of JSON, once a second.
 type waitLog struct {
 	mu   sync.Mutex

@@ -5,17 +5,22 @@ import (
 	"maps"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
-// The stages of an export, as the programs that do them are called.
+// The stages of an export. All but the roots are named as the commands that do them.
 const (
 	storageStage = "storage"
-	queryStage   = "query"
+	workerStage  = "query"
+	rootStage    = "root"
 	sinkStage    = "sink"
 )
 
@@ -30,6 +35,9 @@ type Reading struct {
 	Received float64 `json:"received"`
 	Sent     float64 `json:"sent"`
 	DiskRead float64 `json:"disk_read"`
+	// StorageSent is the bytes that storage nodes have written to anything but files, and DiskReads the disks' requests.
+	StorageSent float64 `json:"storage_sent"`
+	DiskReads   float64 `json:"disk_reads"`
 }
 
 // since returns what was used between two readings.
@@ -44,6 +52,7 @@ func (r Reading) plus(o Reading, times float64) Reading {
 	return Reading{
 		At: r.At, Busy: r.Busy + times*o.Busy, Idle: r.Idle + times*o.Idle, Stages: stages,
 		Received: r.Received + times*o.Received, Sent: r.Sent + times*o.Sent, DiskRead: r.DiskRead + times*o.DiskRead,
+		StorageSent: r.StorageSent + times*o.StorageSent, DiskReads: r.DiskReads + times*o.DiskReads,
 	}
 }
 
@@ -51,6 +60,8 @@ func (r Reading) plus(o Reading, times float64) Reading {
 type Watch struct {
 	// Interface is the network interface that leads to the other machines.
 	Interface string
+	// Dir, if set, leaves out the nodes of other clusters than the one in this folder.
+	Dir string
 
 	mu        sync.Mutex
 	processes map[process]*watched
@@ -64,8 +75,8 @@ type process struct {
 
 // A watched is kept after its process has ended, so that no total falls.
 type watched struct {
-	stage         string
-	cpu, diskRead float64
+	stage               string
+	cpu, diskRead, sent float64
 }
 
 func (w *Watch) ServeHTTP(out http.ResponseWriter, _ *http.Request) {
@@ -90,20 +101,59 @@ func (w *Watch) read() (Reading, error) {
 	r.Busy, r.Idle = machineSeconds()
 	r.Received, r.Sent = float64(devices[w.Interface].RxBytes), float64(devices[w.Interface].TxBytes)
 
+	r.DiskReads = diskReads()
+
 	procs, err := fs.AllProcs()
+	own := w.ownNodes()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, proc := range procs {
-		w.update(proc)
+		w.update(proc, own)
 	}
 	for _, p := range w.processes {
 		r.Stages[p.stage] += p.cpu
-		r.DiskRead += p.diskRead
+		if p.stage == storageStage {
+			r.DiskRead, r.StorageSent = r.DiskRead+p.diskRead, r.StorageSent+p.sent
+		}
 	}
 	return r, err
 }
 
-func (w *Watch) update(proc procfs.Proc) {
+// ownNodes returns the ids of the processes in w.Dir's cluster, which has none before its start.
+func (w *Watch) ownNodes() map[int]bool {
+	ids := make(map[int]bool)
+	if state, err := cluster.ReadState(w.Dir); err == nil {
+		for _, n := range state.Nodes {
+			ids[n.PID] = true
+		}
+	}
+	return ids
+}
+
+func stageOf(args []string) string {
+	if i := slices.Index(args[:len(args)-1], "--name"); i > 0 && strings.HasPrefix(args[i+1], rootStage) {
+		return rootStage
+	}
+	return args[1]
+}
+
+// diskReads returns how many the machine's disks have done, or zero where there is no /proc.
+func diskReads() (reads float64) {
+	fs, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	disks, _ := fs.SysBlockDevices() // without the partitions
+	all, _ := fs.ProcDiskstats()
+	for _, stats := range all {
+		if slices.Contains(disks, stats.DeviceName) {
+			reads += float64(stats.ReadIOs)
+		}
+	}
+	return reads
+}
+
+func (w *Watch) update(proc procfs.Proc, own map[int]bool) {
 	stat, err := proc.Stat()
 	if err != nil || !strings.HasPrefix(stat.Comm, "sluice") {
 		return
@@ -111,18 +161,18 @@ func (w *Watch) update(proc procfs.Proc) {
 	id := process{proc.PID, stat.Starttime}
 	if w.processes[id] == nil {
 		args, _ := proc.CmdLine()
-		if len(args) < 2 || !strings.HasPrefix(filepath.Base(args[0]), "sluice") {
+		if len(args) < 2 || !strings.HasPrefix(filepath.Base(args[0]), "sluice") || w.Dir != "" && !own[proc.PID] && args[1] != sinkStage {
 			return
 		}
 		if w.processes == nil {
 			w.processes = make(map[process]*watched)
 		}
-		w.processes[id] = &watched{stage: args[1]}
+		w.processes[id] = &watched{stage: stageOf(args)}
 	}
 	p := w.processes[id]
 	p.cpu = stat.CPUTime()
 	if io, err := proc.IO(); err == nil {
-		p.diskRead = float64(io.ReadBytes)
+		p.diskRead, p.sent = float64(io.ReadBytes), float64(io.WChar)-float64(io.WriteBytes)
 	}
 }
 
