@@ -14,6 +14,7 @@ import (
 // runtime, links and garbage that is not yet collected.
 type budget struct {
 	ledger      int64
+	newLedger   func(int64) *flow.Ledger
 	store       int64
 	connections int64
 	// runtime limits all memory that Go manages, most of the above included. Beyond
@@ -31,11 +32,11 @@ const (
 )
 
 func divide(self *topology.Node) budget {
-	b := budget{ledger: flow.Capacity(self.Memory), connections: self.Memory * 15 / 100,
+	b := budget{ledger: flow.Capacity(self.Memory), newLedger: flow.NewLedger, connections: self.Memory * 15 / 100,
 		runtime: self.Memory*85/100 - 6<<20}
 	b.cores = int(self.Memory / bytesPerCore)
 	if self.Role == topology.Storage {
-		b.store = b.ledger * 6 / 10
+		b.store, b.newLedger = b.ledger*6/10, flow.NewStorageLedger
 		b.ledger += repairBytes - b.store
 		b.connections /= 3 // only probes and links come
 	}

@@ -127,7 +127,7 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 		return err
 	}
 	budget := divide(cfg.Self)
-	n.ledger = flow.NewLedger(budget.ledger)
+	n.ledger = budget.newLedger(budget.ledger)
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,
 		Displace: heap.displace})
 	defer n.gate.Close()

@@ -17,13 +17,13 @@ import (
 )
 
 // Only the root queues a query. Lower tiers refuse at once, so none waits while another holds memory for it.
-// A query needs Pinned memory for its floor, and then a slot in which to start. If both are free it takes
+// A query needs Large memory for its floor, and then a slot in which to start. If both are free it takes
 // them. If it would have to queue, the root first finds out whether it is interactive, and may pass.
 //
 // Say 200 exports arrive together, and then a dashboard's query. Three exports take the bulk start slots.
 // Each of the other queries is sampled on one shard of 800, which wakes 4 nodes and not 2,040. An export
 // fills the sample's window within milliseconds, so it is bulk and queues. The dashboard's sample ends, so
-// it starts in an interactive slot. If the exports also hold all Pinned memory, it runs on Work memory,
+// it starts in an interactive slot. If the exports also hold all Large memory, it runs on Small memory,
 // provided that it ends within smallBytes and smallTime. If it does not, it waits on in the queue for a floor.
 const (
 	// queueTime is how long a query waits for memory before it is refused. It keeps its place.
@@ -34,7 +34,7 @@ const (
 	smallTime   = time.Second
 	// A query of up to fewShards costs little more than its sample would.
 	fewShards = 8
-	// One sample or small run at a time is allowed for each bytesPerBriefRun of Work memory.
+	// One sample or small run at a time is allowed for each bytesPerBriefRun of Small memory.
 	bytesPerBriefRun = 8 << 20
 
 	// startsPerMachine is how many streams may be starting at once on the storage nodes of one machine.
@@ -67,7 +67,7 @@ func newAdmission(cfg Config) admission {
 	starts := max(1, startsPerMachine/most)
 	return admission{
 		selectors:         cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'"),
-		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Limit(flow.Work)/bytesPerBriefRun)),
+		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Limit(flow.Small)/bytesPerBriefRun)),
 		tableTurn:         semaphore.NewWeighted(1),
 		bulkStarts:        semaphore.NewWeighted(starts),
 		interactiveStarts: semaphore.NewWeighted(3 * starts),
@@ -86,7 +86,7 @@ func (r *Result) admit() (*delivery, error) {
 		return small, err
 	}
 	need := e.floor(r.req) + clientFloor + r.who.Overhead
-	if floor, ok := e.cfg.Ledger.TryAwait(ctx, flow.Pinned, need); ok {
+	if floor, err := e.cfg.Ledger.Try(ctx, flow.Large, need); err == nil {
 		return r.deliver(r.req, floor, clientFloor), nil
 	}
 
@@ -97,7 +97,7 @@ func (r *Result) admit() (*delivery, error) {
 		refusal error
 		small   *delivery
 	)
-	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
+	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Large, need) })
 	if r.isInteractive() {
 		small = r.runBriefly(r.req, smallBytes)
 	}
@@ -116,7 +116,7 @@ func (r *Result) admit() (*delivery, error) {
 	}
 }
 
-// retryBriefly gives a query that a lower tier has refused a second run, in which those tiers use Work memory too.
+// retryBriefly gives a query that a lower tier has refused a second run, in which those tiers use Small memory too.
 // Slow readers may have filled them, and not the root. It reports whether the query was small, and has its result now.
 func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 	if r.retried || r.who.Task || !fault.Is(refusal, fault.MemoryBudget) || fault.From(refusal).Node == "" || refused.sent > 0 {
@@ -134,7 +134,7 @@ func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 	return true
 }
 
-// runBrieflyBelow runs the query on Work memory in every tier. It returns the delivery if the query is small, and has
+// runBrieflyBelow runs the query on Small memory in every tier. It returns the delivery if the query is small, and has
 // ended well or has proved to be wrong in itself.
 func (r *Result) runBrieflyBelow() *delivery {
 	req := r.req
@@ -164,7 +164,7 @@ func (r *Result) sample(req job) bool {
 	return d != nil
 }
 
-// runBriefly runs req on Work memory. It returns the delivery if it has ended
+// runBriefly runs req on Small memory. It returns the delivery if it has ended
 // within smallTime and within a window of the given size, and otherwise nil.
 func (r *Result) runBriefly(req job, window int) *delivery {
 	e := r.engine
@@ -175,7 +175,7 @@ func (r *Result) runBriefly(req job, window int) *delivery {
 		return nil
 	}
 	defer e.briefRuns.Release(1)
-	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
+	memory, err := e.cfg.Ledger.Reserve(flow.Small, e.floor(req)+int64(window)+r.who.Overhead)
 	if err != nil {
 		return nil
 	}
@@ -215,7 +215,10 @@ func (r *Result) awaitSelectors(ctx context.Context) error {
 		return nil
 	}
 	if cost < quota.Limit() {
-		measuring, err := ledger.Take(ctx, flow.Work, cost)
+		measuring, err := ledger.Reserve(flow.Small, cost)
+		if err != nil {
+			measuring, err = ledger.Await(ctx, flow.Small, cost)
+		}
 		if err != nil {
 			return err
 		}

@@ -104,9 +104,9 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
 		j = e.readingAhead(j, e.spareMemory())
 	}
-	class := flow.Pinned
+	class := flow.Large
 	if req.Brief {
-		class = flow.Work
+		class = flow.Small
 	}
 	floor, err := e.cfg.Ledger.Reserve(class, e.floor(j))
 	if err != nil {

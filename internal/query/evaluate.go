@@ -18,7 +18,7 @@ const (
 	// operatorFloor is the memory for tables that a run is admitted with, so
 	// that a small query cannot be refused halfway.
 	operatorFloor = 128 << 10
-	// briefOperatorBytes is the Work memory that a brief run's operators may take when Pinned memory is short.
+	// briefOperatorBytes is the Small memory that a brief run's operators may take when the Large pool is full.
 	briefOperatorBytes = bytesPerBriefRun / 2
 )
 
@@ -50,26 +50,26 @@ func workersOn(cores int) int {
 }
 
 // newEnv returns the surroundings of a run's PromQL operators. Together they may hold
-// half of the Pinned memory, and most of that is divided among their tables. A run on Work memory,
+// the query's share, and most of that is divided among their tables. A run in the Small pool,
 // as small queries are on a full server, puts in brief what it needs and memory cannot get.
 func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
-	limit := ledger.Limit(flow.Pinned) / 2
+	limit := r.queryShare()
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
-		limit = min(limit, max(ledger.Limit(flow.Pinned)-held-r.floor(r.req)-clientFloor, 0)*2/3)
+		limit = min(limit, max(ledger.Limit(flow.Large)-held-r.floor(r.req)-clientFloor, 0)*2/3)
 	}
 	r.crowdedOut = fault.New(fault.MemoryBudget, "other queries hold the memory for the query's groups; "+
 		"retry later, or raise the server's memory")
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes() - brief.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 && !r.takeTurn() {
+		if more := bytes - memory.Bytes() - brief.Bytes(); optional && more > 0 && ledger.Free(flow.Large)-more < limit/2 && !r.takeTurn() {
 			r.crowdedOut.NeededBytes, r.crowdedOut.LimitBytes = bytes, limit
 			return r.crowdedOut
 		}
 		err := memory.Resize(bytes)
 		lacking := bytes - memory.Bytes()
-		mayBorrow := r.account.Class() == flow.Work && !optional && lacking <= briefOperatorBytes
+		mayBorrow := r.account.Pool() == flow.Small && !optional && lacking <= briefOperatorBytes
 		if (lacking <= brief.Bytes() || mayBorrow) && brief.Resize(lacking) == nil {
 			return nil
 		}
@@ -83,7 +83,7 @@ func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers
 
 // evaluate runs a plan on the root, or with none the stage in the run's request.
 func (r *run) evaluate(plan *promql.Plan) error {
-	memory, brief := r.account.Tables(), r.cfg.Ledger.Empty(flow.Work)
+	memory, brief := r.account.Tables(), r.cfg.Ledger.Empty(flow.Small)
 	defer memory.Release()
 	defer brief.Release()
 	defer r.endTurn()

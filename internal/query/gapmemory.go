@@ -24,7 +24,7 @@ type gapMemory struct {
 }
 
 func newGapMemory(ledger *flow.Ledger, req stream.Request) *gapMemory {
-	return &gapMemory{account: flow.NewAccount(ledger.Empty(flow.Pinned)), lastKey: len(req.After.Key)}
+	return &gapMemory{account: flow.NewAccount(ledger.Empty(flow.Large)), lastKey: len(req.After.Key)}
 }
 
 // add reserves for the gaps in a frame.

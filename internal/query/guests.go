@@ -42,10 +42,10 @@ func (e *Engine) host(req job, s *subtree) (leave func()) {
 }
 
 // explain returns the refusal of a subtree, with what its query needs for all those that it has here.
-// If that is nearly all Pinned memory, the query is in its own way, and the client must know that no retry will help.
+// If that is nearly all Large memory, the query is in its own way, and the client must know that no retry will help.
 // The last eighth is no query's to count on, since a server in use is never quite free.
 func (e *Engine) explain(refusal error, req job) error {
-	g, limit := e.guestOf(req), e.cfg.Ledger.Limit(flow.Pinned)*7/8
+	g, limit := e.guestOf(req), e.cfg.Ledger.Limit(flow.Large)*7/8
 	streams, needed := 1, fault.From(refusal).NeededBytes
 	e.mu.Lock()
 	for _, s := range e.guests[g] {

@@ -60,10 +60,13 @@ func (e *Engine) readingAhead(j job, free int64) job {
 	return j
 }
 
-// spareMemory is what reading ahead may take of a server that needs half of its Pinned memory for other things:
+// queryShare limits what one query's operators may hold on this server, and so does it the floors of all its selectors.
+func (e *Engine) queryShare() int64 { return e.cfg.Ledger.Size() * 2 / 5 }
+
+// spareMemory is what reading ahead may take of a server that needs half of its Large memory for other things:
 // for the subtrees of other tasks, or for the operators of a query that computes.
 func (e *Engine) spareMemory() int64 {
-	return (e.cfg.Ledger.Free(flow.Pinned) - e.cfg.Ledger.Limit(flow.Pinned)/2) / 2
+	return (e.cfg.Ledger.Free(flow.Large) - e.cfg.Ledger.Limit(flow.Large)/2) / 2
 }
 
 // windowLimits sizes the window of an input for req. In a wide tree each input

@@ -57,7 +57,7 @@ func (p *precedence) ahead(ticket *flow.Ticket, shards []int) *place {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, other := range p.places {
-		if other.ticket.Compare(ticket) < 0 && slices.ContainsFunc(other.shards, isNeeded) {
+		if (ticket.Place() == 0 || other.ticket.Place() < ticket.Place()) && slices.ContainsFunc(other.shards, isNeeded) {
 			return other
 		}
 	}
@@ -94,7 +94,7 @@ func (r *Result) settlePlace(outcome error) {
 	if shards := r.shardsBelowRefusal(outcome); len(shards) > 0 && ticket.KeepPlace() {
 		e.refusedBelow.add(&place{ticket, shards, outcome, make(chan struct{})})
 	} else if ticket.Retry {
-		e.refusedBelow.remove(func(p *place) bool { return p.ticket.Compare(ticket) == 0 })
+		e.refusedBelow.remove(func(p *place) bool { return p.ticket.Place() == ticket.Place() })
 	}
 }
 

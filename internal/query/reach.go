@@ -13,7 +13,7 @@ import (
 const (
 	// The tiers are there to gather many streams. Up to directShards, their hops cost more than they save.
 	directShards = 32
-	// directShare keeps the root from doing a leaf's job with a floor above that fraction of its Pinned memory.
+	// directShare keeps the root from doing a leaf's job with a floor above that fraction of its Large memory.
 	directShare = 16
 	// bytesPerChild is the memory that a task's server should have for each shard or leaf that it reads itself.
 	// Beside the windows, that is for links and sockets, which the ledger does not count.
@@ -52,7 +52,7 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) jo
 	if who.Plan != nil {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}
-	return e.readingAhead(j, (e.cfg.Ledger.Free(flow.Pinned)-who.Overhead)*3/4) // the rest is for other queries
+	return e.readingAhead(j, (e.cfg.Ledger.Free(flow.Large)-who.Overhead)*5/6) // the rest is for other queries
 }
 
 // tierForTask returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
@@ -75,7 +75,7 @@ func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.
 	if t.ShardBy == "" || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
 		return t.Height()
 	}
-	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Pinned)/directShare {
+	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Large)/directShare {
 		return min(2, t.Height())
 	}
 	return 1

@@ -12,7 +12,7 @@ import (
 )
 
 func TestASelectorThatNeverFitsIsToldSo(t *testing.T) {
-	s, refused := &Server{cfg: Config{Ledger: flow.NewLedger(4 << 20)}}, 0
+	s, refused := &Server{cfg: Config{Ledger: flow.NewStorageLedger(4 << 20)}}, 0
 	for size := 1000; size < 40_000; size += 1000 {
 		account, err := s.admit([]selector.Selector{{{Type: labels.MatchRegexp, Name: "id", Value: strings.Repeat("x", size) + "."}}})
 		if err == nil {

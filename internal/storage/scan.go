@@ -58,17 +58,17 @@ func (s *Server) awaitScan(ctx context.Context, isLong bool) (*flow.Reservation,
 			return memory, nil
 		}
 	}
-	return s.await(ctx, flow.Work, scanWait)
+	return s.await(ctx, flow.Small, scanWait)
 }
 
-func (s *Server) await(ctx context.Context, class flow.Class, limit time.Duration) (*flow.Reservation, error) {
+func (s *Server) await(ctx context.Context, pool flow.Pool, limit time.Duration) (*flow.Reservation, error) {
 	ledger, bytes := s.cfg.Ledger, s.cfg.ScanBytes+synthetic.ScanBytes
-	if memory, ok := ledger.TryAwait(ctx, class, bytes); ok { // which needs no timer
+	if memory, err := ledger.Try(ctx, pool, bytes); err == nil { // which needs no timer
 		return memory, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return ledger.Await(ctx, class, bytes)
+	return ledger.Await(ctx, pool, bytes)
 }
 
 // Next implements stream.Source. It thins a listing, if the request asks for that.

@@ -29,7 +29,7 @@ const recordTime = time.Millisecond
 
 func newNode(seek time.Duration) *node {
 	n := &node{seek: seek}
-	n.cfg = Config{Ledger: flow.NewLedger(16 << 20), ScanBytes: 2 << 20, Scan: n.scan}
+	n.cfg = Config{Ledger: flow.NewStorageLedger(16 << 20), ScanBytes: 2 << 20, Scan: n.scan}
 	return n
 }
 

@@ -116,7 +116,7 @@ func (s *Server) admit(selectors []selector.Selector) (*flow.Account, error) {
 		return nil, err
 	}
 	// All at once, so that a refusal tells whether the stream can ever fit.
-	floor, err := s.cfg.Ledger.Reserve(flow.Pinned, feed.PumpFloor+cost)
+	floor, err := s.cfg.Ledger.Reserve(flow.Large, feed.PumpFloor+cost)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (s *Server) measure(selectors []selector.Selector) (int64, error) {
 	if len(patterns) == 0 {
 		return cost, nil
 	}
-	measuring, err := s.cfg.Ledger.Reserve(flow.Pinned, feed.PumpFloor+cost)
+	measuring, err := s.cfg.Ledger.Reserve(flow.Large, feed.PumpFloor+cost)
 	if err != nil {
 		return 0, err
 	}

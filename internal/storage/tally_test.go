@@ -20,7 +20,7 @@ func TestATallyIsThatOfTheSamples(t *testing.T) {
 	s := filledStore(t)
 	defer s.Close()
 	server := &Server{cfg: Config{
-		Ledger: flow.NewLedger(16 << 20), ScanBytes: store.ScanBytes, // fewer scans than cores
+		Ledger: flow.NewStorageLedger(16 << 20), ScanBytes: store.ScanBytes, // fewer scans than cores
 		Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 			return s.Scan(req, filter)
 		},

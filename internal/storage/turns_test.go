@@ -85,7 +85,7 @@ func TestTurnsDoNotChangeAnAnswer(t *testing.T) {
 		s, opens := filledStore(t), 0
 		defer s.Close()
 		server := &Server{cfg: Config{
-			Ledger: flow.NewLedger(16 << 20), ScanBytes: store.ScanBytes,
+			Ledger: flow.NewStorageLedger(16 << 20), ScanBytes: store.ScanBytes,
 			Generator: synthetic.New(topology.Synthetic{Series: 100, Seed: 1}, 1, 0, 0),
 			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				opens++

@@ -194,13 +194,7 @@ func (c *call) nextHeader(to route) wire.WriteRequest {
 	return header
 }
 
-// reserve pays for the buffer of a batch, and for a reply that refuses all of it. It must not join the
-// ledger's queue, where new requests wait for the memory that this call will free.
+// reserve pays for the buffer of a batch, and for a reply that refuses all of it.
 func (c *call) reserve(size int) (*flow.Reservation, error) {
-	bytes := int64(3*size + workerBytes)
-	memory, err := c.server.cfg.Ledger.Reserve(flow.Work, bytes)
-	if err != nil {
-		return c.server.lastResort.Reserve(flow.Work, bytes)
-	}
-	return memory, nil
+	return c.server.cfg.Ledger.Reserve(flow.Calls, int64(3*size+workerBytes))
 }

@@ -36,10 +36,9 @@ const (
 	// It is full sooner if the queues together would hold more than a queueShare-th of the memory for
 	// requests. A request takes 3 to 8 times what it queues, so pacing would then keep new ones out.
 	maxFullBytes = 128 << 10
-	queueShare   = 10
+	queueShare   = 8
 	// minCallBytes holds the largest item.
-	minCallBytes    = 128 << 10
-	lastResortCalls = 6
+	minCallBytes = 128 << 10
 )
 
 // Config is what a Coordinator needs.
@@ -58,9 +57,6 @@ type Coordinator struct {
 	shards []shard
 	// callBytes bounds a call's batch, and fullBytes are worth a call of their own.
 	callBytes, fullBytes int
-	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
-	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
-	lastResort *flow.Ledger
 	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
 	queues [wire.Withdraw + 1][]queue
 	// intake guards what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
@@ -91,11 +87,10 @@ func New(cfg Config) *Coordinator {
 		cfg:        cfg,
 		hasher:     series.NewHasher(t.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(t)/256))),
-		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Work))/queueShare/shards),
+		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Saving))/queueShare/shards),
 		pacer:      newPacer(shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
-	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
 	c.splitters.New = func() any { return newSplitter(c.hasher, t.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.shards = make([]shard, shards)
@@ -201,7 +196,7 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 
 // failFast fails a request at once if it needs a shard that has stalled, and others could use its memory.
 func (c *Coordinator) failFast(queues []queue, sizes []uint32) error {
-	if ledger := c.cfg.Ledger; ledger.Free(flow.Work) > ledger.Limit(flow.Work)/2 {
+	if ledger := c.cfg.Ledger; ledger.Free(flow.Saving) > ledger.Limit(flow.Saving)/2 {
 		return nil
 	}
 	for shard, size := range sizes {

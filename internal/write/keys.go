@@ -81,7 +81,11 @@ func (c *Coordinator) loadKeys(r *request) error {
 
 // rereadKeys leaves r as it was if it fails, since the calls to other shards may try again before r is closed.
 func (c *Coordinator) rereadKeys(r *request) error {
-	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(r.keyBytes+r.series*keyEntryBytes))
+	bytes := int64(r.keyBytes + r.series*keyEntryBytes)
+	memory, err := c.cfg.Ledger.Reserve(flow.Saving, bytes)
+	if err != nil { // new requests keep that pool full
+		memory, err = c.cfg.Ledger.Reserve(flow.Overdraft, bytes)
+	}
 	if err != nil {
 		return err
 	}

@@ -31,11 +31,11 @@ func (r *reservation) isNearlySpent() bool { return r.prepaid > 0 && r.spent > r
 
 func (r *reservation) grow() error {
 	lacking := max(r.spent-r.paid, chargeStep)
-	memory, err := r.ledger.Reserve(flow.Work, lacking)
+	memory, err := r.ledger.Reserve(flow.Saving, lacking)
 	if err != nil && r.prepaid > 0 {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
 		defer cancel()
-		memory, err = r.ledger.Await(ctx, flow.Work, lacking)
+		memory, err = r.ledger.Await(ctx, flow.Saving, lacking)
 	}
 	if err == nil {
 		r.beyond = append(r.beyond, memory)

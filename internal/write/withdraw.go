@@ -33,7 +33,7 @@ func attemptOf(ctx context.Context) withdrawal.Attempt {
 // has not yet changed stays unchanged, whichever server holds it, and for however long.
 func (c *Coordinator) Withdraw(ctx context.Context, attempt withdrawal.Attempt) error {
 	queues := c.queues[wire.Withdraw]
-	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(len(queues))*withdrawalBytes)
+	memory, err := c.cfg.Ledger.Reserve(flow.Calls, int64(len(queues))*withdrawalBytes)
 	if err != nil {
 		return err
 	}

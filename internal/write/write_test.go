@@ -143,7 +143,8 @@ func TestARequestWithoutMemoryForItsKeysHoldsUpNoOther(t *testing.T) {
 		f.mustSave(one(keyOf(0), 0, 1))
 		synctest.Wait() // until that call has ended, and given back its memory
 		f.keyDemand.unneeded.Store(demandScale)
-		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
+		all := f.ledger.Charge(flow.Saving, f.ledger.Free(flow.Saving))
+		defer f.ledger.Charge(flow.Overdraft, f.ledger.Free(flow.Overdraft)).Release()
 		defer all.Release()
 		errs := make([]error, 3)
 		var group sync.WaitGroup
@@ -396,7 +397,7 @@ func TestADeletionThatMustWaitHoldsUpNoWrite(t *testing.T) {
 		f.change(0, func(s *fakeShard) { s.putsOffDeletions = true })
 		// With little memory left, a queue that has stalled turns requests away at once.
 		ledger := f.cfg.Ledger
-		memory, err := ledger.Reserve(flow.Work, ledger.Limit(flow.Work)/2+1)
+		memory, err := ledger.Reserve(flow.Saving, ledger.Limit(flow.Saving)/2+1)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -482,7 +483,7 @@ func TestAFailureKeepsTheLeadersReason(t *testing.T) {
 
 func TestAdmittedWriteFinishesOnAFullLedger(t *testing.T) {
 	withCluster(t, 50, func(f *fakeCluster) {
-		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
+		all, _ := f.ledger.Reserve(flow.Saving, f.ledger.Limit(flow.Saving))
 		defer all.Release()
 		if _, err := f.Save(f.t.Context(), wire.Samples, sliceSource(scrape(0, 20_000, 1, 1)), all.Bytes()); err != nil {
 			t.Error(err)

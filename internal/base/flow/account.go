@@ -11,15 +11,15 @@ type Account struct {
 
 // NewAccount opens an account that owns floor.
 func NewAccount(floor *Reservation) *Account {
-	overdraft := &Reservation{ledger: floor.ledger, class: Pinned, overdraft: true}
-	return &Account{floor: floor, overdraft: overdraft, elastic: floor.ledger.Empty(Elastic), tables: floor.ledger.Empty(Pinned)}
+	l := floor.ledger
+	return &Account{floor: floor, overdraft: l.Empty(Overdraft), elastic: l.Empty(Elastic), tables: l.Empty(Large)}
 }
 
-// Tables returns the Pinned memory of the stream's operators, which resize it themselves.
+// Tables returns the memory of the stream's operators, which resize it themselves.
 func (a *Account) Tables() *Reservation { return a.tables }
 
-// Class returns that of the floor.
-func (a *Account) Class() Class { return a.floor.class }
+// Pool returns that of the floor.
+func (a *Account) Pool() Pool { return a.floor.pool }
 
 // Require takes memory without which the stream cannot advance. It can fail only beyond the floor.
 func (a *Account) Require(bytes int) error {
@@ -65,12 +65,12 @@ func (a *Account) Bytes() int64 {
 	return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes
 }
 
-// Pinned returns the account's Pinned bytes. Any goroutine may call it.
+// Pinned returns the account's Large bytes. Any goroutine may call it.
 func (a *Account) Pinned() int64 {
 	a.floor.ledger.mu.Lock()
 	defer a.floor.ledger.mu.Unlock()
 	bytes := a.overdraft.bytes + a.tables.bytes
-	if a.floor.class == Pinned {
+	if a.floor.pool == Large {
 		bytes += a.floor.bytes
 	}
 	return bytes

@@ -20,15 +20,15 @@ type Buffer struct {
 	self  weak.Pointer[Buffer]
 }
 
-// A Pool holds idle buffers, usually of one size, until the collector wants them back.
-type Pool struct{ idle reuse.Pool[Buffer] }
+// A BufferPool holds idle buffers, usually of one size, until the collector wants them back.
+type BufferPool struct{ idle reuse.Pool[Buffer] }
 
-var pools [21]Pool
+var bufferPools [21]BufferPool
 
-func poolFor(size int) *Pool { return &pools[bits.TrailingZeros(uint(size))] }
+func poolFor(size int) *BufferPool { return &bufferPools[bits.TrailingZeros(uint(size))] }
 
 // Get returns an empty buffer whose capacity is size.
-func (p *Pool) Get(size int) *Buffer {
+func (p *BufferPool) Get(size int) *Buffer {
 	b := p.idle.Take()
 	for b.Bytes != nil && cap(b.Bytes) != size { // it is left to the collector
 		b = p.idle.Take()
@@ -40,7 +40,7 @@ func (p *Pool) Get(size int) *Buffer {
 }
 
 // Put takes b back. Nothing may use its bytes afterwards.
-func (p *Pool) Put(b *Buffer) {
+func (p *BufferPool) Put(b *Buffer) {
 	invariants.Poison(b.Bytes[:cap(b.Bytes)])
 	b.Bytes = b.Bytes[:0]
 	p.idle.PutWeak(b.self)

@@ -11,31 +11,16 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-func TestStreamsLeaveRoomForRequests(t *testing.T) {
-	ledger := flow.NewLedger(1000)
-	for _, class := range []flow.Class{flow.Elastic, flow.Pinned} {
-		if _, err := ledger.Reserve(class, ledger.Free(class)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if _, err := ledger.Reserve(flow.Pinned, 1); !fault.Is(err, fault.MemoryBudget) {
-		t.Errorf("a full ledger said %v", err)
-	}
-	if _, err := ledger.Reserve(flow.Work, 120); err != nil || ledger.Reserved() != 1000 {
-		t.Errorf("reserved %d, %v", ledger.Reserved(), err)
-	}
-}
-
 func TestWaitersAreServedInOrderOrRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := flow.NewLedger(1000)
-		held, _ := ledger.Reserve(flow.Pinned, 700)
+		held, _ := ledger.Reserve(flow.Large, 500)
 		served := make(chan int64, 3)
 		for _, bytes := range []int64{600, 50, 600} {
 			go func() {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
-				if _, err := ledger.Await(ctx, flow.Pinned, bytes); err != nil {
+				if _, err := ledger.Await(ctx, flow.Large, bytes); err != nil {
 					bytes = -fault.From(err).NeededBytes
 				}
 				served <- bytes
@@ -55,7 +40,7 @@ func TestWaitersAreServedInOrderOrRefused(t *testing.T) {
 // Each grant wakes the sender, so a fast reader's large window must not send one for each frame.
 func TestALargeWindowGrantsInBursts(t *testing.T) {
 	const frames, frame = 1000, 128 << 10
-	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Pinned)), time.Unix(0, 0)
+	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Large)), time.Unix(0, 0)
 	limits := flow.WindowLimits{Floor: 4 * frame, Max: 4 << 20, MaxFrame: frame, Horizon: time.Second, Siblings: 1}
 	window, _, err := flow.NewWindow(account, limits, now)
 	if err != nil {
@@ -76,7 +61,7 @@ func TestAWindowNeverOverdrawsOrDeadlocks(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		ledger := flow.NewLedger(1 << (18 + r.IntN(12)))
-		account, now := flow.NewAccount(ledger.Empty(flow.Pinned)), time.Unix(0, 0)
+		account, now := flow.NewAccount(ledger.Empty(flow.Large)), time.Unix(0, 0)
 		window, grant, err := flow.NewWindow(account, flow.WindowLimits{Floor: 4 << 10 << r.IntN(3), Max: 16 << 20, MaxFrame: flow.MaxBuffer, Horizon: time.Second, Siblings: 2}, now)
 		if err != nil {
 			t.Fatal(err)

@@ -5,74 +5,43 @@ package flow
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// A Class is a use of memory. Each may fill only part of the ledger, and has a
-// queue of its own, so that none starves the others.
-type Class int
-
-const (
-	// Pinned is the memory without which a query cannot advance. It may be held for hours.
-	Pinned Class = iota
-	// Elastic only buys speed, as large windows do. It shrinks when others need the room.
-	Elastic
-	// Work is held briefly: by writes, calls between nodes, new scans and interactive queries.
-	Work
-	// Background is for work that can wait: large writes, long scans, refills and mending.
-	Background
-	classes
-)
-
-// shares holds percentages of the ledger. A class never passes its limit. Up to
-// its assured share it may take memory that another class's queue is waiting for.
-var shares = [classes]struct{ limit, assured int64 }{
-	Pinned:     {80, 40},
-	Elastic:    {25, 0},
-	Work:       {75, 40},
-	Background: {65, 0},
-}
-
-// Streams hold Pinned and Elastic memory for long. These percentages limit the
-// two classes together, so that some room is always left for Work.
-const (
-	elasticCutoff = 70 // windows stop growing
-	pinnedCutoff  = 88 // no more queries are admitted
-	overdraftEnd  = 92 // admitted queries get no more for their large records
-)
-
-// A Ledger hands out a process's memory. Whoever holds memory for a request
-// reserves it here first.
+// A Ledger hands out a process's memory. Whoever holds memory for a request reserves it here first, in a Pool.
+//
+// A pool fills its own bytes, and then common ones. No pool can take another's own, so however many
+// requests of one kind come, the other kinds go on.
 type Ledger struct {
-	capacity    int64
-	limits      [classes]int64
-	queueLength int64
-	owner       string // of the memory, for error messages
-	places      places
-	crowded     atomic.Value // a chan struct{}, replaced under mu
+	size, common int64
+	queueLength  int
+	owner        string // of the memory, for error messages
+	places       places
+	crowded      atomic.Value // a chan struct{}, replaced under mu
 
-	mu      sync.Mutex
-	used    [classes]int64
-	waiting []*waiter // in order of arrival
-	// wanted is what the head of each class's queue needs, if other classes hold it.
-	wanted [classes]int64
-	// connections and bodies are the Work that ParkConnection and ParkBody have reserved.
-	connections int64
-	bodies      []*waiter
-	// largest is the claim that connections leave room for, since largestAt.
-	largest   *waiter
-	largestAt time.Time
+	mu       sync.Mutex
+	pools    [pools]pool
+	borrowed int64 // of common, by all pools
 }
 
-// NewLedger returns a ledger that hands out at most capacity bytes.
-func NewLedger(capacity int64) *Ledger {
-	l := &Ledger{capacity: capacity, queueLength: max(minQueueLength, capacity/bytesPerWaiter), owner: "the server's"}
-	for class, share := range shares {
-		l.limits[class] = l.percent(share.limit)
-	}
+// NewLedger returns a query server's ledger, which hands out at most capacity bytes.
+func NewLedger(capacity int64) *Ledger { return newLedger(capacity, queryShares) }
+
+// NewStorageLedger is NewLedger for a storage node, to which no writer connects.
+func NewStorageLedger(capacity int64) *Ledger { return newLedger(capacity, storageShares) }
+
+func newLedger(capacity int64, shares [pools]share) *Ledger {
+	l := &Ledger{size: capacity, common: capacity, queueLength: max(minQueueLength, int(capacity/bytesPerWaiter)), owner: "the server's"}
 	l.crowded.Store(make(chan struct{}))
+	first := min(capacity, firstBytes)
+	for i, share := range shares {
+		l.pools[i].own = (first*share.first + (capacity-first)*share.rest) / 100
+		l.common -= l.pools[i].own
+	}
+	for i, share := range shares {
+		l.pools[i].limit = min(capacity*share.limit/100, l.pools[i].own+l.lendable(Pool(i)))
+	}
 	return l
 }
 
@@ -80,34 +49,36 @@ func NewLedger(capacity int64) *Ledger {
 // The rest is for the runtime, idle connections and garbage not yet collected.
 func Capacity(budget int64) int64 { return (budget - 20<<20) * 7 / 10 }
 
-// Limit returns the most that class can ever hold.
-func (l *Ledger) Limit(class Class) int64 { return l.limits[class] }
+// Size returns what all pools can hold together.
+func (l *Ledger) Size() int64 { return l.size }
+
+// Own returns the bytes that only pool can hold.
+func (l *Ledger) Own(pool Pool) int64 { return l.pools[pool].own }
+
+// Limit returns the most that pool can ever hold.
+func (l *Ledger) Limit(pool Pool) int64 { return l.pools[pool].limit }
 
 // Reserved returns the bytes that are reserved now.
-func (l *Ledger) Reserved() int64 {
+func (l *Ledger) Reserved() (bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.capacity - l.unused()
+	for i := range l.pools {
+		bytes += l.pools[i].used
+	}
+	return bytes
 }
 
-// Unpinned returns the bytes that waiting can free.
-func (l *Ledger) Unpinned() int64 {
+// Free returns the most that Reserve could take now.
+func (l *Ledger) Free(pool Pool) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.capacity - l.used[Pinned]
-}
-
-// Free returns the bytes that class could still reserve.
-func (l *Ledger) Free(class Class) int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return max(0, l.free(class))
+	return l.free(pool)
 }
 
 // Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes the
-// queues, so it is for what is small, or has already queued on another server.
-func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
-	r := l.Empty(class)
+// queue, so it is for what is small, or belongs to a request that has been admitted.
+func (l *Ledger) Reserve(pool Pool, bytes int64) (*Reservation, error) {
+	r := l.Empty(pool)
 	if err := r.Resize(bytes); err != nil {
 		return nil, err
 	}
@@ -115,51 +86,43 @@ func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 }
 
 // Charge counts bytes that exist already and have lost their owner. It cannot fail, so it may pass the limits.
-func (l *Ledger) Charge(class Class, bytes int64) *Reservation {
+func (l *Ledger) Charge(pool Pool, bytes int64) *Reservation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.used[class] += bytes
-	return &Reservation{ledger: l, class: class, bytes: bytes}
+	l.add(pool, bytes)
+	return &Reservation{ledger: l, pool: pool, bytes: bytes}
 }
 
 // Empty returns a reservation of no bytes, to be resized later.
-func (l *Ledger) Empty(class Class) *Reservation { return &Reservation{ledger: l, class: class} }
+func (l *Ledger) Empty(pool Pool) *Reservation { return &Reservation{ledger: l, pool: pool} }
 
-func (l *Ledger) percent(n int64) int64 { return l.capacity * n / 100 }
-
-// below returns how far streams are from holding the given percentage of the ledger.
-func (l *Ledger) below(cutoff int64) int64 {
-	return l.percent(cutoff) - l.used[Pinned] - l.used[Elastic]
+func (l *Ledger) add(pool Pool, bytes int64) {
+	p := &l.pools[pool]
+	l.borrowed -= p.borrowed()
+	p.used += bytes
+	l.borrowed += p.borrowed()
 }
 
-func (l *Ledger) unused() int64 { return l.below(100) - l.used[Work] - l.used[Background] }
-
-// assured returns what is left of class's assured share.
-func (l *Ledger) assured(class Class) int64 { return l.percent(shares[class].assured) - l.used[class] }
-
-// unclaimed returns what class may take without delaying the queues of other classes.
-func (l *Ledger) unclaimed(class Class) int64 {
-	bytes := l.unused() + l.wanted[class]
-	for _, wanted := range l.wanted {
-		bytes -= wanted
-	}
-	return max(bytes, l.assured(class))
+func (l *Ledger) free(pool Pool) int64 {
+	p := &l.pools[pool]
+	return max(0, min(p.limit-p.used, max(0, p.own-p.used)+l.lendable(pool)))
 }
 
-func (l *Ledger) free(class Class) int64 {
-	free := min(l.limits[class]-l.used[class], l.unused())
-	switch class {
-	case Pinned:
-		return min(free, l.below(pinnedCutoff))
-	case Elastic:
-		return min(free, l.below(elasticCutoff), l.unclaimed(Elastic))
+// lendable returns the common bytes that pool could take.
+func (l *Ledger) lendable(pool Pool) int64 {
+	idle := l.common - l.borrowed
+	switch {
+	case pool == Large, pool == Overdraft, pool == Calls:
+		return idle
+	case pool == Elastic && l.IsCrowded():
+		return 0
 	default:
-		return free
+		return max(0, idle-l.common/headroomShare)
 	}
 }
 
-func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
-	free, limit, remedy := max(0, l.free(class)), l.limits[class], "retry later"
+func (l *Ledger) refusal(pool Pool, bytes int64) *fault.Error {
+	free, limit, remedy := l.free(pool), l.Limit(pool), "retry later"
 	if bytes > limit {
 		remedy = "ask for less"
 	} else if bytes <= free {
@@ -175,12 +138,8 @@ func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
 // A Reservation is memory taken from a ledger. One goroutine uses it at a time.
 type Reservation struct {
 	ledger *Ledger
-	class  Class
+	pool   Pool
 	bytes  int64
-	// overdraft lets a Pinned reservation grow into the room that admission leaves free.
-	overdraft bool
-	// unpark, if set, is called under the ledger's lock when the reservation is released.
-	unpark func()
 }
 
 // Bytes returns the reservation's size. It accepts nil.
@@ -199,19 +158,15 @@ func (r *Reservation) Resize(bytes int64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	free := l.free(r.class)
-	if r.overdraft {
-		free = min(l.unused(), l.below(overdraftEnd))
+	if more > l.free(r.pool) {
+		if bytes > l.Limit(r.pool) {
+			more = bytes // no retry can help
+		}
+		return l.refusal(r.pool, more)
 	}
-	if more > max(free, 0) {
-		return l.refusal(r.class, more)
-	}
-	l.used[r.class] += more
-	if bytes == 0 && r.unpark != nil {
-		r.unpark()
-	}
+	l.add(r.pool, more)
 	r.bytes = bytes
-	if more < 0 {
+	if more < 0 && l.IsCrowded() {
 		l.admit()
 	}
 	return nil
@@ -227,5 +182,5 @@ func (r *Reservation) Release() {
 // Split moves bytes of r, which must have them, into a new reservation.
 func (r *Reservation) Split(bytes int64) *Reservation {
 	r.bytes -= bytes
-	return &Reservation{ledger: r.ledger, class: r.class, bytes: bytes}
+	return &Reservation{ledger: r.ledger, pool: r.pool, bytes: bytes}
 }

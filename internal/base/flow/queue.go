@@ -8,230 +8,156 @@ import (
 )
 
 const (
-	// A waiting client holds a connection, so each class queues only one for every bytesPerWaiter of the ledger.
+	// A waiting query holds a connection, so only one may wait for every bytesPerWaiter of the ledger.
 	bytesPerWaiter = 1 << 20
 	minQueueLength = 8
 	// absence is how long the head of a queue is waited for after its refusal. It outlasts Retry-After.
 	absence = 3 * time.Second
-	// headroom is the percentage of the ledger that queued requests leave to those that cannot wait.
-	headroom = 8
 )
 
-// A waiter is a claim in one of the ledger's queues.
-type waiter struct {
-	class  Class
-	bytes  int64
-	held   int64 // of class, by the claim's request while it waits
-	next   int64 // of Work, which the request will queue for while it holds bytes
-	ticket *Ticket
+// A claim is a request's wish for memory, in its pool's queue.
+type claim struct {
+	pool    Pool
+	bytes   int64
+	arrival int64
 
-	decided  chan struct{} // closed when the waiter is admitted, or pushed out of a full queue
-	admitted bool
-	// absent marks the head of a queue whose client has been told to retry. It still holds the queue
-	// up, or small claims would take what had been freed for a large one each time that it was away.
-	absent bool
+	decided    chan struct{} // closed when the claim is admitted, or pushed out of a full queue
+	isAdmitted bool
+	// isAbsent marks the head of a queue whose client has been told to retry. Its bytes are kept from
+	// later claims, or small ones would take what had been freed for a large one each time that it was away.
+	isAbsent bool
 }
 
-// needs returns what w's request has yet to get before it can run.
-func (w *waiter) needs() int64 { return w.bytes + w.next }
-
-// Await reserves bytes after all claims of their class that arrived earlier. It fails with
-// fault.MemoryBudget when ctx ends, or when the queue is full of earlier clients. To rule
-// out deadlock, the caller must bound the wait or hold no other reservation.
-func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
-	return l.AwaitMore(ctx, class, 0, bytes)
+// Await reserves bytes after all of the pool's claims that arrived earlier. It fails with
+// fault.MemoryBudget when ctx ends, or when the queue is full of earlier queries.
+func (l *Ledger) Await(ctx context.Context, pool Pool, bytes int64) (*Reservation, error) {
+	ticket := l.TicketOf(ctx)
+	return l.claim(ticket, pool, bytes, func(decided <-chan struct{}) (willRetry bool) {
+		select {
+		case <-decided:
+			return false
+		case <-ctx.Done():
+			return !errors.Is(ctx.Err(), context.Canceled) && ticket.KeepPlace()
+		}
+	})
 }
 
-// AwaitMore is Await for a request that holds some of class already, and keeps it while it waits.
-func (l *Ledger) AwaitMore(ctx context.Context, class Class, held, bytes int64) (*Reservation, error) {
-	return l.await(ctx, &waiter{class: class, bytes: bytes, held: held})
+// Try is Await for a caller that cannot wait.
+func (l *Ledger) Try(ctx context.Context, pool Pool, bytes int64) (*Reservation, error) {
+	ticket := l.TicketOf(ctx)
+	return l.claim(ticket, pool, bytes, func(<-chan struct{}) bool { return ticket.Place() != 0 })
 }
 
-func (l *Ledger) await(ctx context.Context, w *waiter) (*Reservation, error) {
+// claim queues for bytes. If they are not granted at once, it calls wait without the lock.
+func (l *Ledger) claim(ticket *Ticket, pool Pool, bytes int64, wait func(<-chan struct{}) (willRetry bool)) (*Reservation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	class, bytes, ticket := w.class, w.bytes, l.TicketOf(ctx)
-	if bytes > l.limits[class] || class == Pinned && ticket.InteractiveOnly {
-		return nil, l.refusal(class, bytes)
+	if bytes > l.Limit(pool) || pool == Large && ticket.InteractiveOnly {
+		return nil, l.refusal(pool, bytes)
 	}
-	l.enqueue(w, ticket)
-	if !w.admitted {
-		l.shed(class)
-		l.mu.Unlock()
-		select {
-		case <-w.decided:
-		case <-ctx.Done():
-		}
-		l.mu.Lock()
+	p, memory := &l.pools[pool], &Reservation{ledger: l, pool: pool, bytes: bytes}
+	if len(p.queue) == 0 && bytes <= l.room(pool) {
+		l.add(pool, bytes)
+		return memory, nil
 	}
-	if w.admitted {
-		return &Reservation{ledger: l, class: class, bytes: bytes}, nil
+	c := &claim{pool: pool, bytes: bytes, arrival: ticket.arrival, decided: make(chan struct{})}
+	l.enqueue(c)
+	l.mu.Unlock()
+	willRetry := wait(c.decided)
+	l.mu.Lock()
+	if c.isAdmitted {
+		return memory, nil
 	}
-
-	willRetry := !errors.Is(ctx.Err(), context.Canceled) && ticket.KeepPlace()
-	w.absent = willRetry && l.head(class) == w
-	if w.absent {
+	if c.isAbsent = willRetry && len(p.queue) > 0 && p.queue[0] == c; c.isAbsent {
 		time.AfterFunc(absence, func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.withdraw(w)
+			l.withdraw(c)
 		})
 	} else {
-		l.withdraw(w)
+		l.withdraw(c)
 	}
-	return nil, l.refusal(class, w.needs())
-}
-
-// Take is Reserve for a claim that is small and fits, and otherwise Await.
-func (l *Ledger) Take(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
-	return l.take(ctx, class, 0, bytes)
-}
-
-func (l *Ledger) take(ctx context.Context, class Class, held, bytes int64) (*Reservation, error) {
-	if l.isSmall(class, bytes) {
-		if r, err := l.Reserve(class, bytes); err == nil {
-			return r, nil
-		}
-	}
-	return l.AwaitMore(ctx, class, held, bytes)
-}
-
-func (l *Ledger) isSmall(class Class, bytes int64) bool { return bytes <= l.limits[class]/50 }
-
-// TakeMore is Take of Work, for a request that holds some already. It refuses at once, and for good,
-// a claim that could not fit beside that. Such a one would wait for itself, and hold up the queue.
-func (l *Ledger) TakeMore(ctx context.Context, held, bytes int64) (*Reservation, error) {
-	needed := held + bytes
-	if held > 0 && !l.isSmall(Work, bytes) {
-		needed += l.percent(headroom)
-	}
-	if needed > l.limits[Work] {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return nil, l.refusal(Work, needed)
-	}
-	return l.take(ctx, Work, held, bytes)
-}
-
-// TryAwait reserves bytes if they are free and nobody waits for their class.
-func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Reservation, ok bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.TicketOf(ctx).InteractiveOnly || l.head(class) != nil || !l.fits(&waiter{class: class, bytes: bytes}, 0) {
-		return nil, false
-	}
-	l.used[class] += bytes
-	return &Reservation{ledger: l, class: class, bytes: bytes}, true
+	return nil, l.refusal(pool, bytes)
 }
 
 // enqueue puts a claim in its place, and admits it if it can.
-func (l *Ledger) enqueue(w *waiter, ticket *Ticket) {
-	w.ticket, w.decided = ticket, make(chan struct{})
-	l.noteClaim(w)
-	at := len(l.waiting)
-	for at > 0 && l.waiting[at-1].ticket.arrival >= ticket.arrival {
+func (l *Ledger) enqueue(c *claim) {
+	p := &l.pools[c.pool]
+	at := len(p.queue)
+	for at > 0 && p.queue[at-1].arrival >= c.arrival {
 		at--
 	}
-	l.waiting = slices.Insert(l.waiting, at, w)
-	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool {
-		return other.absent && other.ticket.arrival == ticket.arrival && other.class == w.class
-	})
+	if at < len(p.queue) && p.queue[at].isAbsent && p.queue[at].arrival == c.arrival {
+		p.queue[at] = c
+	} else {
+		p.queue = slices.Insert(p.queue, at, c)
+	}
 	l.admit()
+	if c.pool == Large && len(p.queue) > l.queueLength {
+		last := p.queue[l.queueLength]
+		l.withdraw(last)
+		close(last.decided)
+	}
 }
 
-func (l *Ledger) withdraw(w *waiter) {
-	if i := slices.Index(l.waiting, w); i >= 0 {
-		l.waiting = slices.Delete(l.waiting, i, i+1)
+func (l *Ledger) withdraw(c *claim) {
+	p := &l.pools[c.pool]
+	if i := slices.Index(p.queue, c); i >= 0 {
+		p.queue = slices.Delete(p.queue, i, i+1)
 		l.admit()
 	}
 }
 
-func (l *Ledger) head(class Class) *waiter {
-	if i := slices.IndexFunc(l.waiting, func(w *waiter) bool { return w.class == class }); i >= 0 {
-		return l.waiting[i]
-	}
-	return nil
-}
-
-// shed refuses the latest client of a queue that is too long. A node's own work always has a place,
-// and so has a patient client.
-func (l *Ledger) shed(class Class) {
-	var clients int64
-	for _, w := range l.waiting {
-		if w.class == class && w.ticket.places != nil && !w.ticket.Patient && !w.absent {
-			clients++
-		}
-		if clients > l.queueLength {
-			l.withdraw(w)
-			close(w.decided)
-			return
-		}
-	}
-}
-
-// admit serves the waiters in order of arrival. The first of a class that does not fit holds up
-// the rest of that class, and the bytes that it wants are kept from later claims of other classes.
-//
-// Say a ledger of 1,000 bytes has 400 Pinned. A Background claim of 650 arrives and waits,
-// since only 600 are unused. Elastic memory now stops growing, as all that is unused is wanted.
-// A Work claim of 100 still passes, because it lies within that class's assured share, but a
-// further Pinned claim waits. Once 50 more are unused, the Background claim is admitted.
+// admit serves the queues as far as it can.
 func (l *Ledger) admit() {
-	l.wanted = [classes]int64{}
-	// The head of the Work queue goes before earlier Background claims, as long as some Background work runs.
-	urgent := l.head(Work)
-	if urgent != nil && l.used[Background] > 0 && urgent.bytes <= l.assured(Work) {
-		l.wanted[Work] = urgent.bytes
+	isCrowded := false
+	for hasChanged := true; hasChanged; { // a pool that is served may stop others from giving way
+		hasChanged, isCrowded = false, false
+		for pool := range pools {
+			hasChanged = l.serve(pool) || hasChanged
+			isCrowded = isCrowded || l.pools[pool].isBlocked
+		}
 	}
-	held, parked := l.used, l.parked()
-	var owed int64 // to the largest claim that has been passed
-	var blocked [classes]bool
-	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
-		if w == urgent {
-			l.wanted[Work] = 0
-		}
-		if blocked[w.class] {
-			return false
-		}
-		if !l.fits(w, parked[w.class]) || w.next > 0 && !l.canPark(w.bytes, max(w.next, owed)) {
-			if w.needs() <= l.limits[w.class]-l.used[w.class] {
-				l.wanted[w.class] = max(l.wanted[w.class], w.needs())
-			}
-			owed = max(owed, l.owed(w))
-			// If nothing of its class runs, or streams leave too little Work for it, the claim waits for other
-			// classes, perhaps for an export of hours. Smaller claims may pass it, since stopping them would not help it.
-			blocked[w.class] = held[w.class] > parked[w.class] && (w.class != Work || l.owed(w) > 0)
-			return false
-		}
-		if !w.absent {
-			if w.next > 0 {
-				l.bodies = append(l.bodies, w)
-			}
-			l.used[w.class] += w.bytes
-			w.admitted = true
-			close(w.decided)
-		}
-		return true
-	})
-	switch was, is := l.IsCrowded(), len(l.waiting) > 0; {
-	case is && !was:
+	switch was := l.IsCrowded(); {
+	case isCrowded && !was:
 		close(l.crowded.Load().(chan struct{}))
-	case was && !is:
+	case was && !isCrowded:
 		l.crowded.Store(make(chan struct{}))
 	}
 }
 
-// fits reports whether w can be admitted, if waiters and connections hold parked bytes of its class.
-func (l *Ledger) fits(w *waiter, parked int64) bool {
-	free := min(l.free(w.class), l.unclaimed(w.class))
-	switch {
-	case l.used[w.class] <= parked: // its class will free nothing, and headroom must not keep a claim out for ever
-	case w.class == Work:
-		free -= l.percent(headroom)
-	case w.class == Background:
-		free = min(free, l.unused()-l.percent(headroom))
+// serve admits a pool's claims in order, up to the first that does not fit.
+func (l *Ledger) serve(pool Pool) (hasChanged bool) {
+	p := &l.pools[pool]
+	next, kept := 0, int64(0)
+	for next < len(p.queue) && kept+p.queue[next].bytes <= l.room(pool) {
+		c := p.queue[next]
+		if c.isAbsent {
+			next, kept = next+1, kept+c.bytes
+			continue
+		}
+		p.queue = slices.Delete(p.queue, next, next+1)
+		l.add(pool, c.bytes)
+		c.isAdmitted, hasChanged = true, true
+		close(c.decided)
 	}
-	return w.bytes <= free
+	wasBlocked := p.isBlocked
+	p.isBlocked = next < len(p.queue)
+	return hasChanged || wasBlocked && !p.isBlocked
+}
+
+// room returns what a pool's queue may take. Of the pools that wait for common bytes, the emptiest goes first.
+// Large has no others, so it gives way only once it holds half of them.
+func (l *Ledger) room(pool Pool) int64 {
+	p := &l.pools[pool]
+	if pool != Large || p.used > p.limit/2 {
+		for i := range l.pools {
+			if other := &l.pools[i]; other.isBlocked && other.fullness() < p.fullness() {
+				return p.own - p.used
+			}
+		}
+	}
+	return l.free(pool)
 }
 
 // Crowded returns a channel that is closed as soon as a claim waits in any queue.
@@ -240,21 +166,20 @@ func (l *Ledger) Crowded() <-chan struct{} { return l.crowded.Load().(chan struc
 // IsCrowded reports whether a claim waits. It takes no lock.
 func (l *Ledger) IsCrowded() bool { return IsClosed(l.Crowded()) }
 
-// A Quota limits one use of memory that the ledger does not tell apart, or does not
-// hold at all. It queues its clients as the ledger does, and reserves nothing there.
+// A Quota limits a use of memory on other nodes. It queues queries as the ledger does, and reserves nothing there.
 type Quota struct{ ledger *Ledger }
 
 // NewQuota returns a quota for l's clients. Its refusals advise to raise owner's memory.
 func (l *Ledger) NewQuota(bytes int64, owner string) Quota {
-	q := NewLedger(1 << 50) // so large that only the limit of its one class binds
-	q.limits[Background], q.queueLength, q.owner = bytes, l.queueLength, owner
+	q := newLedger(bytes, [pools]share{Large: {limit: 100}})
+	q.queueLength, q.owner = l.queueLength, owner
 	return Quota{q}
 }
 
 // Limit returns the quota's size.
-func (q Quota) Limit() int64 { return q.ledger.Limit(Background) }
+func (q Quota) Limit() int64 { return q.ledger.Limit(Large) }
 
 // Await is like Ledger.Await. A claim for more than the whole quota gets all of it.
 func (q Quota) Await(ctx context.Context, bytes int64) (*Reservation, error) {
-	return q.ledger.Await(ctx, Background, min(bytes, q.Limit()))
+	return q.ledger.Await(ctx, Large, min(bytes, q.Limit()))
 }

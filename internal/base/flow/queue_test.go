@@ -1,8 +1,10 @@
 package flow_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -12,7 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-// An office is a ledger of 1,000 bytes, which has 8 places in each queue, and its clients.
+// An office is a ledger of 1,000 bytes, and its clients. 650 bytes are common, and 8 queries may wait.
 type office struct {
 	*flow.Ledger
 	t      *testing.T
@@ -28,19 +30,11 @@ func inOffice(t *testing.T, test func(o *office)) {
 }
 
 // ask has a client wait for up to a second. Calling leave cancels it.
-func (o *office) ask(name string, class flow.Class, bytes int64) (leave func()) {
-	return o.askMore(name, class, 0, bytes)
-}
-
-func (o *office) askMore(name string, class flow.Class, held, bytes int64) (leave func()) {
-	return o.send(name, func(ctx context.Context) (*flow.Reservation, error) { return o.AwaitMore(ctx, class, held, bytes) })
-}
-
-func (o *office) send(name string, claim func(context.Context) (*flow.Reservation, error)) (leave func()) {
+func (o *office) ask(name string, pool flow.Pool, bytes int64) (leave func()) {
 	ctx, leave := context.WithTimeout(o.Arrive(o.t.Context(), "host"), time.Second)
 	o.Identify(ctx, name)
 	go func() {
-		memory, err := claim(ctx)
+		memory, err := o.Await(ctx, pool, bytes)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if o.held[name] = memory; err != nil {
@@ -74,12 +68,12 @@ func (o *office) expect(want string) {
 func TestARefusedClientKeepsItsPlace(t *testing.T) {
 	inOffice(t, func(o *office) {
 		for _, name := range []string{"a", "b", "c"} {
-			o.ask(name, flow.Background, 600)
+			o.ask(name, flow.Large, 600)
 		}
 		time.Sleep(10 * time.Second)
 		o.expect("a !b !c")
 		for _, name := range []string{"d", "b", "e", "c"} {
-			o.ask(name, flow.Background, 600)
+			o.ask(name, flow.Large, 600)
 		}
 		for _, turn := range [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"d", "e"}} {
 			o.finish(turn[0])
@@ -90,13 +84,13 @@ func TestARefusedClientKeepsItsPlace(t *testing.T) {
 
 func TestAPlaceIsLostByLeavingOrStayingAway(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Background, 600)
-		o.ask("late", flow.Background, 600)
+		o.ask("a", flow.Large, 600)
+		o.ask("late", flow.Large, 600)
 		time.Sleep(2 * time.Minute)
-		o.ask("gone", flow.Background, 600)()
+		o.ask("gone", flow.Large, 600)()
 		o.expect("a !late !gone")
 		for _, name := range []string{"new", "gone", "late"} {
-			o.ask(name, flow.Background, 600)
+			o.ask(name, flow.Large, 600)
 		}
 		o.finish("a")
 		o.expect("new")
@@ -105,14 +99,14 @@ func TestAPlaceIsLostByLeavingOrStayingAway(t *testing.T) {
 
 func TestAFullQueueRefusesTheLatestAtOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Background, 600)
-		o.ask("early", flow.Background, 600)
+		o.ask("a", flow.Large, 600)
+		o.ask("early", flow.Large, 600)
 		time.Sleep(10 * time.Second)
 		for i := range 9 {
-			o.ask(fmt.Sprint(i), flow.Background, 600)
+			o.ask(fmt.Sprint(i), flow.Large, 600)
 		}
 		o.expect("a !early !8")
-		o.ask("early", flow.Background, 600)
+		o.ask("early", flow.Large, 600)
 		o.expect("!7")
 		o.finish("a")
 		o.expect("early")
@@ -121,16 +115,16 @@ func TestAFullQueueRefusesTheLatestAtOnce(t *testing.T) {
 
 func TestALargeClaimKeepsWhatWasFreedWhileItIsAway(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Pinned, 400)
-		o.ask("b", flow.Pinned, 400)
-		o.ask("large", flow.Pinned, 800)
+		o.ask("a", flow.Large, 325)
+		o.ask("b", flow.Large, 325)
+		o.ask("large", flow.Large, 650)
 		o.finish("a")
 		time.Sleep(1500 * time.Millisecond)
-		if _, ok := o.TryAwait(t.Context(), flow.Pinned, 1); ok {
+		if _, err := o.Try(t.Context(), flow.Large, 1); err == nil {
 			t.Error("a newcomer passed the queue")
 		}
-		o.ask("small", flow.Pinned, 100)
-		o.ask("large", flow.Pinned, 800)
+		o.ask("small", flow.Large, 100)
+		o.ask("large", flow.Large, 650)
 		o.expect("a b !large")
 		o.finish("b")
 		o.expect("large")
@@ -139,116 +133,106 @@ func TestALargeClaimKeepsWhatWasFreedWhileItIsAway(t *testing.T) {
 
 func TestAClientThatNeverReturnsHoldsNobodyUpForLong(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Pinned, 400)
-		o.ask("large", flow.Pinned, 800)
+		o.ask("a", flow.Large, 325)
+		o.ask("large", flow.Large, 650)
 		time.Sleep(3500 * time.Millisecond)
-		o.ask("small", flow.Pinned, 100)
+		o.ask("small", flow.Large, 100)
 		o.expect("a !large")
 		time.Sleep(600 * time.Millisecond)
 		o.expect("small")
 	})
 }
 
-func TestOtherClassesGiveWayToAQueueButKeepTheirShare(t *testing.T) {
+func TestAnotherServersClientFindsItsMemoryKept(t *testing.T) {
 	inOffice(t, func(o *office) {
-		windows, _ := o.Reserve(flow.Elastic, 100)
-		o.ask("export", flow.Pinned, 300)
-		o.ask("bulk", flow.Background, 650)
-		if windows.Resize(101) == nil {
-			t.Error("a window grew into memory that a write waits for")
+		try := func(place, bytes int64) bool {
+			_, err := o.Try(flow.WithPlace(o.t.Context(), place), flow.Large, bytes)
+			return err == nil
 		}
-		o.ask("write", flow.Work, 100)
-		o.ask("query", flow.Pinned, 100)
-		o.ask("another export", flow.Pinned, 100)
-		o.expect("export write query")
-		if subtree, err := o.Reserve(flow.Pinned, 10); err != nil {
-			t.Errorf("a stream that was admitted on another server got %v", err)
-		} else {
-			subtree.Release()
-		}
-		o.finish("write")
-		o.finish("query")
-		o.expect("another export")
-		o.finish("export")
-		o.expect("bulk")
-	})
-}
-
-func TestAClaimThatExportsKeepOutDoesNotCloseItsClass(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.ask("export", flow.Pinned, 600)
-		o.ask("huge", flow.Background, 650)
-		o.ask("large", flow.Background, 200)
-		o.expect("export large")
-	})
-}
-
-func TestQueuesLeaveRoomForThoseThatCannotWait(t *testing.T) {
-	inOffice(t, func(o *office) {
-		for _, name := range []string{"a", "b", "c"} {
-			o.ask(name, flow.Work, 250)
-		}
-		o.expect("a b")
-		if _, err := o.Reserve(flow.Work, 80); err != nil {
-			t.Error(err)
+		full := o.Charge(flow.Large, 650)
+		try(1, 400)
+		full.Release()
+		if try(2, 400) || !try(3, 250) || !try(1, 400) {
+			t.Error("later clients may take only what the first does not need")
 		}
 	})
 }
 
-func TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass(t *testing.T) {
+func TestAQueryThatWaitsForPinnedMemoryHoldsUpNoWrite(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.Charge(flow.Pinned, 800)
-		o.Charge(flow.Work, 30) // what a, b and c hold
-		running := o.Charge(flow.Work, 10)
-		for _, name := range []string{"a", "b", "c"} {
-			o.askMore(name, flow.Work, 10, 100)
-		}
-		o.expect("")
-		running.Release()
-		o.expect("a")
-		o.finish("a")
-		o.expect("") // a still holds its 10, and will free them
-		time.Sleep(time.Second)
-	})
-}
-
-func TestSmallWorkPassesAWriteThatWaitsOnlyForOtherClasses(t *testing.T) {
-	inOffice(t, func(o *office) {
-		o.Charge(flow.Pinned, 800)
-		o.Charge(flow.Work, 10)                // the large write's body
-		o.askMore("large", flow.Work, 10, 200) // 190 are free
-		o.ask("small", flow.Work, 10)
+		o.Charge(flow.Large, 650)
+		o.Charge(flow.Forms, 1)
+		o.ask("query", flow.Large, 100)
+		o.ask("large", flow.Saving, o.Own(flow.Saving))
+		o.ask("small", flow.Saving, 10)
+		o.expect("large")
+		o.finish("large")
 		o.expect("small")
 	})
 }
 
-func TestAClientThatIsAwayHoldsNothing(t *testing.T) {
+func TestTheEmptiestPoolGetsTheCommonBytesFirst(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.Charge(flow.Pinned, 800)
-		o.Charge(flow.Work, 10) // running
-		body := o.Charge(flow.Work, 10)
-		o.askMore("away", flow.Work, 10, 150)
-		time.Sleep(time.Second)
-		o.expect("!away")
-		body.Release()
-		o.ask("small", flow.Work, 10)
-		time.Sleep(time.Second)
-		o.expect("!small")
+		for _, name := range []string{"a", "b", "c", "d"} {
+			o.ask(name, flow.Large, 200)
+		}
+		for _, name := range []string{"x", "y", "z"} {
+			o.ask(name, flow.Saving, 140)
+		}
+		o.expect("a b c x")
+		o.finish("a")
+		o.expect("y")
+		o.finish("b") // Large now holds under half
+		o.expect("d")
 	})
 }
 
-func TestShortWorkPassesLongWorkButNeverStopsIt(t *testing.T) {
+func TestWhatOnlyBuysSpeedGetsNothingWhileAClaimWaits(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("exports", flow.Pinned, 450)
-		for _, name := range []string{"a", "b", "c", "d"} {
-			o.ask(name, flow.Background, 200)
+		cache, _ := o.Reserve(flow.Elastic, 100)
+		o.ask("bulk", flow.Background, 550)
+		if cache.Resize(101) == nil || !flow.IsClosed(o.Crowded()) {
+			t.Error("a cache may grow into memory that a write waits for")
 		}
-		o.ask("short", flow.Work, 200)
-		o.ask("another", flow.Work, 200)
-		o.expect("exports a b")
-		o.finish("a")
-		o.expect("short")
-		o.finish("b")
-		o.expect("c")
+		cache.Release()
+		o.expect("bulk")
 	})
+}
+
+// Clients of every kind take their pools in order, and wait without a limit.
+// Those that need common bytes leave room for the forms that wait with them. In half of the runs, streams never end.
+func TestEveryRequestEndsAndTheLedgerIsNeverExceeded(t *testing.T) {
+	kinds := [][]flow.Pool{{flow.Forms, flow.Small}, {flow.Connections, flow.Bodies, flow.Saving, flow.Calls}, {flow.Forms, flow.Large}, {flow.Background}}
+	for seed := range uint64(200) {
+		inOffice(t, func(o *office) {
+			kinds := kinds
+			if seed%2 == 0 {
+				o.Charge(flow.Large, 650-int64(seed))
+				kinds = kinds[:2]
+			}
+			var clients sync.WaitGroup
+			for client := range uint64(8) {
+				random := rand.New(rand.NewPCG(seed, client))
+				clients.Go(func() {
+					for range 20 {
+						o.takeInOrder(random, kinds[random.IntN(len(kinds))])
+					}
+				})
+			}
+			if clients.Wait(); o.IsCrowded() {
+				t.Errorf("seed %d: an idle ledger is crowded", seed)
+			}
+		})
+	}
+}
+
+func (o *office) takeInOrder(random *rand.Rand, pools []flow.Pool) {
+	for _, pool := range pools {
+		memory, err := o.Await(o.t.Context(), pool, 1+random.Int64N(cmp.Or(o.Own(pool), o.Limit(pool)*3/4)))
+		if err != nil || o.Reserved() > 1000 {
+			o.t.Errorf("%d bytes are reserved: %v", o.Reserved(), err)
+		}
+		defer memory.Release()
+		time.Sleep(time.Duration(random.IntN(10)))
+	}
 }

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -20,39 +19,61 @@ const (
 // to show one, so a request that was refused is recognized by its host and its content.
 // A mistake there changes only who is served first.
 type Ticket struct {
-	// InteractiveOnly bars the request from waiting for Pinned memory, and so from running long.
+	// InteractiveOnly bars the request from waiting for the Large pool, and so from running long.
 	InteractiveOnly bool
-	// Patient gives the request a place in a queue of any length, since something else bounds its kind.
-	Patient bool
 	// Retry says that the request has taken the place of a refused one.
 	Retry bool
 	// Extra is what the request turned out to need after its admission. It is kept with the
 	// place, so that a retry can claim it at once, and no later request gets in between.
 	Extra int64
 
-	places      *places // nil for a node's own work
-	arrival     uint64
+	arrival int64 // in Unix nanoseconds, so that the tickets of different roots compare
+	// isKnown says that a retry will come with the same arrival.
+	isKnown bool
+
+	places      *places // nil unless the request came from a client
 	host        string
 	fingerprint uint64 // zero until Identify
 	kept        bool
 	refusedAt   time.Time
 }
 
-// Compare orders two tickets by arrival. A retry has the arrival of the request that was refused.
-func (t *Ticket) Compare(other *Ticket) int { return cmp.Compare(t.arrival, other.arrival) }
+// Place returns the request's arrival, which its retry will have too, or zero if that cannot be recognized.
+func (t *Ticket) Place() int64 {
+	if !t.isKnown {
+		return 0
+	}
+	return t.arrival
+}
 
-// places numbers the arrivals, and holds the tickets of refused requests, oldest first.
+// places times the arrivals, and holds the tickets of refused requests, oldest first.
 type places struct {
-	arrivals atomic.Uint64
+	arrivals atomic.Int64
 	mu       sync.Mutex
 	away     []Ticket
 }
 
+// arrive returns the time, or a later one than it has returned before.
+func (p *places) arrive() int64 {
+	for {
+		last := p.arrivals.Load()
+		if now := max(time.Now().UnixNano(), last+1); p.arrivals.CompareAndSwap(last, now) {
+			return now
+		}
+	}
+}
+
 type ticketKey struct{}
+
+// WithPlace returns the context of a request to which another server has given that Ticket.Place.
+// Clocks that differ change only who is served first.
+func WithPlace(ctx context.Context, place int64) context.Context {
+	return context.WithValue(ctx, ticketKey{}, &Ticket{arrival: place, isKnown: true})
+}
 
 // Arrive returns the context of a request that has just come from host, with its ticket.
 func (l *Ledger) Arrive(ctx context.Context, host string) context.Context {
-	t := &Ticket{places: &l.places, arrival: l.places.arrivals.Add(1), host: host}
+	t := &Ticket{places: &l.places, arrival: l.places.arrive(), host: host}
 	return context.WithValue(ctx, ticketKey{}, t)
 }
 
@@ -61,7 +82,7 @@ func (l *Ledger) TicketOf(ctx context.Context) *Ticket {
 	if t, ok := ctx.Value(ticketKey{}).(*Ticket); ok {
 		return t
 	}
-	return &Ticket{arrival: l.places.arrivals.Add(1)}
+	return &Ticket{arrival: l.places.arrive()}
 }
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -76,7 +97,7 @@ func (l *Ledger) Identify(ctx context.Context, content ...string) {
 	for _, part := range content {
 		hash.WriteString(part)
 	}
-	t.fingerprint = hash.Sum64()
+	t.fingerprint, t.isKnown = hash.Sum64(), t.places != nil
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -93,7 +114,7 @@ func (l *Ledger) Identify(ctx context.Context, content ...string) {
 }
 
 // KeepPlace holds the place of a request that is told to retry, and reports whether
-// the retry can be recognized. Await calls it for the requests that it refuses.
+// the retry can be recognized. Await calls it for a request whose time runs out.
 func (t *Ticket) KeepPlace() bool {
 	if t.places == nil || t.fingerprint == 0 {
 		return false

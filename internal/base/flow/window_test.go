@@ -10,7 +10,7 @@ import (
 
 func TestAWindowThatReadsAheadGrantsHalvesInLargeFramesHoweverSlowItsReaderIs(t *testing.T) {
 	const size, frame = 512 << 10, 128 << 10
-	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Pinned)), time.Unix(0, 0)
+	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Large)), time.Unix(0, 0)
 	limits := flow.WindowLimits{Floor: size, Max: 4 << 20, MaxFrame: frame, Horizon: time.Second, Siblings: 1, ReadsAhead: true}
 	window, first, err := flow.NewWindow(account, limits, now)
 	if want := (flow.Grant{Bytes: size, Frame: frame}); err != nil || first != want {
@@ -29,7 +29,7 @@ func TestAWindowThatReadsAheadGrantsHalvesInLargeFramesHoweverSlowItsReaderIs(t 
 
 func TestAWindowThatReadsAheadAsksForFramesOfHalfItsSize(t *testing.T) {
 	const size = 128 << 10
-	account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Pinned))
+	account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Large))
 	limits := flow.WindowLimits{Floor: size, Max: size, MaxFrame: flow.MaxBuffer, Siblings: 1, ReadsAhead: true}
 	_, first, err := flow.NewWindow(account, limits, time.Unix(0, 0))
 	if want := (flow.Grant{Bytes: size, Frame: size / 2}); err != nil || first != want {

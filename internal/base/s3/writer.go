@@ -35,7 +35,7 @@ func NewBuffers(count, partBytes int) Buffers { return Buffers{partBytes, make(c
 
 // idle passes buffers from part to part and from file to file, the warmest first.
 // They are garbage while they lie here, so nobody need reserve them.
-var idle flow.Pool
+var idle flow.BufferPool
 
 func (b Buffers) release(buffer *flow.Buffer) {
 	idle.Put(buffer)

@@ -124,7 +124,7 @@ func (s *Server) Open(ctx context.Context, req stream.Request, who query.Client)
 		}
 		req.Start = max(req.Start, cutoff)
 	}
-	floor, err := s.Ledger.Reserve(flow.Pinned, who.Overhead)
+	floor, err := s.Ledger.Reserve(flow.Large, who.Overhead)
 	if err != nil {
 		return nil, err
 	}

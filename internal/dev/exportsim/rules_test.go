@@ -114,7 +114,7 @@ func TestAWorkerThatIsShortOfMemoryLeavesTheTaskToAnother(t *testing.T) {
 	simulate(t, 1, small, func(w *world) {
 		var full []*flow.Reservation
 		for _, s := range w.servers[roots:] {
-			all, err := s.tree.Ledger.Reserve(flow.Pinned, s.tree.Ledger.Free(flow.Pinned))
+			all, err := s.tree.Ledger.Reserve(flow.Large, s.tree.Ledger.Free(flow.Large))
 			if err != nil {
 				w.t.Fatal(err)
 			}

@@ -138,6 +138,9 @@ func (c *cluster) start(name string) {
 		log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	}
 	p := &process{node: node, incarnation: uint64(len(c.processes) + 1), ledger: flow.NewLedger(capacity)}
+	if node.Role == topology.Storage {
+		p.ledger = flow.NewStorageLedger(capacity)
+	}
 	holder := topology.Hold(c.topology)
 	p.network = transport.NewNetwork(transport.Config{
 		Topology: holder, Self: node, Ledger: p.ledger, Log: log,

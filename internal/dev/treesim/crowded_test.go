@@ -18,7 +18,7 @@ import (
 func (c *cluster) fillTier(tier int, left int64) {
 	for _, node := range c.topology.Tier(tier) {
 		ledger := c.process(node.Name).ledger
-		c.t.Cleanup(ledger.Charge(flow.Pinned, ledger.Free(flow.Pinned)-left).Release)
+		c.t.Cleanup(ledger.Charge(flow.Large, ledger.Free(flow.Large)-left).Release)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestASmallQueryPassesFullServersBelowTheRoot(t *testing.T) {
 // smallLeaf has a leaf with room for the streams of about six selectors.
 func smallLeaf() setup {
 	s := plain(2000, 1, 1, 1)
-	s.ledgers = map[string]int64{"leaf-0": 6 << 20}
+	s.ledgers = map[string]int64{"leaf-0": 7560 << 10}
 	return s
 }
 
@@ -75,7 +75,7 @@ func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	twoLeaves := plain(2000, 2, 2, 1) // of which each may stand in for the other
-	twoLeaves.ledgers = map[string]int64{"leaf-0": 4 << 20, "leaf-1": 4 << 20}
+	twoLeaves.ledgers = map[string]int64{"leaf-0": 5040 << 10, "leaf-1": 5040 << 10}
 	for name, test := range map[string]struct {
 		setup  setup
 		others int
@@ -95,7 +95,7 @@ func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
 	scenario(t, "in the way of others", smallLeaf(), func(t *testing.T, c *cluster) {
 		c.mustRead(sumOf(4), nil)
 		ledger := c.process("leaf-0").ledger
-		for time.Sleep(time.Second); ledger.Free(flow.Pinned) > ledger.Limit(flow.Pinned)/2; {
+		for time.Sleep(time.Second); ledger.Free(flow.Large) > ledger.Limit(flow.Large)/2; {
 			open(c)
 		}
 		if neverFits(c, sumOf(4)) {
@@ -106,7 +106,7 @@ func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
 
 func TestNobodyWaitsForAQueryThatOutgrowsItsHalfOfALeaf(t *testing.T) {
 	inBubble(t, smallLeaf(), func(c *cluster) {
-		c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Pinned)*2/3)
+		c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Large)*2/3)
 		as := func(host string) context.Context {
 			ledger := c.process("root-0").ledger
 			ctx := ledger.Arrive(c.t.Context(), host)
@@ -131,7 +131,7 @@ func TestAClientThatALeafRefusedKeepsItsPlaceBeforeThoseOfOtherRoots(t *testing.
 
 func requireLeafServesInOrder(t *testing.T, laterRoot string) {
 	s := plain(2000, 1, 1, 2)
-	s.ledgers = map[string]int64{"leaf-0": 600 << 10} // room for one
+	s.ledgers = map[string]int64{"leaf-0": 740 << 10} // room for one
 	inBubble(t, s, func(c *cluster) {
 		begin := func(host, rootName string) (*query.Result, error) {
 			root := c.process(rootName)
@@ -163,7 +163,7 @@ func crowdedRoot() (s setup, req stream.Request, crowd func(*cluster)) {
 	s = plain(3000, 1, 1, 1)
 	s.rate, s.ledgers = 100e6, map[string]int64{"root-0": 256 << 20}
 	return s, promQL(`sum by (n) (label_replace(m + m, "odd", "", "", ""))`), func(c *cluster) {
-		c.fillTier(2, c.process("root-0").ledger.Limit(flow.Pinned)/4)
+		c.fillTier(2, c.process("root-0").ledger.Limit(flow.Large)/4)
 	}
 }
 
@@ -183,7 +183,7 @@ func TestARefusalDoesNotUndoALongQuerysWork(t *testing.T) {
 		time.AfterFunc(time.Second, func() { // what the first stream gives back will not be enough
 			for _, name := range []string{"leaf-0", "root-0"} {
 				ledger := c.process(name).ledger
-				time.AfterFunc(3*time.Second, ledger.Charge(flow.Pinned, ledger.Limit(flow.Pinned)).Release)
+				time.AfterFunc(3*time.Second, ledger.Charge(flow.Large, ledger.Limit(flow.Large)).Release)
 			}
 		})
 		c.mustRead(promQL(`m > scalar(min(m))`), nil)
@@ -267,10 +267,10 @@ func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
 			defer opened.Close()
 			time.Sleep(time.Second)
 			ledger := c.process("leaf-0").ledger
-			held := ledger.Limit(flow.Pinned) - ledger.Free(flow.Pinned)
+			held := ledger.Limit(flow.Large) - ledger.Free(flow.Large)
 			if percent := 100 * held / smallLeaf().ledgers["leaf-0"]; percent > 80 {
 				c.t.Errorf("one query has pinned more than is known: %d%%", percent)
-			} else if held > ledger.Limit(flow.Pinned)/2 {
+			} else if held > ledger.Limit(flow.Large)/2 {
 				c.t.Errorf("one query has pinned up to 80%% of the leaf's ledger: %d%%", percent)
 			}
 		})
@@ -280,7 +280,7 @@ func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
 func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
 	knownbug.Expect(t, "it is told to retry: leaf-0: 3 of the query's selectors need", func(t *testing.T) {
 		inBubble(t, smallLeaf(), func(c *cluster) {
-			c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Pinned)*2/3)
+			c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Large)*2/3)
 			if _, err := c.read(c.t.Context(), sumOf(12), nil); fault.Is(err, fault.MemoryBudget) && !fault.From(err).NeverFits() {
 				c.t.Errorf("it is told to retry: %v", err)
 			}

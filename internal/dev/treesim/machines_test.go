@@ -204,7 +204,7 @@ func TestAMachineIsLostUnderAFullServer(t *testing.T) {
 			if c.topology.Height() > 1 {
 				role = topology.Leaf
 			}
-			others := flow.NewAccount(ledger.Empty(flow.Pinned))
+			others := flow.NewAccount(ledger.Empty(flow.Large))
 			defer others.Close()
 			took := c.export(func() {
 				for bytes := 64 << 20; bytes > 0; bytes /= 2 {

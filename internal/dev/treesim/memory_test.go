@@ -19,7 +19,7 @@ import (
 // Each leaf has room for one query, and two queries reach them in any order.
 func TestQueriesNeverWaitForEachOtherAcrossTiers(t *testing.T) {
 	s := plain(2000, 2, 2, 2)
-	s.ledgers = map[string]int64{"leaf-0": 600 << 10, "leaf-1": 600 << 10}
+	s.ledgers = map[string]int64{"leaf-0": 740 << 10, "leaf-1": 740 << 10}
 	scenario(t, "two", s, func(t *testing.T, c *cluster) {
 		c.mustRead(everything(), nil)
 		var both sync.WaitGroup
@@ -112,10 +112,10 @@ func TestLargeRecordsPassAFullServer(t *testing.T) {
 	for _, name := range []string{"root-0", "leaf-0"} {
 		scenario(t, name, s, func(_ *testing.T, c *cluster) {
 			ledger := c.process(name).ledger
-			others := ledger.Empty(flow.Pinned)
+			others := ledger.Empty(flow.Large)
 			defer others.Release()
 			c.mustRead(everything(), func(int) {
-				_ = others.Resize(others.Bytes() + ledger.Free(flow.Pinned)) // if the run took some meanwhile, the next call succeeds
+				_ = others.Resize(others.Bytes() + ledger.Free(flow.Large)) // if the run took some meanwhile, the next call succeeds
 			})
 		})
 	}

@@ -143,7 +143,7 @@ var mutations = map[string]mutation{
 	"each tier asks again for what was refused below": {choose, "refusal.Node == m.primary.node.Name &&", "refusal != nil &&",
 		here, "TestARefusalFromBelowIsNotAskedForAgain", "were asked"},
 
-	"a small query needs Pinned memory below the root": {"query/engine.go", "class = flow.Work", "",
+	"a small query needs Large memory below the root": {"query/engine.go", "class = flow.Small", "",
 		here, "TestASmallQueryPassesFullServersBelowTheRoot", "bytes of memory"},
 	"a query is told to wait for itself": {"query/engine.go", "e.explain(err, j)", "err",
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
@@ -162,7 +162,7 @@ var mutations = map[string]mutation{
 		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "without a reservation"},
 	"a failed stream's frames stay queued": {"link/transport/outbound.go", "err != nil && l.withdraw(h.id)", "ctx.Err() != nil && l.withdraw(h.id)",
 		"link/transport", "TestTheFramesOfAFailedStreamAreDropped", "without a reservation"},
-	"a payload that is being written is free": {"link/transport/outbox.go", "flow.Work, int64(w.bytes)", "flow.Work, 0",
+	"a payload that is being written is free": {"link/transport/outbox.go", "flow.Background, int64(w.bytes)", "flow.Background, 0",
 		"link/transport", "TestACallThatIsHalfWrittenStaysReserved", "0 bytes are reserved"},
 	"a blocked write goes on for nobody": {"link/transport/unsent.go", "l.fail(errBlocked)", "",
 		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "goes on"},

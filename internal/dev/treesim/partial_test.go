@@ -137,8 +137,8 @@ func TestANodeThatAloneLacksMemoryRefusesNoQuery(t *testing.T) {
 	for _, name := range []string{"storage-0-a", "leaf-0", "mid-0"} {
 		scenario(t, name, plain(10, 2, 2, 2, 1), func(t *testing.T, c *cluster) {
 			ledger := c.process(name).ledger
-			defer ledger.Charge(flow.Work, ledger.Free(flow.Work)).Release()
-			defer ledger.Charge(flow.Pinned, ledger.Free(flow.Pinned)).Release()
+			defer ledger.Charge(flow.Small, ledger.Free(flow.Small)).Release()
+			defer ledger.Charge(flow.Large, ledger.Free(flow.Large)).Release()
 			requireFewLate(t, c.steadily(everything(), 20, time.Millisecond), 0, time.Second)
 		})
 	}
@@ -149,7 +149,7 @@ func TestARefusalFromBelowIsNotAskedForAgain(t *testing.T) {
 	scenario(t, "full replicas", plain(2000, 1, 4, 4, 1), func(t *testing.T, c *cluster) {
 		for _, replica := range c.topology.Replicas(0) {
 			ledger := c.process(replica.Name).ledger
-			defer ledger.Charge(flow.Pinned, ledger.Free(flow.Pinned)).Release()
+			defer ledger.Charge(flow.Large, ledger.Free(flow.Large)).Release()
 		}
 		if _, err := c.read(t.Context(), everything(), nil); !fault.Is(err, fault.MemoryBudget) {
 			t.Errorf("got %v", err)

@@ -13,7 +13,7 @@ func TestARefusalAfterARaceDoesNotEndANewQuery(t *testing.T) {
 		scenario(t, full, plain(100, 1, 1), func(t *testing.T, c *cluster) {
 			c.mustRead(everything(), nil) // which opens the links
 			ledger := c.process(full).ledger
-			held, err := ledger.Reserve(flow.Pinned, ledger.Free(flow.Pinned))
+			held, err := ledger.Reserve(flow.Large, ledger.Free(flow.Large))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -129,7 +129,7 @@ func TestLinesDoNotDependOnFrames(t *testing.T) {
 // A large result brings in the pool of formatters, if there is memory for one.
 func TestTextIsTheSameWithAndWithoutMemory(t *testing.T) {
 	data := apitest.Generate(1500, 1440)
-	small := get(t, apitest.Serve(t, apitest.Options{Data: data, Memory: 300 << 10}))
+	small := get(t, apitest.Serve(t, apitest.Options{Data: data, Memory: 370 << 10}))
 	small.require(t, data)
 	if large := get(t, apitest.Serve(t, apitest.Options{Data: data})); !bytes.Equal(small.body, large.body) {
 		t.Error("the texts differ")

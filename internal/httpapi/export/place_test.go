@@ -19,18 +19,18 @@ import (
 func TestARequestForOtherTimesTakesNobodysPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := flow.NewLedger(1 << 20)
-		all := ledger.Limit(flow.Pinned)
+		all := ledger.Limit(flow.Large)
 		ask := func(parameters string) error {
 			ctx, cancel := context.WithTimeout(ledger.Arrive(t.Context(), "host"), time.Second)
 			defer cancel()
 			form, err := params.Read(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/?"+parameters, nil), ledger)
 			if err == nil {
 				form.Release()
-				_, err = ledger.Await(ctx, flow.Pinned, all)
+				_, err = ledger.Await(ctx, flow.Large, all)
 			}
 			return err
 		}
-		holder, _ := ledger.Reserve(flow.Pinned, all)
+		holder, _ := ledger.Reserve(flow.Large, all)
 		if ask("match[]=m&start=0&end=1") == nil {
 			t.Fatal("a full ledger admitted a request")
 		}
@@ -63,7 +63,7 @@ func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
 	t.Parallel() // it waits for the memory first
 	data := apitest.Generate(10, result.MaxRun)
 	server := serveWithPlaces(t, data)
-	others, _ := server.Ledger.Reserve(flow.Pinned, server.Ledger.Limit(flow.Pinned)-250<<10)
+	others, _ := server.Ledger.Reserve(flow.Large, server.Ledger.Limit(flow.Large)-250<<10)
 	for range 2 {
 		if got := get(t, server); got.StatusCode != http.StatusTooManyRequests || server.Opened.Load() != 1 {
 			t.Errorf("got %s, and %d queries were admitted", got.Status, server.Opened.Load())
@@ -76,7 +76,7 @@ func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
 func TestARetryThatLacksMemoryForALineQueuesForAllOfIt(t *testing.T) {
 	t.Parallel() // it waits for the memory first
 	server := serveWithPlaces(t, apitest.Generate(10, result.MaxRun))
-	others, _ := server.Ledger.Reserve(flow.Pinned, server.Ledger.Limit(flow.Pinned)-50<<10)
+	others, _ := server.Ledger.Reserve(flow.Large, server.Ledger.Limit(flow.Large)-50<<10)
 	defer others.Release()
 	if got := get(t, server); got.StatusCode != http.StatusTooManyRequests || server.Opened.Load() != 0 {
 		t.Fatalf("got %s, and %d queries were admitted", got.Status, server.Opened.Load())

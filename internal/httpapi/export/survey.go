@@ -60,7 +60,7 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *param
 	}
 
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
-	account := flow.NewAccount(s.Ledger.Empty(flow.Pinned))
+	account := flow.NewAccount(s.Ledger.Empty(flow.Large))
 	defer account.Close()
 	surveyor := surveyor{server: s, who: who, account: account, combines: plan != nil && plan.CombinesSeries()}
 	s.setHeaders(w, "application/json")

@@ -65,7 +65,7 @@ type textExport struct {
 }
 
 func (e *export) sendText() error {
-	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Pinned)}
+	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Large)}
 	t.batcher = result.Batcher{Frames: e, Eager: true, Reserve: t.reserveLine}
 	defer func() {
 		t.batcher.Close()
@@ -112,14 +112,14 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 		t.refuseAt = cmp.Or(t.refuseAt, time.Now().Add(firstLineWait))
 		deadline = t.refuseAt
 		ticket := t.Ledger.TicketOf(ctx)
-		ticket.Extra = min(fullLineBytes, t.Ledger.Limit(flow.Pinned)/8)
+		ticket.Extra = min(fullLineBytes, t.Ledger.Limit(flow.Large)/8)
 		if ticket.Retry { // it asks for a whole line, or later requests would take part of what is freed
 			need = max(need, ticket.Extra-t.lineBytes)
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	more, err := t.Ledger.Await(ctx, flow.Pinned, need)
+	more, err := t.Ledger.Await(ctx, flow.Large, need)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ const (
 // A request may keep its slot while requests for data hold fewer than so many sixteenths of all slots.
 const (
 	readShare = 10
-	// The slots from readShare to smallReadShare are for readers that find all Pinned memory taken. The engine runs
+	// The slots from readShare to smallReadShare are for readers that find the Large pool full. The engine runs
 	// their query only if it is interactive, so they are soon done, and may have that many whatever writers hold.
 	smallReadShare = 11
 	writeShare     = 13
@@ -68,7 +68,6 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
 	leave, err := g.admit(lane, c, headCost(r))
 	if lane == Write {
-		g.cfg.Ledger.TicketOf(r.Context()).Patient = true // the gate bounds the writers
 		for err != nil && c.waited() < writerWait && timing.Sleep(r.Context(), writerPoll) {
 			leave, err = g.admit(lane, c, headCost(r))
 		}
@@ -128,27 +127,19 @@ func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
 
 // overflowInto pays for a connection from the ledger, and frees its slot.
 func (g *Gate) overflowInto(lane Lane, c *conn, bytes int64) (leave func(), err error) {
-	ledger := g.cfg.Ledger
-	// Writers' connections leave half of their class to the writes themselves and to small queries.
-	overflow := &g.overflow[lane]
-	if total := overflow.Add(bytes); lane == Write && total > max(bytes, ledger.Limit(flow.Work)/2) {
-		overflow.Add(-bytes)
-		return nil, fault.New(fault.MemoryBudget, "too many writers are connected; retry later, or add a root")
-	}
-	var reservation *flow.Reservation
+	pool := flow.Large
 	if lane == Write {
-		reservation, err = ledger.ParkConnection(bytes)
-	} else {
-		reservation, err = ledger.Reserve(flow.Pinned, bytes)
+		pool = flow.Connections
 	}
+	memory, err := g.cfg.Ledger.Reserve(pool, bytes)
 	if err != nil {
-		overflow.Add(-bytes)
 		return nil, err
 	}
+	g.overflow.Add(1)
 	c.releaseSlot()
 	return func() {
-		reservation.Release()
-		overflow.Add(-bytes)
+		memory.Release()
+		g.overflow.Add(-1)
 	}, nil
 }
 
@@ -156,7 +147,7 @@ func (g *Gate) overflowInto(lane Lane, c *conn, bytes int64) (leave func(), err 
 func (g *Gate) crowded() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.waiters > 0 || g.overflow[Read].Load()+g.overflow[Write].Load() > 0 || g.cfg.Ledger.IsCrowded()
+	return g.waiters > 0 || g.overflow.Load() > 0 || g.cfg.Ledger.IsCrowded()
 }
 
 func (g *Gate) occupy(share int) bool {

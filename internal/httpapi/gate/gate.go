@@ -75,7 +75,7 @@ type Gate struct {
 	closed     context.Context
 	close      context.CancelFunc
 	siege      siege
-	overflow   [Link]atomic.Int64 // for each lane, what its connections take from the ledger
+	overflow   atomic.Int64 // connections that the ledger pays for
 
 	mu         sync.Mutex
 	serving    int                // slots that requests for data hold

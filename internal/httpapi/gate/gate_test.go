@@ -115,7 +115,7 @@ func await(t *testing.T, what string, done func() bool) {
 func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	t.Parallel()
 	const crowd, borrowed = 300, 8
-	f := newFixture(t, (borrowed*plainBytes+plainBytes/2)*100/80)
+	f := newFixture(t, (borrowed*plainBytes+plainBytes/2)*100/65)
 	var served, refused, dropped atomic.Int64
 	var clients sync.WaitGroup
 	for range crowd {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // writeAll has writers come at once to a gate whose ledger has no room for connections. Each needs most of the
@@ -20,7 +19,7 @@ func writeAll(t *testing.T, writers int, age, each time.Duration) (refused int, 
 	g := New(nil, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: ledger})
 	began, failures := time.Now(), make(chan error, writers)
 	save := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		memory, err := ledger.Await(r.Context(), flow.Work, 700)
+		memory, err := ledger.Await(r.Context(), flow.Saving, 600)
 		if err != nil {
 			failures <- err
 			return
@@ -54,8 +53,7 @@ func TestAHerdOfWritersWaitsForRoom(t *testing.T) {
 func crowdedGate() *Gate {
 	capacity := flow.Capacity(64 << 20)
 	g := New(nil, Config{Bytes: 64 << 20 * 15 / 100, Ledger: flow.NewLedger(capacity)})
-	g.cfg.Ledger.Charge(flow.Pinned, capacity*80/100)
-	g.cfg.Ledger.Charge(flow.Elastic, capacity*6/100)
+	g.cfg.Ledger.Charge(flow.Large, g.cfg.Ledger.Limit(flow.Large))
 	for g.occupy(readShare) {
 	}
 	return g
@@ -97,17 +95,13 @@ func writeAfterHerd(t *testing.T, bytes int64) {
 		hold(t, g, Write, 100)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := g.cfg.Ledger.Await(ctx, flow.Work, bytes); err != nil {
-			t.Errorf("connections hold %d bytes, and leave no room for a write: %v", g.overflow[Write].Load(), err)
+		if _, err := g.cfg.Ledger.Await(ctx, flow.Saving, bytes); err != nil {
+			t.Errorf("%d connections leave no room for a write: %v", g.overflow.Load(), err)
 		}
 	})
 }
 
-func TestWritersConnectionsLeaveRoomForAWriteOnAFullServer(t *testing.T) { writeAfterHerd(t, 2<<20) }
-
-func TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer(t *testing.T) {
-	knownbug.Expect(t, "no room for a write: the request needs 4194304 bytes", func(t *testing.T) { writeAfterHerd(t, 4<<20) })
-}
+func TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer(t *testing.T) { writeAfterHerd(t, 4<<20) }
 
 func TestWritersFromALongBacklogDoNotWaitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -16,7 +16,7 @@ func (g *Gate) rent(c *conn) bool {
 
 func (g *Gate) hasMemoryToSpare() bool {
 	ledger := g.cfg.Ledger
-	return !ledger.IsCrowded() && ledger.Free(flow.Work) > ledger.Limit(flow.Work)/4+g.connBytes
+	return !ledger.IsCrowded() && ledger.Free(flow.Saving) > ledger.Limit(flow.Saving)/4
 }
 
 // staysOpen reports whether c may serve another request after this one.

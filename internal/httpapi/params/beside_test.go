@@ -16,7 +16,7 @@ import (
 func TestAnIdleServerTellsNoSelectorToRetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		parsed, refused := 0, 0
-		for names := 8000; names <= 14_000; names += 400 {
+		for names := 5000; names <= 11_000; names += 400 {
 			body := url.Values{"match[]": {`kw{meter=~"(?i)` + numbered("meter-0000#|", names) + `x"}`}}.Encode()
 			r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
 			r.Header.Set("Content-Type", urlEncoded)

@@ -201,7 +201,7 @@ func (f *Form) readKeyRange(req *stream.Request) (err error) {
 func (f *Form) key(name string) (key series.Key, err error) {
 	if text := f.Get(name); text != "" {
 		message := []byte(text)
-		memory, err := ReserveJSON(f.holding(), f.ledger, message)
+		memory, err := ReserveJSON(f.ledger, message)
 		if err != nil {
 			return nil, err
 		}

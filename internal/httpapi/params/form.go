@@ -44,29 +44,20 @@ type Form struct {
 }
 
 // reserve takes memory for a step of reading a request. Ordinary ones need little, and pass the queue.
-func reserve(ctx context.Context, ledger *flow.Ledger, bytes int64) (*flow.Reservation, error) {
+func reserve(ctx context.Context, ledger *flow.Ledger, pool flow.Pool, bytes int64) (*flow.Reservation, error) {
+	if bytes <= ledger.Own(pool)/4 {
+		if memory, err := ledger.Reserve(pool, bytes); err == nil {
+			return memory, nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, formWait)
 	defer cancel()
-	return ledger.TakeMore(ctx, heldBy(ctx), bytes)
+	return ledger.Await(ctx, pool, bytes)
 }
 
-type heldKey struct{}
-
-// Holding returns the context for the steps of a request that come while it holds so many more bytes of flow.Work.
-func Holding(ctx context.Context, bytes int64) context.Context {
-	return context.WithValue(ctx, heldKey{}, heldBy(ctx)+bytes)
-}
-
-func heldBy(ctx context.Context) int64 {
-	bytes, _ := ctx.Value(heldKey{}).(int64)
-	return bytes
-}
-
-// holding returns the context for the steps that come while f holds its memory.
-func (f *Form) holding() context.Context { return Holding(f.ctx, f.Bytes()) }
-
+// reserve takes memory for a step of parsing f's parameters.
 func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	return reserve(f.holding(), f.ledger, bytes)
+	return reserve(f.ctx, f.ledger, flow.Small, bytes)
 }
 
 // reserveEntries adds to f's memory what so many parameters take beside their text.
@@ -74,12 +65,7 @@ func (f *Form) reserveEntries(count int) error {
 	if count <= fewEntries {
 		return nil
 	}
-	memory, err := f.reserve(f.memory.Bytes() + entryBytes*int64(count))
-	if err == nil {
-		f.memory.Release()
-		f.memory = memory
-	}
-	return err
+	return f.memory.Resize(f.memory.Bytes() + entryBytes*int64(count))
 }
 
 // Read reads r's parameters from its URL and its body. The caller releases the Form.
@@ -98,7 +84,7 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 	}
 	f := &Form{ctx: r.Context(), ledger: ledger}
 	var err error
-	if f.memory, err = f.reserve(formCopies * (body + int64(len(r.URL.RawQuery)))); err != nil {
+	if f.memory, err = reserve(f.ctx, ledger, flow.Forms, formCopies*(body+int64(len(r.URL.RawQuery)))); err != nil {
 		return nil, err
 	}
 
@@ -126,7 +112,7 @@ func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.
 // FromValues is Read for parameters that came in a call from another node.
 func FromValues(ctx context.Context, values url.Values, ledger *flow.Ledger) (f *Form, err error) {
 	f = &Form{values: values, ctx: ctx, ledger: ledger}
-	f.memory, err = f.reserve(formCopies * int64(len(values.Encode())))
+	f.memory, err = ledger.Reserve(flow.Forms, formCopies*int64(len(values.Encode())))
 	return f, err
 }
 

@@ -2,7 +2,6 @@ package params
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -19,12 +18,12 @@ const (
 )
 
 // ReserveJSON takes the memory that decoding a client's message needs, and that its result holds.
-func ReserveJSON(ctx context.Context, ledger *flow.Ledger, message []byte) (*flow.Reservation, error) {
+func ReserveJSON(ledger *flow.Ledger, message []byte) (*flow.Reservation, error) {
 	elements := 0
 	for _, sign := range []byte(",[{") {
 		elements += bytes.Count(message, []byte{sign})
 	}
-	return reserve(ctx, ledger, int64(jsonCopies*len(message)+elementBytes*elements))
+	return ledger.Reserve(flow.Forms, int64(jsonCopies*len(message)+elementBytes*elements))
 }
 
 // ReadJSON decodes r's body, which may have no unknown field, nor its URL a parameter. The caller releases the reservation.
@@ -36,7 +35,7 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into 
 	if size < 0 || size > MaxFormBytes {
 		size = MaxFormBytes
 	}
-	reading, err := reserve(r.Context(), ledger, formCopies*size)
+	reading, err := reserve(r.Context(), ledger, flow.Forms, formCopies*size)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +44,7 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into 
 	if err != nil {
 		return nil, badRequest("the body, which may have %d bytes: %v", MaxFormBytes, err)
 	}
-	memory, err := ReserveJSON(Holding(r.Context(), reading.Bytes()), ledger, body)
+	memory, err := ReserveJSON(ledger, body)
 	if err != nil {
 		return nil, err
 	}

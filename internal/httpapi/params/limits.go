@@ -57,7 +57,7 @@ func measure(ctx context.Context, ledger *flow.Ledger, patterns []string, held i
 		return costs{}, err
 	}
 	parsing := selector.PatternCost(patterns)
-	memory, err := reserve(ctx, ledger, held+parsing)
+	memory, err := reserve(ctx, ledger, flow.Small, held+parsing)
 	if err != nil {
 		return costs{}, err
 	}
@@ -89,7 +89,7 @@ func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (
 	if err != nil {
 		return nil, err
 	}
-	patterns, err := measure(f.holding(), f.ledger, l.patterns, cost)
+	patterns, err := measure(f.ctx, f.ledger, l.patterns, cost)
 	if err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ func TestDecodingJSONTakesWhatWasReserved(t *testing.T) {
 		{`{"state":{"position":{"key":{`, `"#":"a",`, `"":""}}}}`}, {`{"name":"`, "\xff", `"}`}, {`{"other":`, "[", ""},
 	} {
 		message := []byte(shape[0] + numbered(shape[1], 80_000) + shape[2])
-		memory, err := ReserveJSON(t.Context(), flow.NewLedger(2<<30), message)
+		memory, err := ReserveJSON(flow.NewLedger(2<<30), message)
 		if err != nil {
 			t.Fatal(err)
 		}

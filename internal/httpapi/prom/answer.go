@@ -63,8 +63,8 @@ func newAnswer(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, isRa
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	return &answer{
-		response: w, out: respond.NewCompressor(w, r, ledger), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
-		held: int(min(max(ledger.Limit(flow.Pinned)/512, minHeldBytes), maxHeldBytes)),
+		response: w, out: respond.NewCompressor(w, r, ledger), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Overdraft),
+		held: int(min(max(ledger.Limit(flow.Large)/512, minHeldBytes), maxHeldBytes)),
 	}
 }
 
@@ -183,7 +183,7 @@ func appendSeconds(dst []byte, millis int64) []byte {
 
 func (a *answer) hold(e element) error {
 	const elementBytes = 160 // with room for the list to grow
-	bytes, limit := a.sorting.Bytes()+int64(cap(e.text)+e.Bytes()+elementBytes), a.ledger.Limit(flow.Background)/4
+	bytes, limit := a.sorting.Bytes()+int64(cap(e.text)+e.Bytes()+elementBytes), a.ledger.Limit(flow.Overdraft)/3
 	if bytes > limit {
 		err := fault.New(fault.MemoryBudget, "sorting the result by value needs more than %d bytes of memory; "+
 			"use topk with a smaller k, or leave the sorting out", limit)

@@ -69,8 +69,6 @@ func (b *bodyReader) discard() { _, _ = io.Copy(io.Discard, b) }
 type compressed struct {
 	block
 	ledger *flow.Ledger
-	bodies flow.Quota
-	share  *flow.Reservation // of bodies, if the body was read ahead
 	reader *bodyReader
 	// most bounds the body's length. The block of a whole body has a byte more, to read the end.
 	most       int
@@ -86,9 +84,7 @@ func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported",
 			encoding)
 	}
-	c := &compressed{
-		ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, s.writeLimits.body),
-	}
+	c := &compressed{ledger: s.ledger, reader: reader, most: min(limit, s.writeLimits.body)}
 	if announced := reader.request.ContentLength; announced > int64(c.most) {
 		return nil, tooLarge("the body", c.most)
 	} else if announced >= 0 {
@@ -117,51 +113,28 @@ func (c *compressed) measure(limit int) (err error) {
 	return nil
 }
 
-// await queues for memory, beside any that the body has of class. The time does not count against the sender.
-func (c *compressed) await(class flow.Class, bytes int64) (*flow.Reservation, error) {
-	return c.queue(func(ctx context.Context) (*flow.Reservation, error) {
-		return c.ledger.AwaitMore(ctx, class, c.memory.Bytes(), bytes)
-	})
-}
+// size returns the memory that the whole body takes.
+func (c *compressed) size() int64 { return blockSize(c.most + 1) }
 
-func (c *compressed) queue(await func(context.Context) (*flow.Reservation, error)) (*flow.Reservation, error) {
+// await queues for memory. The time does not count against the sender.
+func (c *compressed) await(pool flow.Pool, bytes int64) (*flow.Reservation, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(c.reader.request.Context(), memoryWait-c.waited)
 	defer cancel()
-	memory, err := await(ctx)
+	memory, err := c.ledger.Await(ctx, pool, bytes)
 	c.waited += time.Since(began)
 	c.reader.deadline = c.reader.deadline.Add(time.Since(began))
 	return memory, err
 }
 
-// readAhead reads the rest, so that a slow sender does not hold the next bytes, which decoding and saving take.
-func (c *compressed) readAhead(next int64) (err error) {
-	size := blockSize(c.most + 1)
-	if size <= smallBodyBytes || c.whole {
-		return c.fill(c.most + 1)
-	}
-	park := func(ctx context.Context) (*flow.Reservation, error) { return c.ledger.ParkBody(ctx, size, next) }
-	if size+next > c.ledger.Room() {
-		// It waits for streams to end, and must not keep a share of bodies from smaller ones meanwhile.
-		trial, err := c.queue(park)
-		if err != nil {
+// readAhead reads the rest, so that a slow sender does not hold what decoding and saving take.
+func (c *compressed) readAhead() (err error) {
+	if c.size() > smallBodyBytes && !c.whole {
+		if c.memory, err = c.await(flow.Bodies, c.size()); err != nil {
 			return err
 		}
-		trial.Release()
-	}
-	c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.bodies.Await(ctx, size) })
-	if err != nil {
-		return err
-	}
-	if c.memory, err = c.queue(park); err != nil {
-		return err
 	}
 	return c.fill(c.most + 1)
-}
-
-func (c *compressed) release() {
-	c.block.release()
-	c.share.Release()
 }
 
 // fill reads until the body has size bytes, or ends.
@@ -188,22 +161,10 @@ func (c *compressed) fill(size int) error {
 	return nil
 }
 
-// decompress queues for the request's memory, and returns the body's content. The
-// block's reservation has work bytes more, or as many as class allows. It releases c.
-func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
-	defer c.release()
-	return c.expand(class, work)
-}
-
-// expand is decompress, but leaves c the whole body.
-func (c *compressed) expand(class flow.Class, work int64) (block, error) {
-	if class == flow.Background {
-		// Such a body is read only after the wait. It is freed before the work begins, so the two share memory.
-		work = max(work, blockSize(c.most+1))
-	} else if err := c.readAhead(blockSize(c.decodedLen) + work); err != nil {
-		return block{}, err
-	}
-	memory, err := c.await(class, min(blockSize(c.decodedLen)+work, c.ledger.Limit(class)))
+// expand queues for the request's memory, reads the rest of the body, and returns its content.
+// The block's reservation has work bytes more. Those must cover a body that was not read ahead.
+func (c *compressed) expand(pool flow.Pool, work int64) (block, error) {
+	memory, err := c.await(pool, blockSize(c.decodedLen)+work)
 	if err != nil {
 		return block{}, err
 	}

@@ -48,7 +48,6 @@ type server struct {
 	delete   func(context.Context, wire.Deletion) error
 	topology *topology.Topology
 	ledger   *flow.Ledger
-	bodies   flow.Quota // caps the memory of bodies that are still arriving
 	log      *slog.Logger
 	requests *prometheus.CounterVec
 	queryLog queryLog
@@ -59,7 +58,6 @@ type server struct {
 func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
 		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
-		bodies:   cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",

@@ -45,8 +45,8 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 	if err := form.RefuseMisplaced(); err != nil {
 		return err
 	}
-	// The reader sets the pace from here on, so the memory is not of the short-lived class.
-	memory := s.ledger.Empty(flow.Pinned)
+	// The reader sets the pace from here on, so the memory may be held for long.
+	memory := s.ledger.Empty(flow.Large)
 	defer memory.Release()
 	request, err := s.readRequest(reader, memory)
 	if err != nil {
@@ -77,7 +77,7 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 		return request, err
 	}
 	defer body.release()
-	message, err := body.decompress(flow.Work, 0)
+	message, err := body.expand(flow.Forms, body.size())
 	if err != nil {
 		return request, err
 	}
@@ -93,8 +93,7 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 	for i, q := range request.Queries {
 		selectors[i] = q.Selector
 	}
-	ctx := params.Holding(reader.request.Context(), message.memory.Bytes())
-	return request, params.CheckSelectors(ctx, s.ledger, selectors)
+	return request, params.CheckSelectors(reader.request.Context(), s.ledger, selectors)
 }
 
 // answer adds one query's series to the response.

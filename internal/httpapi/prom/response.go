@@ -44,11 +44,11 @@ type response struct {
 }
 
 func newResponse(form readproto.ResponseType, userAgent string, out io.Writer, ledger *flow.Ledger) *response {
-	limit := min(maxFrameBytes, ledger.Limit(flow.Pinned)/8)
+	limit := min(maxFrameBytes, ledger.Size()/10)
 	if form == readproto.Samples {
-		limit = min(maxSamplesResponseBytes, ledger.Limit(flow.Pinned)/4)
+		limit = min(maxSamplesResponseBytes, ledger.Size()/5)
 	}
-	return &response{form: form, out: out, limit: int(limit), splits: !isPrometheus(userAgent), memory: ledger.Empty(flow.Pinned)}
+	return &response{form: form, out: out, limit: int(limit), splits: !isPrometheus(userAgent), memory: ledger.Empty(flow.Large)}
 }
 
 func (r *response) release() { r.memory.Release() }

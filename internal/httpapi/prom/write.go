@@ -31,14 +31,14 @@ type writeLimits struct {
 }
 
 // writeLimitsFor lowers the limits on small budgets. The largest request, with what it
-// needs to be saved, must fit the Background class, and many ordinary ones the Work class.
+// needs to be saved, must fit the Background pool, and an ordinary one the Saving pool's own bytes.
 func writeLimitsFor(ledger *flow.Ledger) writeLimits {
 	const mebibyte, bytesPerSymbol = 1 << 20, 32
-	work := int(ledger.Limit(flow.Work))
-	message := min(128*mebibyte, work/2/mebibyte*mebibyte)
+	bulk := int(ledger.Limit(flow.Background))
+	message := min(128, bulk*3/5/mebibyte) * mebibyte
 	return writeLimits{
-		body: min(message, work/3/mebibyte*mebibyte), message: message, symbols: message / bytesPerSymbol,
-		ordinary: min(8*mebibyte, work/11), saving: int64(min(16*mebibyte, work/6)),
+		body: min(message, bulk*2/5/mebibyte*mebibyte), message: message, symbols: message / bytesPerSymbol,
+		ordinary: min(8*mebibyte, int(ledger.Own(flow.Saving)/2)), saving: int64(min(16*mebibyte, bulk/5)),
 	}
 }
 
@@ -165,18 +165,18 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 	if m.version == writeproto.V2 {
 		m.decodingBytes += writeproto.SymbolBytes * int64(min(limits.symbols, body.decodedLen/2))
 	}
-	// Running exports may hold most of the ledger for hours, so a write asks only for a part of the rest.
-	work := m.decodingBytes + min(savingBytes(m.version, body.decodedLen), limits.saving, s.ledger.Unpinned()/5)
-	class := flow.Background
-	if max(body.most, body.decodedLen) <= limits.ordinary {
-		class, work = flow.Work, work+blockSize(body.most+1) // its body is kept
+	pool, work := s.poolFor(body, m)
+	if pool == flow.Saving {
+		if err := body.readAhead(); err != nil {
+			return err
+		}
 	}
-	message, err := body.expand(class, work)
+	message, err := body.expand(pool, work)
 	if err != nil {
 		return err
 	}
 	m.message, m.memory = message.detach(), message.memory
-	if class == flow.Work {
+	if pool == flow.Saving {
 		m.body = body.detach()
 	}
 
@@ -190,6 +190,19 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 	}
 	m.decoder = writeproto.NewDecoder(request)
 	return nil
+}
+
+// poolFor returns where a request is saved, and what it needs there beside its message. An ordinary
+// request fits its pools' own bytes, so it never waits for queries, which may hold the rest for hours.
+func (s *server) poolFor(body *compressed, m *messageSource) (pool flow.Pool, work int64) {
+	saving := min(savingBytes(m.version, body.decodedLen), s.writeLimits.saving)
+	kept := body.size() + m.decodingBytes
+	room := s.ledger.Own(flow.Saving) - blockSize(body.decodedLen) - kept
+	if max(body.most, body.decodedLen) <= s.writeLimits.ordinary && body.size() <= s.ledger.Own(flow.Bodies) && room >= saving/8 {
+		return flow.Saving, kept + min(saving, room)
+	}
+	// Such a body is read only after the wait. It is freed before the work begins, so the two share memory.
+	return flow.Background, max(body.size(), m.decodingBytes+saving)
 }
 
 // savingBytes returns enough for the coordinator to take a whole message, even one of series with few labels.

@@ -65,7 +65,7 @@ func (m *messageSource) Shrink(bytes int64, mayReread bool) {
 func (m *messageSource) CanReread() bool { return m.reads == 0 && len(m.body.bytes) > 0 }
 
 func (m *messageSource) Reread(add func(series.Key)) error {
-	memory, err := m.ledger.Reserve(flow.Work, blockSize(m.messageBytes)+m.decodingBytes)
+	memory, err := m.ledger.Reserve(flow.Calls, blockSize(m.messageBytes)+m.decodingBytes)
 	if err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func TestAFullLedgerGives503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
 		body, _ := writeBody(2000, 1)
-		others, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work)-100<<10)
+		others, _ := f.ledger.Reserve(flow.Saving, f.ledger.Limit(flow.Saving)-100<<10)
 		if status := f.serve(body); status != 503 {
 			t.Errorf("got %d", status)
 		}
@@ -227,7 +227,10 @@ func TestAFullLedgerGives503(t *testing.T) {
 	})
 }
 
-// Slow readers leave room for a write, but not for the queue's headroom too.
+func (f *fixture) fillWithReaders() *flow.Reservation {
+	return f.ledger.Charge(flow.Large, f.ledger.Limit(flow.Large))
+}
+
 func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
 	body, _ := writeBody(3000, 10)
 	if blockSize(len(body)) <= smallBodyBytes {
@@ -236,9 +239,7 @@ func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
 	for _, writers := range []int{1, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newIdleFixture(t)
-			capacity := f.ledger.Unpinned()
-			defer f.ledger.Charge(flow.Pinned, capacity*80/100).Release()
-			defer f.ledger.Charge(flow.Elastic, capacity*6/100).Release()
+			defer f.fillWithReaders().Release()
 			f.writeTogether(writers, body)
 		})
 	}
@@ -247,7 +248,7 @@ func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
 func TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
-		defer f.ledger.Charge(flow.Pinned, f.ledger.Unpinned()*80/100).Release()
+		defer f.fillWithReaders().Release()
 		body, _ := writeBody(7000, 10)
 		f.writeTogether(8, body)
 	})
@@ -258,7 +259,7 @@ func TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties(t *testin
 	ordinary, _ := writeBody(3000, 10)
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
-		readers := f.ledger.Charge(flow.Pinned, f.ledger.Unpinned()*88/100)
+		readers := f.fillWithReaders()
 		var senders sync.WaitGroup
 		senders.Go(func() { f.writeTogether(12, huge) })
 		synctest.Wait()
@@ -299,9 +300,12 @@ func (p pause) Read([]byte) (int, error) {
 func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
-		// This coordinator has no memory but what is prepaid.
+		// This coordinator has no memory for a request but what is prepaid.
+		full := flow.NewLedger(f.ledger.Size())
+		full.Charge(flow.Large, full.Free(flow.Large))
+		full.Charge(flow.Saving, full.Free(flow.Saving))
 		coordinator := write.New(write.Config{
-			Topology: topology.Hold(topology.New(topology.Shape{Shards: 8, Tiers: []int{1}})), Ledger: flow.NewLedger(0),
+			Topology: topology.Hold(topology.New(topology.Shape{Shards: 8, Tiers: []int{1}})), Ledger: full,
 			Network: idleLeaders{delay: time.Millisecond},
 		})
 		defer coordinator.Close()
@@ -393,14 +397,14 @@ func TestStalledOrdinaryBodiesHoldUpOnlyTheirLike(t *testing.T) {
 		readAhead, _ := writeBody(20_000, 1)
 		stalled, end := io.Pipe()
 		var senders sync.WaitGroup
-		for range 2 * (f.ledger.Limit(flow.Work) / 5) / int64(len(readAhead)) {
+		for range 2 * f.ledger.Limit(flow.Bodies) / int64(len(readAhead)) {
 			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*firstBodyBytes]), stalled))
 			request.ContentLength = int64(len(readAhead))
 			senders.Go(func() { f.mux.ServeHTTP(httptest.NewRecorder(), request) })
 		}
 		synctest.Wait()
-		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > (f.ledger.Limit(flow.Work)/5) {
-			t.Errorf("they hold %d bytes, and their quota is %d", reserved, (f.ledger.Limit(flow.Work) / 5))
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > f.ledger.Limit(flow.Bodies) {
+			t.Errorf("they hold %d bytes, and their quota is %d", reserved, f.ledger.Limit(flow.Bodies))
 		}
 		if start := time.Now(); f.serve(small) != 204 || time.Since(start) > 0 {
 			t.Error("a small write was held up")
@@ -462,7 +466,7 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 		if start := time.Now(); f.serve(small) != 204 || f.serve(readAhead) != 204 || time.Since(start) > 0 {
 			t.Error("an ordinary write was held up")
 		}
-		if free := f.ledger.Free(flow.Pinned); free < f.ledger.Limit(flow.Pinned)/4 {
+		if free := f.ledger.Free(flow.Large); free < f.ledger.Limit(flow.Large)/5 {
 			t.Errorf("stalled large bodies leave %d bytes to queries", free)
 		}
 

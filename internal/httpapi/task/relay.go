@@ -90,7 +90,7 @@ func (s *server) serve(heartbeats time.Duration,
 		if err := form.RefuseUnread(); err != nil {
 			return err
 		}
-		memory, err := s.Ledger.Reserve(flow.Work, answerBytes)
+		memory, err := s.Ledger.Reserve(flow.Forms, answerBytes)
 		if err != nil {
 			return err
 		}
@@ -98,8 +98,7 @@ func (s *server) serve(heartbeats time.Duration,
 		var excess *flow.Reservation
 		defer func() { excess.Release() }()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
-			ctx := params.Holding(r.Context(), form.Bytes()+memory.Bytes())
-			answer, err := ask(ctx, worker, []byte(message))
+			answer, err := ask(r.Context(), worker, []byte(message))
 			// An outcome with gaps can be much larger than that, and the encoder copies it.
 			excess = s.Ledger.Charge(flow.Background, max(0, 2*int64(len(answer))-answerBytes))
 			return json.RawMessage(answer), err

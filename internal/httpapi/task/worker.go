@@ -65,7 +65,7 @@ func inJSON[Message, Answer any](
 	ledger *flow.Ledger, handle func(context.Context, *topology.Node, Message) (Answer, error),
 ) transport.CallHandler {
 	return func(ctx context.Context, root *topology.Node, text []byte) ([]byte, error) {
-		memory, err := params.ReserveJSON(ctx, ledger, text)
+		memory, err := params.ReserveJSON(ledger, text)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +74,7 @@ func inJSON[Message, Answer any](
 		if err := json.Unmarshal(text, &message); err != nil {
 			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
 		}
-		answer, err := handle(params.Holding(ctx, memory.Bytes()), root, message)
+		answer, err := handle(ctx, root, message)
 		if err != nil {
 			return nil, err
 		}

@@ -61,7 +61,7 @@ func serveBusyScans(network *transport.Network) {
 	progress := stream.AppendProgress(nil, nil)
 	source := sourceFunc(func() (stream.Record, error) { return progress, nil })
 	NewServer(network, func(ctx context.Context, req OpenRequest, out Outlet) error {
-		pump := NewPump(ctx, out, flow.NewAccount(flow.NewLedger(1<<20).Empty(flow.Pinned)), Parking{})
+		pump := NewPump(ctx, out, flow.NewAccount(flow.NewLedger(1<<20).Empty(flow.Large)), Parking{})
 		return pump.Run(req.Request, func(stream.Request) (stream.Source, error) { return source, nil })
 	})
 	fmt.Println(httptest.NewServer(network).Listener.Addr())

@@ -33,7 +33,7 @@ func TestDeferredCopiesAreMadeBeforeTheirBuffersGo(t *testing.T) {
 	// The smaller ledger has Elastic memory for the pump's own frames, and for few of the source's.
 	for _, capacity := range []int64{1 << 30, 4400 << 10} {
 		ledger := flow.NewLedger(capacity)
-		account := flow.NewAccount(ledger.Empty(flow.Pinned))
+		account := flow.NewAccount(ledger.Empty(flow.Large))
 		out := &collector{frame: minDeferredFrame}
 		out.credit = flow.NewCredit(flow.Grant{Bytes: 4 * out.frame, Frame: out.frame})
 		pump := NewPump(t.Context(), out, account, Parking{})

@@ -40,7 +40,7 @@ func (sourceFunc) Close()                         {}
 // A source that finds its pump not started may pass a refusal on, so no data must precede that.
 func TestAPumpHasStartedIfAFailureWouldFollowData(t *testing.T) {
 	for records := range 2 {
-		floor, err := flow.NewLedger(1<<20).Reserve(flow.Pinned, PumpFloor)
+		floor, err := flow.NewLedger(1<<20).Reserve(flow.Large, PumpFloor)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +65,7 @@ func TestAPumpHasStartedIfAFailureWouldFollowData(t *testing.T) {
 func TestWindowsThatAreTooLargeForTheReaderAreParked(t *testing.T) {
 	for windows, wantOpens := range map[int]int{2 << 20: 1, 100 << 20: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Pinned))
+			account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Large))
 			frame := flow.Grant{Bytes: PumpFloor, Frame: PumpFloor}
 			out := &counter{credit: flow.NewCredit(frame)}
 			ctx, leave := context.WithCancel(t.Context())

@@ -25,7 +25,7 @@ type OpenRequest struct {
 	// Lineage has a random id for each stream on the path from the root to this
 	// one, so that an ancestor can cancel past a frozen server.
 	Lineage []uint64 `cbor:"-2,keyasint,omitzero"`
-	// Brief says that the root ends the query within a second, so it may run on Work memory. Storage never sees it set.
+	// Brief says that the root ends the query within a second, so it may run on Small memory. Storage never sees it set.
 	Brief bool `cbor:"-3,keyasint,omitzero"`
 	// Parent is the node that sent the request, as its link says.
 	Parent *topology.Node `cbor:"-"`

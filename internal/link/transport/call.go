@@ -129,7 +129,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 	if !l.beginCall(h.id) {
 		return r.skip(h)
 	}
-	memory, err := n.cfg.Ledger.Reserve(flow.Work, int64(h.length+exchangeBytes))
+	memory, err := n.cfg.Ledger.Reserve(flow.Calls, int64(h.length+exchangeBytes))
 	if err != nil {
 		l.reply(h.id, nil, err, nil)
 		return r.skip(h)

@@ -116,9 +116,9 @@ func (l *link) acceptStream(h header, r *reader) error {
 		out.end(fault.New(fault.Unavailable, "nothing serves streams here").Because(fault.Unserved))
 		return r.skip(h)
 	}
-	memory, err := n.cfg.Ledger.Reserve(flow.Pinned, int64(h.length+exchangeBytes))
+	memory, err := n.cfg.Ledger.Reserve(flow.Large, int64(h.length+exchangeBytes))
 	if err != nil { // only the handler can tell whether it is a small query
-		memory, err = n.cfg.Ledger.Reserve(flow.Work, int64(h.length+exchangeBytes))
+		memory, err = n.cfg.Ledger.Reserve(flow.Small, int64(h.length+exchangeBytes))
 	}
 	if err != nil {
 		out.end(err)

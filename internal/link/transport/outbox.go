@@ -98,7 +98,7 @@ func (o *outbox) withdraw(id uint64) (dropped bool) {
 	o.urgent, o.bulk = slices.DeleteFunc(o.urgent, drop), slices.DeleteFunc(o.bulk, drop)
 	for i := range o.writing {
 		if w := &o.writing[i]; w.id == id && w.charge == nil {
-			w.charge = o.ledger.Charge(flow.Work, int64(w.bytes))
+			w.charge = o.ledger.Charge(flow.Background, int64(w.bytes))
 		}
 	}
 	return dropped

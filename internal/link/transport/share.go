@@ -40,7 +40,7 @@ func (l *link) closeIfIdle() {
 
 // rent pays for a link that is not yet in use.
 func (l *link) rent() (err error) {
-	l.memory, err = l.network.cfg.Ledger.Reserve(flow.Work, linkBytes)
+	l.memory, err = l.network.cfg.Ledger.Reserve(flow.Calls, linkBytes)
 	l.rented = true
 	return err
 }

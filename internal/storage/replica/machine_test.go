@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
@@ -134,7 +135,7 @@ func (s *shard) boot(m *machine) error {
 		s.must(disk.MakeDir(m.disk, dir.Root))
 	} else {
 		m.replica, err = Open(Config{
-			Nodes: placers.Topology, Self: self, Network: e, Placers: placers, Ledger: s.newLedger(), Log: log,
+			Nodes: placers.Topology, Self: self, Network: e, Placers: placers, Ledger: s.newLedger(flow.NewStorageLedger), Log: log,
 			Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
 			fs:     dir.FS,
 			now:    func() time.Time { return time.Now().Add(clockError) },

@@ -136,7 +136,7 @@ func newShard(t *testing.T, o options) *shard {
 	for _, node := range s.topology.Tier(1) {
 		e := s.newEndpoint(node)
 		s.plug(node, e)
-		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger()}
+		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger(flow.NewLedger)}
 		s.layouts = append(s.layouts, cfg.Topology)
 		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
@@ -180,8 +180,8 @@ func (s *shard) all() (machines []int) {
 	return machines
 }
 
-func (s *shard) newLedger() *flow.Ledger {
-	s.ledgers = append(s.ledgers, flow.NewLedger(smallestLedger))
+func (s *shard) newLedger(kind func(int64) *flow.Ledger) *flow.Ledger {
+	s.ledgers = append(s.ledgers, kind(smallestLedger))
 	return s.ledgers[len(s.ledgers)-1]
 }
 

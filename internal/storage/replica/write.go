@@ -128,7 +128,7 @@ func (s *session) saveInTurn(ctx context.Context, from writer, req wire.WriteReq
 
 // save takes a request through the log.
 func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
-	memory, err := s.cfg.Ledger.Reserve(flow.Work, int64(len(req.Payload))) // for the command
+	memory, err := s.cfg.Ledger.Reserve(flow.Calls, int64(len(req.Payload))) // for the command
 	if err != nil {
 		return wire.WriteReply{}, err
 	}

@@ -264,7 +264,7 @@ func TestARefusalForMemoryIsWaitedOut(t *testing.T) {
 			once.Do(full.Release)
 		})
 	}})
-	full, _ = server.Ledger.Reserve(flow.Pinned, server.Ledger.Limit(flow.Pinned))
+	full, _ = server.Ledger.Reserve(flow.Large, server.Ledger.Limit(flow.Large))
 	if notices := requireWhole(t, data, server.URL); len(notices) != 1 || !strings.Contains(notices[0], "memory_budget") {
 		t.Errorf("the notices are %q", notices)
 	}
@@ -280,7 +280,7 @@ func TestFailuresThatAreFinal(t *testing.T) {
 			respond.Error(w, fault.New(fault.ShardUnavailable, "no quorum"))
 		},
 		fault.MemoryBudget: func(w http.ResponseWriter, _ *http.Request) {
-			_, err := flow.NewLedger(100).Reserve(flow.Pinned, 1000)
+			_, err := flow.NewLedger(100).Reserve(flow.Large, 1000)
 			respond.Error(w, err)
 		},
 		fault.Unavailable: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },

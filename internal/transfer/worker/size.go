@@ -29,7 +29,7 @@ const (
 
 // SocketBytes returns the cap on the send buffers of a Worker with that ledger, or zero for none.
 func SocketBytes(ledger *flow.Ledger) int {
-	if ledger.Limit(flow.Pinned) < smallLedger {
+	if ledger.Limit(flow.Large) < smallLedger {
 		return cappedSocketBytes
 	}
 	return 0
@@ -51,7 +51,7 @@ func sizeTask(ledger *flow.Ledger, cores int) taskSize {
 		parts: 5, partBytes: s3.PartBytes,
 		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
 	}
-	for s.bytes() > ledger.Free(flow.Pinned)/2 {
+	for s.bytes() > ledger.Free(flow.Large)/2 {
 		switch {
 		case s.blockSamples > parquet.BlockSamples/4:
 			s.blockSamples, s.footerBytes = s.blockSamples/2, min(s.footerBytes, 8<<20)

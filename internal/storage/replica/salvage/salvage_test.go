@@ -190,7 +190,7 @@ func (s *shard) withoutFirstChunk() *replica {
 func (s *shard) config(seed *replica, peers ...store.Peer) Config {
 	return Config{
 		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234,
-		Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
+		Ledger: flow.NewStorageLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
 		Read: func(_ context.Context, first, last uint64) ([]raft.Entry, error) {
 			return s.log[first-1 : min(last, first+2)], nil
 		},

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAPoolReusesOnlyItsSizeAndKeepsNothingAlive(t *testing.T) {
-	var pool Pool
+	var pool BufferPool
 	small, large := pool.Get(5000), pool.Get(8000)
 	small.Bytes = append(small.Bytes, 1)
 	pool.Put(small)
