@@ -35,7 +35,7 @@ type Reading struct {
 	Received float64 `json:"received"`
 	Sent     float64 `json:"sent"`
 	DiskRead float64 `json:"disk_read"`
-	// StorageSent is the bytes that storage nodes have written to anything but files, and DiskReads the disks' requests.
+	// StorageSent is the bytes of the storage nodes' write calls, which include their files. DiskReads counts requests.
 	StorageSent float64 `json:"storage_sent"`
 	DiskReads   float64 `json:"disk_reads"`
 }
@@ -172,7 +172,7 @@ func (w *Watch) update(proc procfs.Proc, own map[int]bool) {
 	p := w.processes[id]
 	p.cpu = stat.CPUTime()
 	if io, err := proc.IO(); err == nil {
-		p.diskRead, p.sent = float64(io.ReadBytes), float64(io.WChar)-float64(io.WriteBytes)
+		p.diskRead, p.sent = float64(io.ReadBytes), float64(io.WChar)
 	}
 }
 
