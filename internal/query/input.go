@@ -116,6 +116,16 @@ func (in *input) peek() (stream.Record, error) {
 	return record, nil
 }
 
+// peekInFrame follows a pop. It peeks if a piece or a digest is next in the frame at hand, and returns nil otherwise.
+func (in *input) peekInFrame() stream.Record {
+	record, _, err := stream.Cut(in.unread)
+	if err != nil || record.Kind() != stream.Piece && record.Kind() != stream.Digest {
+		return nil
+	}
+	record, _ = in.peek() // the next peek meets the same error
+	return record
+}
+
 // peekAfter skips the records that cursor covers, and peeks.
 func (in *input) peekAfter(cursor series.Cursor) (stream.Record, error) {
 	for {

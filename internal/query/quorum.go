@@ -68,6 +68,7 @@ type quorum struct {
 	recheck       recheck
 	mismatch      int
 	bothSendData  bool
+	inStep        bool         // the data and the witness agreed on the last record
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
 }
 
@@ -167,6 +168,7 @@ func (q *quorum) openSecond(req stream.Request, route hedge.Route, role role) *i
 // Next returns the next confirmed record.
 func (q *quorum) Next() (stream.Record, error) {
 	q.releaseUnited()
+	q.inStep = false
 	for {
 		a, b, err := q.heads()
 		if err != nil {
@@ -180,13 +182,7 @@ func (q *quorum) Next() (stream.Record, error) {
 		case a == nil && b == nil:
 			return nil, io.EOF
 		case a != nil && b != nil && a.Agrees(b) && q.isWhole(a) && (a.Kind() == stream.Name) == (b.Kind() == stream.Name):
-			q.data.pop()
-			q.second().pop()
-			q.cursor.Set(a.Position())
-			q.mismatch = max(0, q.mismatch-1)
-			for _, l := range q.lookups() {
-				l.noteAgreement()
-			}
+			q.pass(a)
 			return a, nil
 		case precedes(a, b):
 			b = nil
@@ -206,6 +202,30 @@ func (q *quorum) Next() (stream.Record, error) {
 			return record, err
 		}
 	}
+}
+
+// pass consumes a record on which the two replicas agree.
+func (q *quorum) pass(record stream.Record) {
+	q.data.pop()
+	q.second().pop()
+	q.cursor.Set(record.Position())
+	q.mismatch, q.inStep = max(0, q.mismatch-1), q.fetch == nil
+	for _, l := range q.lookups() {
+		l.noteAgreement()
+	}
+}
+
+// AppendReady makes a quorum a merge.Burster. It stays within the two frames of the last record, whose senders were paired.
+func (q *quorum) AppendReady(dst []stream.Record) []stream.Record {
+	for q.inStep && len(dst) < cap(dst) {
+		a, b := q.data.peekInFrame(), q.witness.peekInFrame()
+		if a == nil || b == nil || !a.Agrees(b) || !q.isWhole(a) {
+			break
+		}
+		q.pass(a)
+		dst = append(dst, a)
+	}
+	return dst
 }
 
 // heads returns the first record beyond the cursor from each of two distinct

@@ -51,7 +51,26 @@ type head struct {
 	// themselves lie in as many frames as there are inputs, so each would miss the cache and the TLB.
 	prefix    [128]byte
 	prefixLen int
+	kind      stream.Kind
+	// burst[taken:] are the records after this one that the input has already yielded.
+	burst      []stream.Record
+	taken      int
+	prefetched bool
 }
+
+// A Burster is an input that can yield several records at once. Among hundreds of inputs, each
+// has left the cache by the time its turn comes again, and a burst shares those misses.
+type Burster interface {
+	// AppendReady follows a call of Next that gave a record. It appends those that Next would give
+	// without waiting or failing, up to the capacity of dst. All stay valid until Next is called again.
+	AppendReady(dst []stream.Record) []stream.Record
+}
+
+const (
+	burstRecords = 15
+	// A record that has lost a match above the node finalists will come out soon.
+	finalists = 8
+)
 
 // New returns the merge of inputs, which it owns.
 func New(inputs ...stream.Source) stream.Source {
@@ -70,11 +89,11 @@ func (t *Tree) Next() (stream.Record, error) {
 		if gap, err := t.advance(); gap != nil || err != nil {
 			return gap, err
 		}
-		record := t.heads[t.losers[0]].record
+		record, kind := t.heads[t.losers[0]].record, t.heads[t.losers[0]].kind
 		if record == nil {
 			return nil, io.EOF
 		}
-		if record.Kind() == stream.Name {
+		if kind == stream.Name {
 			if bytes.Equal(record.Key(), t.lastName) {
 				continue
 			}
@@ -98,6 +117,9 @@ func (t *Tree) advance() (gap stream.Record, err error) {
 	}
 	for node := (len(t.inputs) + winner) / 2; node > 0; node /= 2 {
 		if other := t.losers[node]; t.before(other, winner) {
+			if node < finalists {
+				t.heads[winner].prefetch()
+			}
 			t.losers[node], winner = winner, other
 		}
 	}
@@ -147,20 +169,44 @@ func (t *Tree) play(node int) int {
 }
 
 func (t *Tree) load(input int) (gap stream.Record, err error) {
+	h := &t.heads[input]
+	if h.taken < len(h.burst) {
+		h.set(h.burst[h.taken])
+		h.taken++
+		return nil, nil
+	}
 	record, err := t.inputs[input].Next()
 	switch {
 	case err == nil && record.Kind() == stream.Gap:
 		return record, nil
 	case err == nil:
-		h := &t.heads[input]
-		h.record, h.first = record, record.First()
-		h.prefixLen = copy(h.prefix[:], h.first.Key)
+		h.set(record)
+		if burster, ok := t.inputs[input].(Burster); ok {
+			h.burst, h.taken = burster.AppendReady(slices.Grow(h.burst[:0], burstRecords)), 0
+		}
 	case errors.Is(err, io.EOF):
-		t.heads[input] = head{}
+		*h = head{}
 	default:
 		return nil, err
 	}
 	return nil, nil
+}
+
+func (h *head) set(record stream.Record) {
+	h.record, h.first, h.kind, h.prefetched = record, record.First(), record.Kind(), false
+	h.prefixLen = copy(h.prefix[:], h.first.Key)
+}
+
+// prefetch starts loading what is read when h's record comes out.
+func (h *head) prefetch() {
+	if h.prefetched {
+		return
+	}
+	h.prefetched = true
+	stream.PrefetchHead(h.record)
+	if h.taken < len(h.burst) {
+		stream.PrefetchHead(h.burst[h.taken])
+	}
 }
 
 func (t *Tree) before(i, j int) bool {
@@ -175,7 +221,7 @@ func (t *Tree) before(i, j int) bool {
 		return order < 0
 	}
 	// Progress covers the name with its key, so it must not pass that name.
-	return a.record.Kind() < b.record.Kind()
+	return a.kind < b.kind
 }
 
 // Close closes every input.
