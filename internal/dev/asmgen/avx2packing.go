@@ -15,16 +15,15 @@ func avx2PackingLoops() {
 		Store(narrowReduce(bits, func(from, to VecVirtual) { VPOR(from, to, to) }), ReturnIndex(0))
 	})
 	routine("rangeAVX2", "(x []int64, origin int64) (low, high int64)", narrowRange)
-	routine("subtractLineAVX2", "(residuals, x []int64, points *[4]int64, stride int64)", func() {
-		x, residuals, stride, points := address("x"), address("residuals"), narrowBroadcast(integer("stride")), YMM()
-		VMOVDQU(at(integer("points")), points)
+	routine("subtractLineAVX2", "(residuals, x []int64, start, step int64)", func() {
+		x, residuals, l := address("x"), address("residuals"), newNarrowLine(integer("start"), integer("step"))
 		eachStride(length("x"), 2*narrowLanes, func(i Register) {
 			for way := range 2 {
 				y := YMM()
 				VMOVDQU(at(x).Idx(i, 8).Offset(way*narrowBytes), y)
-				VPSUBQ(points, y, y)
+				VPSUBQ(l.points, y, y)
 				VMOVDQU(y, at(residuals).Idx(i, 8).Offset(way*narrowBytes))
-				VPADDQ(stride, points, points)
+				l.advance()
 			}
 		})
 	})

@@ -25,6 +25,7 @@ func main() {
 		checksumLoops()
 		avx2Loops()
 		avx2PackingLoops()
+		avx2UnpackingLoops()
 		prefetchLoop()
 		sipHashLoop()
 		xxHashLoop()

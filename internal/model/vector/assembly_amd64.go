@@ -92,7 +92,7 @@ func spreadAVX2(x []int64, origin int64) uint64
 func rangeAVX2(x []int64, origin int64) (low int64, high int64)
 
 //go:noescape
-func subtractLineAVX2(residuals []int64, x []int64, points *[4]int64, stride int64)
+func subtractLineAVX2(residuals []int64, x []int64, start int64, step int64)
 
 //go:noescape
 func splitBytesAVX2(dst []byte, planeBytes int, values []float64)
@@ -102,6 +102,24 @@ func packShortsAVX2(dst []byte, x []uint16, width uint)
 
 //go:noescape
 func joinCodesBMI2(dst []byte, src []byte, entries *[256]uint64) (bits int, seen uint64)
+
+//go:noescape
+func fillLineAVX2(x []int64, start int64, step int64)
+
+//go:noescape
+func risesAVX2(x []int64, previous int64) uint64
+
+//go:noescape
+func subtractDeltasAVX2(residuals []int64, x []int64, previous int64, step int64)
+
+//go:noescape
+func unpackLineAVX2(x []int64, src []byte, width uint, start int64, step int64)
+
+//go:noescape
+func unpackDeltasAVX2(x []int64, src []byte, width uint, previous int64, step int64)
+
+//go:noescape
+func unpackRiceAVX2(x []int64, src []byte, width uint, ones []byte, previous int64, step int64)
 
 //go:noescape
 func prefetch(b []byte)

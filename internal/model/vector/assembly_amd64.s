@@ -2680,28 +2680,37 @@ loop:
 	VZEROUPPER
 	RET
 
-// func subtractLineAVX2(residuals []int64, x []int64, points *[4]int64, stride int64)
+// func subtractLineAVX2(residuals []int64, x []int64, start int64, step int64)
 // Requires: AVX, AVX2
 TEXT ·subtractLineAVX2(SB), NOSPLIT, $0-64
 	MOVQ         x_base+24(FP), AX
 	MOVQ         residuals_base+0(FP), CX
-	MOVQ         stride+56(FP), DX
+	MOVQ         start+48(FP), DX
+	MOVQ         step+56(FP), BX
+	VMOVQ        BX, X1
+	VPBROADCASTQ X1, Y1
+	ADDQ         BX, DX
 	VMOVQ        DX, X0
-	VPBROADCASTQ X0, Y0
-	MOVQ         points+48(FP), DX
-	VMOVDQU      (DX), Y1
+	ADDQ         BX, DX
+	VPINSRQ      $0x01, DX, X0, X0
+	ADDQ         BX, DX
+	VMOVQ        DX, X2
+	ADDQ         BX, DX
+	VPINSRQ      $0x01, DX, X2, X2
+	VINSERTI128  $0x01, X2, Y0, Y0
+	VPSLLQ       $0x02, Y1, Y1
 	MOVQ         x_len+32(FP), DX
 	MOVQ         $0x0000000000000000, BX
 
 loop:
 	VMOVDQU (AX)(BX*8), Y2
-	VPSUBQ  Y1, Y2, Y2
+	VPSUBQ  Y0, Y2, Y2
 	VMOVDQU Y2, (CX)(BX*8)
-	VPADDQ  Y0, Y1, Y1
+	VPADDQ  Y1, Y0, Y0
 	VMOVDQU 32(AX)(BX*8), Y2
-	VPSUBQ  Y1, Y2, Y2
+	VPSUBQ  Y0, Y2, Y2
 	VMOVDQU Y2, 32(CX)(BX*8)
-	VPADDQ  Y0, Y1, Y1
+	VPADDQ  Y1, Y0, Y0
 	ADDQ    $0x08, BX
 	CMPQ    BX, DX
 	JL      loop
@@ -3019,6 +3028,345 @@ loop:
 	LEAQ    (DI)(AX*8), AX
 	MOVQ    AX, bits+56(FP)
 	MOVQ    R8, seen+64(FP)
+	VZEROUPPER
+	RET
+
+// func fillLineAVX2(x []int64, start int64, step int64)
+// Requires: AVX, AVX2
+TEXT ·fillLineAVX2(SB), NOSPLIT, $0-40
+	MOVQ         x_base+0(FP), AX
+	MOVQ         start+24(FP), CX
+	MOVQ         step+32(FP), DX
+	VMOVQ        DX, X1
+	VPBROADCASTQ X1, Y1
+	ADDQ         DX, CX
+	VMOVQ        CX, X0
+	ADDQ         DX, CX
+	VPINSRQ      $0x01, CX, X0, X0
+	ADDQ         DX, CX
+	VMOVQ        CX, X2
+	ADDQ         DX, CX
+	VPINSRQ      $0x01, CX, X2, X2
+	VINSERTI128  $0x01, X2, Y0, Y0
+	VPSLLQ       $0x02, Y1, Y1
+	MOVQ         x_len+8(FP), CX
+	MOVQ         $0x0000000000000000, DX
+
+loop:
+	VMOVDQU Y0, (AX)(DX*8)
+	VPADDQ  Y1, Y0, Y0
+	ADDQ    $0x04, DX
+	CMPQ    DX, CX
+	JL      loop
+	VZEROUPPER
+	RET
+
+// func risesAVX2(x []int64, previous int64) uint64
+// Requires: AVX, AVX2
+TEXT ·risesAVX2(SB), NOSPLIT, $0-40
+	MOVQ         $0x0000000000000001, AX
+	VMOVQ        AX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         x_base+0(FP), AX
+	MOVQ         previous+24(FP), CX
+	VMOVQ        CX, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         x_len+8(FP), CX
+	MOVQ         $0x0000000000000000, DX
+
+loop:
+	VMOVDQU  (AX)(DX*8), Y2
+	VPERMQ   $0x93, Y2, Y3
+	VPBLENDD $0x03, Y1, Y3, Y4
+	VMOVDQA  Y3, Y1
+	VPCMPGTQ Y4, Y2, Y4
+	VPAND    Y4, Y0, Y0
+	ADDQ     $0x04, DX
+	CMPQ     DX, CX
+	JL       loop
+	VPERMQ   $0x4e, Y0, Y1
+	VPAND    Y1, Y0, Y0
+	VPERMQ   $0xb1, Y0, Y1
+	VPAND    Y1, Y0, Y0
+	VMOVQ    X0, AX
+	MOVQ     AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func subtractDeltasAVX2(residuals []int64, x []int64, previous int64, step int64)
+// Requires: AVX, AVX2
+TEXT ·subtractDeltasAVX2(SB), NOSPLIT, $0-64
+	MOVQ         residuals_base+0(FP), AX
+	MOVQ         step+56(FP), CX
+	VMOVQ        CX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         x_base+24(FP), CX
+	MOVQ         previous+48(FP), DX
+	VMOVQ        DX, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         x_len+32(FP), DX
+	MOVQ         $0x0000000000000000, BX
+
+loop:
+	VMOVDQU  (CX)(BX*8), Y2
+	VPERMQ   $0x93, Y2, Y3
+	VPBLENDD $0x03, Y1, Y3, Y4
+	VMOVDQA  Y3, Y1
+	VPSUBQ   Y4, Y2, Y2
+	VPSUBQ   Y0, Y2, Y2
+	VMOVDQU  Y2, (AX)(BX*8)
+	ADDQ     $0x04, BX
+	CMPQ     BX, DX
+	JL       loop
+	VZEROUPPER
+	RET
+
+// func unpackLineAVX2(x []int64, src []byte, width uint, start int64, step int64)
+// Requires: AVX, AVX2, BMI2, MMX+
+TEXT ·unpackLineAVX2(SB), NOSPLIT, $0-72
+	MOVQ         start+56(FP), AX
+	MOVQ         step+64(FP), CX
+	VMOVQ        CX, X1
+	VPBROADCASTQ X1, Y1
+	ADDQ         CX, AX
+	VMOVQ        AX, X0
+	ADDQ         CX, AX
+	VPINSRQ      $0x01, AX, X0, X0
+	ADDQ         CX, AX
+	VMOVQ        AX, X2
+	ADDQ         CX, AX
+	VPINSRQ      $0x01, AX, X2, X2
+	VINSERTI128  $0x01, X2, Y0, Y0
+	VPSLLQ       $0x02, Y1, Y1
+	MOVQ         x_base+0(FP), AX
+	MOVQ         src_base+24(FP), CX
+	MOVQ         width+48(FP), DX
+	LEAQ         ·pairLayouts+0(SB), BX
+	IMUL3Q       $0x00000080, DX, SI
+	ADDQ         SI, BX
+	IMUL3Q       $0x00000000, DX, SI
+	SHRQ         $0x02, SI
+	IMUL3Q       $0x00000001, DX, DI
+	SHRQ         $0x02, DI
+	IMUL3Q       $0x00000002, DX, R8
+	SHRQ         $0x02, R8
+	IMUL3Q       $0x00000003, DX, R9
+	SHRQ         $0x02, R9
+	MOVQ         $-1, R10
+	BZHIQ        DX, R10, R10
+	VMOVQ        R10, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         x_len+8(FP), R10
+	MOVQ         $0x0000000000000000, R11
+
+loop:
+	PREFETCHT0  1536(CX)
+	VMOVDQU     (CX)(SI*1), X3
+	VINSERTI128 $0x01, (CX)(DI*1), Y3, Y3
+	VPSHUFB     (BX), Y3, Y3
+	VPSRLVQ     64(BX), Y3, Y3
+	VPAND       Y2, Y3, Y3
+	VPADDQ      Y0, Y3, Y3
+	VPADDQ      Y1, Y0, Y0
+	VMOVDQU     Y3, (AX)(R11*8)
+	VMOVDQU     (CX)(R8*1), X4
+	VINSERTI128 $0x01, (CX)(R9*1), Y4, Y4
+	VPSHUFB     32(BX), Y4, Y4
+	VPSRLVQ     96(BX), Y4, Y4
+	VPAND       Y2, Y4, Y4
+	VPADDQ      Y0, Y4, Y4
+	VPADDQ      Y1, Y0, Y0
+	VMOVDQU     Y4, 32(AX)(R11*8)
+	ADDQ        DX, CX
+	ADDQ        $0x08, R11
+	CMPQ        R11, R10
+	JL          loop
+	VZEROUPPER
+	RET
+
+// func unpackDeltasAVX2(x []int64, src []byte, width uint, previous int64, step int64)
+// Requires: AVX, AVX2, BMI2, MMX+
+TEXT ·unpackDeltasAVX2(SB), NOSPLIT, $0-72
+	MOVQ         previous+56(FP), AX
+	MOVQ         step+64(FP), CX
+	VMOVQ        CX, X1
+	VPBROADCASTQ X1, Y1
+	ADDQ         CX, AX
+	VMOVQ        AX, X0
+	ADDQ         CX, AX
+	VPINSRQ      $0x01, AX, X0, X0
+	ADDQ         CX, AX
+	VMOVQ        AX, X2
+	ADDQ         CX, AX
+	VPINSRQ      $0x01, AX, X2, X2
+	VINSERTI128  $0x01, X2, Y0, Y0
+	VPSLLQ       $0x02, Y1, Y1
+	MOVQ         x_base+0(FP), AX
+	MOVQ         src_base+24(FP), CX
+	MOVQ         width+48(FP), DX
+	LEAQ         ·pairLayouts+0(SB), BX
+	IMUL3Q       $0x00000080, DX, SI
+	ADDQ         SI, BX
+	IMUL3Q       $0x00000000, DX, SI
+	SHRQ         $0x02, SI
+	IMUL3Q       $0x00000001, DX, DI
+	SHRQ         $0x02, DI
+	IMUL3Q       $0x00000002, DX, R8
+	SHRQ         $0x02, R8
+	IMUL3Q       $0x00000003, DX, R9
+	SHRQ         $0x02, R9
+	MOVQ         $-1, R10
+	BZHIQ        DX, R10, R10
+	VMOVQ        R10, X3
+	VPBROADCASTQ X3, Y3
+	MOVQ         x_len+8(FP), R10
+	MOVQ         $0x0000000000000000, R11
+
+loop:
+	PREFETCHT0  1536(CX)
+	VMOVDQU     (CX)(SI*1), X4
+	VINSERTI128 $0x01, (CX)(DI*1), Y4, Y4
+	VPSHUFB     (BX), Y4, Y4
+	VPSRLVQ     64(BX), Y4, Y4
+	VPAND       Y3, Y4, Y4
+	VPSLLDQ     $0x08, Y4, Y2
+	VPADDQ      Y2, Y4, Y4
+	VPUNPCKHQDQ Y4, Y4, Y2
+	VPERM2I128  $0x08, Y2, Y2, Y2
+	VPADDQ      Y2, Y4, Y4
+	VPERMQ      $0xff, Y4, Y2
+	VPADDQ      Y1, Y2, Y2
+	VPADDQ      Y0, Y4, Y4
+	VPADDQ      Y2, Y0, Y0
+	VMOVDQU     Y4, (AX)(R11*8)
+	VMOVDQU     (CX)(R8*1), X5
+	VINSERTI128 $0x01, (CX)(R9*1), Y5, Y5
+	VPSHUFB     32(BX), Y5, Y5
+	VPSRLVQ     96(BX), Y5, Y5
+	VPAND       Y3, Y5, Y5
+	VPSLLDQ     $0x08, Y5, Y2
+	VPADDQ      Y2, Y5, Y5
+	VPUNPCKHQDQ Y5, Y5, Y2
+	VPERM2I128  $0x08, Y2, Y2, Y2
+	VPADDQ      Y2, Y5, Y5
+	VPERMQ      $0xff, Y5, Y2
+	VPADDQ      Y1, Y2, Y2
+	VPADDQ      Y0, Y5, Y5
+	VPADDQ      Y2, Y0, Y0
+	VMOVDQU     Y5, 32(AX)(R11*8)
+	ADDQ        DX, CX
+	ADDQ        $0x08, R11
+	CMPQ        R11, R10
+	JL          loop
+	VZEROUPPER
+	RET
+
+// func unpackRiceAVX2(x []int64, src []byte, width uint, ones []byte, previous int64, step int64)
+// Requires: AVX, AVX2, BMI2, MMX+
+TEXT ·unpackRiceAVX2(SB), NOSPLIT, $0-96
+	MOVQ         ones_base+56(FP), AX
+	MOVQ         width+48(FP), CX
+	VMOVQ        CX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         $0x0000000000000001, CX
+	VMOVQ        CX, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         previous+80(FP), CX
+	MOVQ         step+88(FP), DX
+	VMOVQ        DX, X3
+	VPBROADCASTQ X3, Y3
+	ADDQ         DX, CX
+	VMOVQ        CX, X2
+	ADDQ         DX, CX
+	VPINSRQ      $0x01, CX, X2, X2
+	ADDQ         DX, CX
+	VMOVQ        CX, X4
+	ADDQ         DX, CX
+	VPINSRQ      $0x01, CX, X4, X4
+	VINSERTI128  $0x01, X4, Y2, Y2
+	VPSLLQ       $0x02, Y3, Y3
+	VPCMPEQB     X1, X1, X5
+	MOVQ         x_base+0(FP), CX
+	MOVQ         src_base+24(FP), DX
+	MOVQ         width+48(FP), BX
+	LEAQ         ·pairLayouts+0(SB), SI
+	IMUL3Q       $0x00000080, BX, DI
+	ADDQ         DI, SI
+	IMUL3Q       $0x00000000, BX, DI
+	SHRQ         $0x02, DI
+	IMUL3Q       $0x00000001, BX, R8
+	SHRQ         $0x02, R8
+	IMUL3Q       $0x00000002, BX, R9
+	SHRQ         $0x02, R9
+	IMUL3Q       $0x00000003, BX, R10
+	SHRQ         $0x02, R10
+	MOVQ         $-1, R11
+	BZHIQ        BX, R11, R11
+	VMOVQ        R11, X6
+	VPBROADCASTQ X6, Y6
+	MOVQ         x_len+8(FP), R11
+	MOVQ         $0x0000000000000000, R12
+
+loop:
+	PREFETCHT0  1536(DX)
+	VMOVDQU     (DX)(DI*1), X7
+	VINSERTI128 $0x01, (DX)(R8*1), Y7, Y7
+	VPSHUFB     (SI), Y7, Y7
+	VPSRLVQ     64(SI), Y7, Y7
+	VPAND       Y6, Y7, Y7
+	VMOVD       (AX), X8
+	VMOVD       1(AX), X4
+	ADDQ        $0x04, AX
+	VPSUBB      X8, X4, X4
+	VPADDB      X5, X4, X4
+	VPMOVZXBQ   X4, Y4
+	VPSLLVQ     Y0, Y4, Y4
+	VPOR        Y4, Y7, Y7
+	VPAND       Y1, Y7, Y4
+	VPCMPEQQ    Y1, Y4, Y4
+	VPSRLQ      $0x01, Y7, Y7
+	VPXOR       Y4, Y7, Y7
+	VPSLLDQ     $0x08, Y7, Y4
+	VPADDQ      Y4, Y7, Y7
+	VPUNPCKHQDQ Y7, Y7, Y4
+	VPERM2I128  $0x08, Y4, Y4, Y4
+	VPADDQ      Y4, Y7, Y7
+	VPERMQ      $0xff, Y7, Y4
+	VPADDQ      Y3, Y4, Y4
+	VPADDQ      Y2, Y7, Y7
+	VPADDQ      Y4, Y2, Y2
+	VMOVDQU     Y7, (CX)(R12*8)
+	VMOVDQU     (DX)(R9*1), X8
+	VINSERTI128 $0x01, (DX)(R10*1), Y8, Y8
+	VPSHUFB     32(SI), Y8, Y8
+	VPSRLVQ     96(SI), Y8, Y8
+	VPAND       Y6, Y8, Y8
+	VMOVD       (AX), X7
+	VMOVD       1(AX), X4
+	ADDQ        $0x04, AX
+	VPSUBB      X7, X4, X4
+	VPADDB      X5, X4, X4
+	VPMOVZXBQ   X4, Y4
+	VPSLLVQ     Y0, Y4, Y4
+	VPOR        Y4, Y8, Y8
+	VPAND       Y1, Y8, Y4
+	VPCMPEQQ    Y1, Y4, Y4
+	VPSRLQ      $0x01, Y8, Y8
+	VPXOR       Y4, Y8, Y8
+	VPSLLDQ     $0x08, Y8, Y4
+	VPADDQ      Y4, Y8, Y8
+	VPUNPCKHQDQ Y8, Y8, Y4
+	VPERM2I128  $0x08, Y4, Y4, Y4
+	VPADDQ      Y4, Y8, Y8
+	VPERMQ      $0xff, Y8, Y4
+	VPADDQ      Y3, Y4, Y4
+	VPADDQ      Y2, Y8, Y8
+	VPADDQ      Y4, Y2, Y2
+	VMOVDQU     Y8, 32(CX)(R12*8)
+	ADDQ        BX, DX
+	ADDQ        $0x08, R12
+	CMPQ        R12, R11
+	JL          loop
 	VZEROUPPER
 	RET
 

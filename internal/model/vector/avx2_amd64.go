@@ -7,7 +7,8 @@ var avx2 = func() loops {
 	l := plain
 	l.sum, l.divideAndSum = sumNarrow, divideAndSumNarrow
 	l.spread, l.lineRange = spreadNarrow, lineRangeNarrow
-	l.subtractLine, l.unpackLine = subtractLineNarrow, unpackLineNarrow
+	l.fillLine, l.rises, l.subtractLine, l.subtractDeltas = fillLineNarrow, risesNarrow, subtractLineNarrow, subtractDeltasNarrow
+	l.unpackLine, l.unpackDeltas, l.unpackRice = unpackLineNarrow, unpackDeltasNarrow, unpackRiceNarrow
 	l.splitBytes, l.packShorts, l.packCodes = splitBytesNarrow, packShortsNarrow, packCodesNarrow
 	return l
 }()
@@ -57,16 +58,101 @@ func lineRangeNarrow(x []int64, start, step int64) (low, high int64) {
 func subtractLineNarrow(residuals, x []int64, start, step int64) {
 	n := len(x) &^ (narrowStride - 1)
 	if n > 0 {
-		subtractLineAVX2(residuals, x[:n], &[4]int64{start + step, start + 2*step, start + 3*step, start + 4*step}, 4*step)
+		subtractLineAVX2(residuals, x[:n], start, step)
 	}
 	if n < len(x) {
 		subtractLine(residuals[n:], x[n:], start+int64(n)*step, step)
 	}
 }
 
+func fillLineNarrow(x []int64, start, step int64) {
+	n := len(x) &^ (narrowStride - 1)
+	if n > 0 {
+		fillLineAVX2(x[:n], start, step)
+	}
+	fillLine(x[n:], start+int64(n)*step, step)
+}
+
+func risesNarrow(x []int64, previous int64) bool {
+	n := len(x) &^ (narrowStride - 1)
+	if n == 0 {
+		return rises(x, previous)
+	}
+	return risesAVX2(x[:n], previous) != 0 && rises(x[n:], x[n-1])
+}
+
+func subtractDeltasNarrow(residuals, x []int64, previous, step int64) {
+	n := len(x) &^ (narrowStride - 1)
+	if n == 0 {
+		subtractDeltas(residuals, x, previous, step)
+		return
+	}
+	subtractDeltas(residuals[n:], x[n:], x[n-1], step) // first, since the residuals may replace x
+	subtractDeltasAVX2(residuals, x[:n], previous, step)
+}
+
+// pairBytes is how much the assembly loads for two integers.
+const pairBytes = 16
+
+// A pairLayout says, for each of eight lanes, which of its pair's bytes it takes, and how many of their bits it drops.
+type pairLayout struct {
+	bytes  [narrowStride][8]byte
+	shifts [narrowStride]uint64
+}
+
+//nolint:unused // only the assembly reads it
+var pairLayouts = func() (layouts [maxVectorWidth + 1]pairLayout) {
+	for width := range layouts {
+		for lane := range narrowStride {
+			first := lane*width/8 - lane&^1*width/8
+			for i := range 8 {
+				layouts[width].bytes[lane][i] = byte(first + i)
+			}
+			layouts[width].shifts[lane] = uint64(lane * width % 8)
+		}
+	}
+	return layouts
+}()
+
+// unpackable returns how many of x the assembly can unpack without reading past src.
+func unpackable(x []int64, src []byte, width uint) int {
+	n := len(x) &^ (narrowStride - 1)
+	for n > 0 && PackedBytes(n, width)+pairBytes > len(src) {
+		n -= narrowStride
+	}
+	return n
+}
+
 func unpackLineNarrow(x []int64, src []byte, width uint, start, step int64) {
-	unpack(x, src, width)
-	subtractLineNarrow(x, x, -start, -step)
+	n := unpackable(x, src, width)
+	if n > 0 {
+		unpackLineAVX2(x[:n], src, width, start, step)
+	}
+	if n < len(x) {
+		unpackLine(x[n:], src[PackedBytes(n, width):], width, start+int64(n)*step, step)
+	}
+}
+
+func unpackDeltasNarrow(x []int64, src []byte, width uint, previous, step int64) {
+	n := unpackable(x, src, width)
+	if n > 0 {
+		unpackDeltasAVX2(x[:n], src, width, previous, step)
+		previous = x[n-1]
+	}
+	if n < len(x) {
+		unpackDeltas(x[n:], src[PackedBytes(n, width):], width, previous, step)
+	}
+}
+
+func unpackRiceNarrow(x []int64, src []byte, width uint, ones []byte, previous, step int64) {
+	n := unpackable(x, src, width)
+	if n > 0 {
+		unpackRiceAVX2(x[:n], src, width, ones, previous, step)
+		previous = x[n-1]
+	}
+	if n < len(x) {
+		unpackRice(x[n:], src[PackedBytes(n, width):], width, ones[n:], previous, step)
+	}
 }
 
 func splitBytesNarrow(dst []byte, values []float64) {

@@ -38,7 +38,10 @@ var calls = map[string]func(l *loops, in *input) any{
 	"deltaRange":     func(l *loops, in *input) any { return pair(l.deltaRange(in.x, in.start, in.step)) },
 	"subtractLine":   func(l *loops, in *input) any { l.subtractLine(in.out, in.x, in.start, in.step); return nil },
 	"subtractDeltas": func(l *loops, in *input) any { l.subtractDeltas(in.out, in.x, in.start, in.step); return nil },
-	"pack":           func(l *loops, in *input) any { l.pack(in.packed, in.x, in.width); return nil },
+	"pack": func(l *loops, in *input) any {
+		l.pack(in.packed[len(in.packed)-PackedBytes(len(in.x), in.width):], in.x, in.width)
+		return nil
+	},
 	"unpackLine": func(l *loops, in *input) any {
 		l.unpackLine(in.out, in.packed, in.width, in.start, in.step)
 		return nil
@@ -131,7 +134,7 @@ func (g guarded) input(seed uint64) *input {
 	n := r.IntN(MaxUnpacked + 1)
 	in := &input{x: integers(0, n), out: integers(1, n), times: integers(2, n*r.IntN(2)), start: integer(), step: integer()}
 	in.width, in.power = r.UintN(maxVectorWidth+1), math.Pow10(r.IntN(23))
-	in.packed = g.random(r, 3, PackedBytes(n, in.width))
+	in.packed = g.random(r, 3, PackedBytes(n, in.width)+r.IntN(2)*r.IntN(32))
 	in.ones, in.unary = g.random(r, 4, n+1), g.random(r, 5, r.IntN(MaxUnaryBytes+1))
 	in.spare = g.random(r, 6, 11*n+Slack)
 	for b, longest := 0, 1+r.IntN(MaxCodeBits); b < len(in.code); b++ {
