@@ -114,8 +114,8 @@ func TestParquetOfTheNightlyExportIsCompact(t *testing.T) {
 	}
 	size := 0
 	samples := encodeAll(t, viaChunks{parquet.NewEncoder(nil)}, nightly(t, "mix"), func(block []byte) { size += len(block) })
-	if perSample := float64(size) / float64(samples); perSample > 1.95 {
-		t.Errorf("%.2f bytes a sample, want at most 1.95", perSample)
+	if perSample := float64(size) / float64(samples); perSample > 1.94 {
+		t.Errorf("%.2f bytes a sample, want at most 1.94", perSample)
 	}
 }
 

@@ -28,9 +28,15 @@ type deltaPage struct {
 	waiting []int64
 	// floor is the least difference of the latest uneven run.
 	floor int64
+	// loneWidth is not zero while the page is one run that jitters by so many bits throughout. All of that waits.
+	loneWidth uint
 }
 
 func (p *deltaPage) add(s *chunk.Scaled) {
+	if p.loneWidth > 0 {
+		p.loneWidth = 0
+		p.drain()
+	}
 	if p.rows == 0 {
 		p.first = s.Time(0)
 	} else {
@@ -44,9 +50,35 @@ func (p *deltaPage) add(s *chunk.Scaled) {
 	deltas := p.extend(s.Len() - 1)
 	vector.SubtractDeltas(deltas, s.Times[1:], s.Times[0], 0)
 	if len(deltas) >= blockDeltas {
-		p.floor, _ = vector.LineRange(deltas, 0, 0)
+		var width uint
+		if p.floor, width = span(deltas); p.rows == s.Len() && isWideThroughout(deltas, width) {
+			p.loneWidth = width
+			return
+		}
 	}
 	p.drain()
+}
+
+// span returns the least difference, and the bits that the others take above it.
+func span(deltas []int64) (least int64, width uint) {
+	least, most := vector.LineRange(deltas, 0, 0)
+	return least, uint(bits.Len64(uint64(most - least)))
+}
+
+// isWideThroughout glances at the start, the middle and the end of at least one block of differences.
+func isWideThroughout(deltas []int64, width uint) bool {
+	const glance = blockDeltas / 2
+	for i := range 3 {
+		if _, w := span(deltas[i*(len(deltas)-glance)/2:][:glance]); w < width {
+			return false
+		}
+	}
+	return width > 0
+}
+
+// size returns the bytes of the page so far, without a last part of a block.
+func (p *deltaPage) size() int {
+	return len(p.blocks) + vector.PackedBytes(len(p.waiting), p.loneWidth)
 }
 
 func (p *deltaPage) addEven(step int64, count int) {
@@ -108,6 +140,16 @@ func (p *deltaPage) addBlock(deltas []int64) {
 	}
 }
 
+// addLonePart makes all differences the first part of one block, and returns that part's length.
+// Small blocks would be no narrower, and their heads would add a twentieth.
+func (p *deltaPage) addLonePart() int {
+	vector.SubtractLine(p.waiting, p.waiting, p.floor, 0)
+	clear(p.extend(-len(p.waiting) & (partDeltas - 1)))
+	p.blocks = append(binary.AppendVarint(p.blocks, p.floor), byte(p.loneWidth), 0, 0, 0)
+	p.pack(p.waiting, p.loneWidth)
+	return len(p.waiting)
+}
+
 func (p *deltaPage) pack(x []int64, width uint) {
 	at, size := len(p.blocks), vector.PackedBytes(len(x), width)
 	p.blocks, p.widest = slices.Grow(p.blocks, size)[:at+size], max(p.widest, width)
@@ -116,10 +158,13 @@ func (p *deltaPage) pack(x []int64, width uint) {
 
 // finish appends the page, which must have rows, and begins the next. It returns the widest part's bits too.
 func (p *deltaPage) finish(dst []byte) (_ []byte, width uint) {
-	if len(p.waiting) > 0 {
+	perPart := partDeltas
+	if p.loneWidth > 0 {
+		perPart = p.addLonePart()
+	} else if len(p.waiting) > 0 {
 		p.addBlock(p.waiting)
 	}
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, blockDeltas), blockParts)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(blockParts*perPart)), blockParts)
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(p.rows)), p.first)
 	dst, width = append(dst, p.blocks...), p.widest
 	*p = deltaPage{blocks: p.blocks[:0], waiting: p.waiting[:0]}

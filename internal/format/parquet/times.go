@@ -45,19 +45,19 @@ func (c *timeColumn) add(s *chunk.Scaled) {
 	if shares := short && c.short || near && (repeats || even && c.even); !shares || c.full() {
 		c.endPage()
 	}
-	before := len(c.page.blocks)
+	before := c.page.size()
 	c.page.add(s)
 	c.short, c.even = short, even
 	if !repeats {
 		c.costly = c.costly[:0]
-		if len(c.page.blocks)-before > 2*stepBackBytes {
+		if c.page.size()-before > 2*stepBackBytes {
 			c.costly = append(c.costly, s.Times...)
 		}
 	}
 }
 
 func (c *timeColumn) full() bool {
-	return c.page.rows >= timePageRows || len(c.page.blocks) >= timePageBytes
+	return c.page.rows >= timePageRows || c.page.size() >= timePageBytes
 }
 
 func (c *timeColumn) endPage() {
