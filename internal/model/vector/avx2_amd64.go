@@ -95,6 +95,8 @@ func subtractDeltasNarrow(residuals, x []int64, previous, step int64) {
 const pairBytes = 16
 
 // A pairLayout says, for each of eight lanes, which of its pair's bytes it takes, and how many of their bits it drops.
+//
+//nolint:unused // only the assembly reads it
 type pairLayout struct {
 	bytes  [narrowStride][8]byte
 	shifts [narrowStride]uint64
