@@ -79,7 +79,7 @@ func newStore(s *session) (*datadir.Store, error) {
 		Dir: s.dir, Identity: identity(cfg.Nodes.Snapshot(), cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log, Colocate: colocate,
-			OnDurable: s.wakeLoop, Replicated: s.replicated,
+			OnDurable: s.wakeLoop, Replicated: s.replicated, KeepWarm: true,
 			OnDamage: func(error) {
 				s.damages.Add(1) // the store has logged it
 				s.mender.Notice()

@@ -9,12 +9,12 @@ import (
 // Operators take readiness as leave to send writes, and to stop or empty the next replica. So a replica is ready
 // only while it holds every saved write, as far as it can know. Scans and quorums have rules of their own.
 
-// Ready reports whether the replica is current, and knows of no damage. A refill may have copied
-// a peer's damage, and then the third replica holds the only sound copy until the mend has ended.
+// Ready reports whether the replica is current, could lead at full speed, and knows of no damage. A refill may have
+// copied a peer's damage, and then the third replica holds the only sound copy until the mend has ended.
 func (r *Replica) Ready() bool { return r.session.Load().isReady() }
 
 func (s *session) isReady() bool {
-	return s.isCurrent() && s.store.Load().Stats().DamagedFiles == 0
+	return s.isCurrent() && s.store.Load().IsWarm() && s.store.Load().Stats().DamagedFiles == 0
 }
 
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.

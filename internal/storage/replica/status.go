@@ -162,6 +162,8 @@ func (s *session) waiting() string {
 		return fmt.Sprintf("has fallen behind, and is at entry %d of %d", v.Commit.Index, v.peerCommit)
 	case s.store.Load().Stats().DamagedFiles > 0:
 		return "mending damaged files from its peers"
+	case !s.store.Load().IsWarm():
+		return "loading the numbers of its series"
 	case len(s.comparer.Differences()) > 0:
 		return "its samples differ " + strings.Join(s.comparer.Differences(), ", and ")
 	case s.slowAt(v) != "":

@@ -68,6 +68,9 @@ type Options struct {
 	Version3 func() bool
 	// Replicated returns the last entry that both peers are known to have. The default is that they have all.
 	Replicated func() uint64
+	// KeepWarm has the store load the numbers of its active series in the background, so that it can take writes
+	// at their full rate whenever it comes to lead. See IsWarm.
+	KeepWarm bool
 }
 
 // A Store is an open disk. It is safe for concurrent use, but only one goroutine may call Apply.
@@ -88,6 +91,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under mu
 	applied, lastEdit atomic.Uint64
 	cache             numberCache
+	warmer            warmer
 	scans             sync.Map // the open ones, as keys
 
 	// Locks are taken in this order: applying or scrubbing, committing, jobs.mu, mu.
@@ -146,6 +150,9 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 			s.jobs.armTimerLocked()
 		}
 	})
+	if opts.KeepWarm {
+		s.warmer.start(s)
+	}
 	return s, nil
 }
 
@@ -156,6 +163,7 @@ func (s *Store) Close() (err error) {
 		s.end(ErrClosed)
 		s.mu.Unlock()
 		s.jobs.stop()
+		s.warmer.wait()
 		s.applying.Lock()
 		defer s.applying.Unlock()
 		s.committing.Lock()

@@ -44,6 +44,27 @@ type File struct {
 	Disk *disk.File
 }
 
+// EachID visits the ID and the number of every series, in the order of ID.Hi, until visit fails.
+func (f *File) EachID(readAhead int64, visit func(series.ID, uint64) error) error {
+	var ids tree.Cursor
+	ids.Reset(f.Disk, f.IDs, readAhead)
+	defer ids.Release()
+	key := make([]byte, 0, series.IDBytes)
+	for ordinal := range f.Len() {
+		if err := ids.Goto(ordinal); err != nil {
+			return err
+		}
+		number, _ := binary.Uvarint(ids.Value())
+		if key = ids.AppendKey(key[:0]); len(key) != series.IDBytes || number == 0 {
+			return disk.Corrupt(f.Disk.Path, "malformed IDs")
+		}
+		if err := visit(series.ID{Hi: be.Uint64(key), Lo: be.Uint64(key[8:])}, number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // A Finder looks up single series in a File. It keeps the pages that it read last.
 type Finder struct {
 	ids, numbers  tree.Cursor
