@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -41,10 +42,16 @@ const (
 	minCallBytes = 128 << 10
 )
 
+// A Network carries calls, and knows which nodes are reading them.
+type Network interface {
+	wire.Network
+	LastReceipt(from *topology.Node) time.Time
+}
+
 // Config is what a Coordinator needs.
 type Config struct {
 	Topology *topology.Holder
-	Network  wire.Network
+	Network  Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 }

@@ -41,6 +41,8 @@ type fakeShard struct {
 	cutoff   int64
 	// A replica that is frozen does not answer this server. One that is cut off does not answer its peers either.
 	frozen, cutOff [topology.Replicas]bool
+	// A replica that is reading sends receipts.
+	reading [topology.Replicas]bool
 	// putsOffDeletions answers them with Busy.
 	putsOffDeletions bool
 
@@ -84,6 +86,15 @@ func (f *fakeCluster) change(shard int, do func(*fakeShard)) {
 }
 
 func (f *fakeCluster) Handle(string, transport.CallHandler) {}
+
+func (f *fakeCluster) LastReceipt(from *topology.Node) (at time.Time) {
+	f.change(from.Shard, func(s *fakeShard) {
+		if s.reading[from.Replica] {
+			at = time.Now()
+		}
+	})
+	return at
+}
 
 func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, encoded []byte) ([]byte, error) {
 	request, err := wire.ParseWriteRequest(encoded)

@@ -20,8 +20,8 @@ const (
 	// callTimeWeight is about how many calls the average time covers. None counts for more than maxCallTime.
 	callTimeWeight = 64
 	maxCallTime    = 2 * time.Second
-	// relayAfter is how long a leader may ignore probes, while a follower still follows it,
-	// before writes go through that follower. A follower would have noticed a dead leader by then.
+	// relayAfter is how long a leader may give no sign of life, while a follower still follows it, before
+	// writes go through that follower. A follower would have noticed a dead leader by then. See maxSilence.
 	relayAfter = 500 * time.Millisecond
 	// relayFor is how long they do, before the leader is tried again.
 	relayFor = 30 * time.Second
@@ -68,6 +68,10 @@ func (r route) sameWay(other route) bool {
 
 // usualTime returns a time within which nearly all calls have lately been saved.
 func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.callTime.Load()) }
+
+// maxSilence returns how long a replica may give no sign of life. When this server's own link is full,
+// every connection stalls now and then, and a call that is sent again only adds to the load.
+func (c *Coordinator) maxSilence() time.Duration { return max(relayAfter, c.usualTime()) }
 
 // findRoute returns the shard's route, and searches for one if none is known.
 func (c *call) findRoute(ctx context.Context) (route, error) {
@@ -154,11 +158,12 @@ func (c *call) search(ctx context.Context, old route) {
 func (c *call) probe(ctx context.Context, replica int, old route) {
 	request := wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate}.Append(nil)
 	// A shard with no route saves nothing, so its first probes leave at once and follow each other closely.
-	urgent, pause := !old.isKnown(), maxPause
-	if urgent {
-		pause = minPause
-	}
-	for ; urgent || c.awaitProbe(ctx); urgent = false {
+	// Where all calls are slow, most are overdue, and their probes must take little of the link.
+	pause := minPause
+	for urgent := !old.isKnown(); urgent || c.awaitProbe(ctx); urgent = false {
+		if old.isKnown() {
+			pause = max(maxPause, time.Duration(c.server.callTime.Load())/2)
+		}
 		c.noteProbe(replica)
 		reply, err := c.ask(ctx, replica, request)
 		if err == nil && c.adopt(replica, reply, old) {
@@ -200,6 +205,8 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	case replica == old.replica && !old.isRelayed(): // the call is on its way there already
 		return false
 	case reply.Outcome == wire.Leading && (!old.isKnown() || reply.Term > old.term):
+	case old.isKnown() && c.isReading(old.replica): // the call makes progress
+		return false
 	case reply.Outcome == wire.Leading && old.isRelayed() && reply.Term == old.term: // the relay may be what has failed
 	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
 		found.relayUntil = time.Now().Add(relayFor)
@@ -210,13 +217,18 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	return true
 }
 
-// isSilent reports whether a replica has ignored probes for long. It needs the shard's lock.
+// isReading reports whether a replica is taking in this server's calls. A probe waits behind those.
+func (c *call) isReading(replica int) bool {
+	return time.Since(c.server.cfg.Network.LastReceipt(c.replicas()[replica])) <= c.server.maxSilence()
+}
+
+// isSilent reports whether a replica has for long neither answered a probe nor read a call. It needs the shard's lock.
 func (c *call) isSilent(replica int) bool {
 	if replica == wire.NoLeader {
 		return false
 	}
 	since := c.answers[replica].silentSince
-	return !since.IsZero() && time.Since(since) > relayAfter
+	return !since.IsZero() && time.Since(since) > c.server.maxSilence() && !c.isReading(replica)
 }
 
 // isLeaderless reports whether the replicas have shown that the shard has no leader. One that has not

@@ -87,3 +87,26 @@ func TestADeposedLeadersReplyDoesNotPinTheRouteToIt(t *testing.T) {
 		})
 	}
 }
+
+// On a full link, probes wait behind the call. One that is sent again fills the link and saves nothing.
+func TestACallThatIsBeingReadIsSentOnce(t *testing.T) {
+	for name, way := range map[string]int{"to the leader": 0, "through a follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 1, func(f *fakeCluster) {
+				f.mustSave(one(keyOf(1), 1, 1))
+				f.change(0, func(s *fakeShard) { s.frozen[0], s.frozen[2] = way == 1, true })
+				f.mustSave(one(keyOf(1), 2, 1))
+				sent := 0
+				f.intercept = func(ctx context.Context, _ *topology.Node, answer func() []byte) ([]byte, error) {
+					sent++
+					f.change(0, func(s *fakeShard) { s.frozen[0], s.frozen[way], s.reading[way] = false, true, true })
+					timing.Sleep(ctx, 5*time.Second)
+					return answer(), ctx.Err()
+				}
+				if f.mustSave(one(keyOf(1), 3, 1)); sent != 1 {
+					t.Errorf("the call was sent %d times", sent)
+				}
+			})
+		})
+	}
+}

@@ -30,6 +30,7 @@ import (
 type idleLeaders struct{ delay time.Duration }
 
 func (idleLeaders) Handle(string, transport.CallHandler) {}
+func (idleLeaders) LastReceipt(*topology.Node) time.Time { return time.Time{} }
 
 func (l idleLeaders) Call(_ context.Context, _ *topology.Node, _ string, request []byte) ([]byte, error) {
 	if wire.KindOf(request) == wire.Locate {
