@@ -55,9 +55,11 @@ func (c *call) noteLoad(load time.Duration, messageBytes int) {
 
 // checkBacklog returns an error if a new request would wait too long. It needs the intake lock.
 func (q *queue) checkBacklog() error {
+	if q.bytes <= q.bytesIn(maxBacklog) { // every request asks every queue, so this comes before the clock
+		return nil
+	}
 	// A queue that has only just worked off its backlog needs no patience to know that it is overloaded again.
-	isKnown := q.isBehind(patience) || time.Since(q.overloadedAt) < maxBacklog
-	if !isKnown || q.bytes <= q.bytesIn(maxBacklog) {
+	if !q.isBehind(patience) && time.Since(q.overloadedAt) >= maxBacklog {
 		return nil
 	}
 	if q.share.isUsedUp {

@@ -235,7 +235,12 @@ func (s *splitter) sortItems() *flow.Buffer {
 	items := newBuffer(len(s.data))
 	sorted, rest := items.Bytes, s.data
 	for _, d := range s.drafts {
-		copy(sorted[s.next[d.shard]:], rest[:d.size])
+		if to := sorted[s.next[d.shard]:]; d.size == liveItemBytes { // two moves, and no call
+			const half = liveItemBytes / 2
+			*(*[half]byte)(to), *(*[half]byte)(to[half:]) = [half]byte(rest), [half]byte(rest[half:])
+		} else {
+			copy(to, rest[:d.size])
+		}
 		s.next[d.shard] += d.size
 		rest = rest[d.size:]
 	}

@@ -27,8 +27,13 @@ func main() {
 		avx2PackingLoops()
 		avx2UnpackingLoops()
 		prefetchLoop()
+		transposeLoop()
 		sipHashLoop()
 		xxHashLoop()
+	case "snappy":
+		snappyLoop()
+	case "writeproto":
+		labelLoop()
 	case "synthetic":
 		waveLoop()
 	default:

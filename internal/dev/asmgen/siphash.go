@@ -87,3 +87,39 @@ func sipHashLoop() {
 		}
 	})
 }
+
+// transposeLoop writes the words of sixteen messages in the rows that sipHashLoop reads, eight rows at a time.
+func transposeLoop() {
+	const messageBytes, rowBytes = 512, 2 * vectorBytes
+	function("transpose", "(words [][16]uint64, messages *[16][512]byte)", func() {
+		words, left, messages := address("words"), length("words"), integer("messages")
+		// quarters returns the even or the odd quarters of a, and then those of b.
+		quarters := func(a, b VecVirtual, odd int) VecVirtual {
+			z := ZMM()
+			VSHUFI64X2(U8(0x88+0x55*odd), b, a, z)
+			return z
+		}
+		Label("rows")
+		for half := range 2 {
+			for odd, unpack := range []func(...Op){VPUNPCKLQDQ, VPUNPCKHQDQ} {
+				// Each quarter of a pair has one word of two messages.
+				var pairs [4]VecVirtual
+				for i := range pairs {
+					message := at(messages).Offset((half*lanes + 2*i) * messageBytes)
+					pairs[i] = mask{}.load(message)
+					unpack(message.Offset(messageBytes), pairs[i], pairs[i])
+				}
+				for i := range 2 {
+					front, back := quarters(pairs[0], pairs[1], i), quarters(pairs[2], pairs[3], i)
+					for j := range 2 {
+						VMOVDQU64(quarters(front, back, j), at(words).Offset((4*j+2*i+odd)*rowBytes+half*vectorBytes))
+					}
+				}
+			}
+		}
+		ADDQ(U8(vectorBytes), messages)
+		ADDQ(U32(lanes*rowBytes), words)
+		SUBQ(U8(lanes), left)
+		JG(LabelRef("rows"))
+	})
+}

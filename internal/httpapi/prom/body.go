@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/snappy"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 )
 
@@ -187,7 +188,7 @@ func (c *compressed) expand(pool flow.Pool, work int64) (block, error) {
 // decodeSnappy returns a body's content, in memory that its caller has reserved.
 func decodeSnappy(body []byte, decodedLen int) (message block, err error) {
 	message.grow(decodedLen)
-	if message.bytes, err = s2.Decode(message.bytes, body); err != nil {
+	if message.bytes, err = snappy.Decode(message.bytes, body); err != nil {
 		message.release()
 		return block{}, notSnappy(err)
 	}

@@ -125,6 +125,9 @@ func unpackRiceAVX2(x []int64, src []byte, width uint, ones []byte, previous int
 func prefetch(b []byte)
 
 //go:noescape
+func transposeAVX512(words [][16]uint64, messages *[16][512]byte)
+
+//go:noescape
 func sipHashAVX512(hashes *[2][16]uint64, words [][16]uint64, counts *[16]uint64, k0 uint64, k1 uint64)
 
 //go:noescape

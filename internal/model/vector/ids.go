@@ -18,6 +18,8 @@ type IDGroup struct {
 	hasher    series.Hasher
 	placement series.Placement
 	keys      int
+	// texts holds the keys, each with its last word as SipHash pads it.
+	texts [IDLanes][maxLaneKey + 1]byte
 	// words holds a row for each word of the keys, of which rows are in use. Each key has counts words and sizes bytes.
 	words         [maxLaneKey/8 + 1][IDLanes]uint64
 	rows          int
@@ -47,17 +49,16 @@ func (g *IDGroup) Add(key series.Key) {
 		g.shards[lane] = g.placement.Shard(key)
 	}
 	// The last word has the bytes that are left over, and the length.
-	rows := g.words[:size/8+1]
-	rows[size/8][lane] = binary.LittleEndian.Uint64(key[size-8:])>>8>>(56-size%8*8) | uint64(size)<<56
-	for i := 0; len(key) >= 8 && i < len(rows); i, key = i+1, key[8:] {
-		rows[i][lane] = binary.LittleEndian.Uint64(key)
-	}
-	g.counts[lane], g.sizes[lane], g.rows = uint64(len(rows)), uint64(size), max(g.rows, len(rows))
+	last := binary.LittleEndian.Uint64(key[size-8:])>>8>>(56-size%8*8) | uint64(size)<<56
+	copy(g.texts[lane][:], key)
+	binary.LittleEndian.PutUint64(g.texts[lane][size&^7:], last)
+	g.counts[lane], g.sizes[lane], g.rows = uint64(size/8+1), uint64(size), max(g.rows, size/8+1)
 }
 
 // Finish empties the group, and returns the IDs and shards of its keys. They are valid until the next Add.
 func (g *IDGroup) Finish() (ids []series.ID, shards []int) {
 	if g.rows > 0 {
+		transposeAVX512(g.words[:(g.rows+7)&^7], &g.texts)
 		g.finishIDs()
 	}
 	if g.rows > 0 && g.placement.By == "" {
