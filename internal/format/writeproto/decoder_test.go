@@ -231,6 +231,7 @@ func FuzzDecoder(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, v2 bool, message []byte) {
 		version := map[bool]writeproto.Version{false: writeproto.V1, true: writeproto.V2}[v2]
+		decode(t, writeproto.Chunks, bytes.Clone(message))
 		got, refusals := decode(t, version, bytes.Clone(message))
 		if want, ok := referenceDecode(version, message); ok && refusals == nil && !slices.Equal(got, want) {
 			t.Fatalf("got %q, but Prometheus reads %q", got, want)

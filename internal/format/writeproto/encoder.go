@@ -40,6 +40,10 @@ type Encoder struct {
 	message []byte
 	entry   []byte
 	samples int
+
+	chunker chunk.Encoder
+	chunk   []byte
+	chunks  int
 }
 
 // Add appends samples, in any order, of one series. A series may be added many times.
@@ -73,11 +77,11 @@ func (e *Encoder) AppendBody(dst []byte) []byte {
 }
 
 // Reset empties the request and keeps its memory.
-func (e *Encoder) Reset() { e.message, e.samples = e.message[:0], 0 }
+func (e *Encoder) Reset() { e.message, e.samples, e.chunks = e.message[:0], 0, 0 }
 
 // SetHeaders sets the headers that go with an Encoder's body.
 func SetHeaders(h http.Header) {
 	h.Set("Content-Encoding", "snappy")
-	h.Set("Content-Type", "application/x-protobuf")
+	h.Set("Content-Type", protobufType)
 	h.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 }

@@ -8,14 +8,21 @@ import (
 	"kestrelgrid.example/sluice/internal/format/protofield"
 )
 
-// A Version is one of the protocol's two messages.
+// A Version is one of the protocol's two messages, or Sluice's own.
 type Version int
 
 // The versions.
 const (
 	V1 Version = iota + 1
 	V2
+	// Chunks is V1 with further entries, which have labels and one encoded chunk.
+	Chunks
 )
+
+// MaxChunks bounds the work of a request, since a chunk of 30 bytes can hold chunk.MaxSamples.
+const MaxChunks = 4096
+
+const protobufType, chunksMessage = "application/x-protobuf", "sluice.WriteChunks"
 
 // VersionOf returns the message that a Content-Type names. Only the header can
 // tell them apart: read as the other version, each looks like an empty request.
@@ -23,12 +30,14 @@ func VersionOf(contentType string) (Version, error) {
 	if contentType == "" { // Prometheus takes this for 1.0, and old senders rely on it
 		return V1, nil
 	}
-	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == "application/x-protobuf" {
+	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == protobufType {
 		switch params["proto"] {
 		case "", "prometheus.WriteRequest":
 			return V1, nil
 		case "io.prometheus.write.v2.Request":
 			return V2, nil
+		case chunksMessage:
+			return Chunks, nil
 		}
 	}
 	return 0, fmt.Errorf("the Content-Type %.100q is neither application/x-protobuf nor "+
@@ -46,12 +55,16 @@ const (
 	v2Reference  = 1<<3 | protofield.Varint // the unpacked form
 	v2Histogram  = 3<<3 | protofield.Bytes
 	v2Exemplar   = 4<<3 | protofield.Bytes
+
+	// Every release refuses this field in a 1.0 request. So a chunk is not skipped even if its Content-Type gets lost.
+	chunkSeries = v2Series
+	chunkData   = 15<<3 | protofield.Bytes
 )
 
 // A Request is a decompressed message whose outer fields are known to be sound.
 type Request struct {
-	// Series and Symbols count the message's entries.
-	Series, Symbols int
+	// Series, Symbols and Chunks count the message's entries.
+	Series, Symbols, Chunks int
 
 	version Version
 	message []byte
@@ -65,6 +78,8 @@ func Survey(version Version, message []byte) (Request, error) {
 		switch tag := fields.Tag; {
 		case tag == r.seriesTag():
 			r.Series++
+		case r.isChunk(tag):
+			r.Chunks++
 		case tag == v1Series || tag == v2Series:
 			foreign = true
 		case tag == v2Symbol && version == V2:
@@ -86,3 +101,5 @@ func (r Request) seriesTag() protofield.Tag {
 	}
 	return v1Series
 }
+
+func (r Request) isChunk(tag protofield.Tag) bool { return r.version == Chunks && tag == chunkSeries }

@@ -162,6 +162,9 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 	defer body.release()
 
 	m.messageBytes, m.decodingBytes = body.decodedLen, writeproto.DecoderBytes
+	if m.version == writeproto.Chunks {
+		m.decodingBytes += writeproto.ChunkDecoderBytes
+	}
 	if m.version == writeproto.V2 {
 		m.decodingBytes += writeproto.SymbolBytes * int64(min(limits.symbols, body.decodedLen/2))
 	}
@@ -183,6 +186,10 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 	request, err := writeproto.Survey(m.version, m.message.bytes)
 	if err != nil {
 		return fault.New(fault.BadRequest, "%v", err)
+	}
+	if request.Chunks > writeproto.MaxChunks {
+		return reject(http.StatusRequestEntityTooLarge,
+			"the request has %d chunks; the limit is %d; send smaller requests", request.Chunks, writeproto.MaxChunks)
 	}
 	if request.Symbols > limits.symbols {
 		return reject(http.StatusRequestEntityTooLarge,

@@ -151,6 +151,28 @@ func TestWriteRefusals(t *testing.T) {
 	f.post(pack(t, &writev2.Request{Symbols: make([]string, 1e6)}), "Content-Type", typeV2).expect(t, 413, "1000000 symbols")
 }
 
+func TestChunksAreSavedOrRefusedButNeverSkipped(t *testing.T) {
+	f, saved := newFixture(t), 0
+	f.save = inBatches(func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
+		for _, s := range batch {
+			saved += s.Len()
+		}
+		return write.Result{}, nil
+	})
+	var encoder writeproto.Encoder
+	for i := range writeproto.MaxChunks {
+		encoder.AddChunk(keyOf(i), minutes(20, i))
+	}
+	most := encoder.AppendBody(nil)
+	encoder.AddChunk(keyOf(0), minutes(20, 0))
+	f.post(encoder.AppendBody(nil), "Content-Type", writeproto.ChunksType).expect(t, 413, "4097 chunks")
+	f.post(most).expect(t, 400, "other remote write version")
+	f.post(most, "Content-Type", writeproto.ChunksType).expect(t, 204, "")
+	if saved != 20*writeproto.MaxChunks {
+		t.Errorf("%d samples were saved", saved)
+	}
+}
+
 func TestValidPartsAreSaved(t *testing.T) {
 	f := newFixture(t)
 	f.save = inBatches(func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {

@@ -2,30 +2,44 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
+// ErrNoChunks says that a server, or a proxy before it, does not take writeproto.Chunks. Release fd531f7c does not.
+var ErrNoChunks = errors.New("the server takes no chunks")
+
 // Write sends the body of a remote write request, as Change does.
 func (c *Client) Write(ctx context.Context, body []byte) error {
-	return c.postSamples(ctx, writeproto.Path, body)
+	return c.PostSamples(ctx, writeproto.Path, writeproto.V1, body)
 }
 
 // Replace is like Write, but the values replace saved ones. It needs the admin token.
 func (c *Client) Replace(ctx context.Context, body []byte) error {
-	return c.postSamples(ctx, writeproto.ReplacePath, body)
+	return c.PostSamples(ctx, writeproto.ReplacePath, writeproto.V1, body)
 }
 
-func (c *Client) postSamples(ctx context.Context, path string, body []byte) error {
+// PostSamples is Write or Replace, for the body of a writeproto.Encoder of the given version.
+func (c *Client) PostSamples(ctx context.Context, path string, version writeproto.Version, body []byte) error {
 	request := Request{Method: http.MethodPost, Path: path, Header: http.Header{}, Body: body}
 	writeproto.SetHeaders(request.Header)
+	hasChunks := version == writeproto.Chunks
+	if hasChunks {
+		request.Header.Set("Content-Type", writeproto.ChunksType)
+	}
 	response, err := c.Change(ctx, request)
-	if err != nil {
+	if refusal, ok := errors.AsType[*StatusError](err); ok && hasChunks && refusal.Status == http.StatusUnsupportedMediaType {
+		return ErrNoChunks
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if hasChunks && response.Header.Get(writeproto.WrittenHeader) == "" {
+		return ErrNoChunks
+	}
 	isPage := response.ContentLength != 0 // such as a proxy's login page
 	if isPage && response.Header.Get(writeproto.WrittenHeader) == "" {
 		return fault.New(fault.BadRequest,

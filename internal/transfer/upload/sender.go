@@ -27,6 +27,8 @@ type sender struct {
 	requests errgroup.Group
 
 	failed atomic.Bool
+	// isPlain says that a server has refused chunks.
+	isPlain atomic.Bool
 
 	mu     sync.Mutex
 	totals Report
@@ -39,6 +41,10 @@ func newSender(ctx context.Context, cfg Config) *sender {
 	}
 	s.send = func(request *writeproto.Encoder) error {
 		answer, err := post(ctx, cfg, request)
+		if errors.Is(err, fetch.ErrNoChunks) {
+			s.isPlain.Store(true)
+			answer, err = postPlainly(ctx, cfg, request)
+		}
 		cfg.Progress(answer.Saved)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -49,9 +55,13 @@ func newSender(ctx context.Context, cfg Config) *sender {
 }
 
 func (s *sender) add(key series.Key, samples chunk.Samples) error {
+	add := (*writeproto.Encoder).AddChunk
+	if s.isPlain.Load() {
+		add = (*writeproto.Encoder).Add
+	}
 	for from := 0; from < samples.Len(); from += chunk.MaxSamples {
-		s.filling.Add(key, samples.Slice(from, min(from+chunk.MaxSamples, samples.Len())))
-		if s.filling.Size() >= writeproto.FullBytes {
+		add(s.filling, key, samples.Slice(from, min(from+chunk.MaxSamples, samples.Len())))
+		if s.filling.IsFull() {
 			s.flush()
 		}
 	}
@@ -88,14 +98,24 @@ func (s *sender) finish(report *Report) error {
 	return err
 }
 
+// postPlainly is post for a server that takes no chunks.
+func postPlainly(ctx context.Context, cfg Config, request *writeproto.Encoder) (all Report, err error) {
+	err = request.SendAsV1(func(part *writeproto.Encoder) error {
+		answer, err := post(ctx, cfg, part)
+		all.addAnswers(answer)
+		return err
+	})
+	return all, err
+}
+
 // post sends one request, again while the cluster asks for that, and says what became of its samples.
 func post(ctx context.Context, cfg Config, request *writeproto.Encoder) (Report, error) {
 	sent := int64(request.Samples())
-	write := cfg.Cluster.Write
+	path := writeproto.Path
 	if cfg.Replace {
-		write = cfg.Cluster.Replace
+		path = writeproto.ReplacePath
 	}
-	err := write(ctx, request.AppendBody(nil))
+	err := cfg.Cluster.PostSamples(ctx, path, request.Version(), request.AppendBody(nil))
 	if err == nil {
 		return Report{Saved: sent}, nil
 	}
