@@ -27,7 +27,8 @@ func Decode(dst, src []byte) ([]byte, error) {
 // decodeAll reports whether the elements are sound, and fill dst.
 func decodeAll(dst, elements []byte) bool {
 	written, read := 0, 0
-	for ok := true; read < len(elements); {
+	for read < len(elements) {
+		var ok bool
 		written, read = decodeUsual(dst, elements, written, read) // which leaves the last ones
 		if written, read, ok = decodeElement(dst, elements, written, read); !ok {
 			return false

@@ -14,6 +14,7 @@ func blocks() [][]byte {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	all := [][]byte{{}, {0}, {8, 3 << 2, 'a', 'b', 'c', 'd', 3<<2 | farCopy, 4, 0, 0, 0}}
+	all = append(all, []byte{10, 1 << 2, 'a', 'b', nearCopy, 2, nearCopy, 0}) // S2 repeats an offset with 0
 	for _, size := range []int{1, 60, 200, 3000, 20_000, 150_000} {
 		var text []byte
 		for len(text) < size {
@@ -25,7 +26,7 @@ func blocks() [][]byte {
 				text = append(text, text[len(text)-offset])
 			}
 		}
-		all = append(all, s2.EncodeSnappy(nil, text), s2.EncodeSnappyBest(nil, text), s2.Encode(nil, text))
+		all = append(all, s2.EncodeSnappy(nil, text), s2.EncodeSnappyBest(nil, text))
 	}
 	return all
 }

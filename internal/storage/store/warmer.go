@@ -94,7 +94,9 @@ func (w *warmer) warm() error {
 			return err
 		}
 		count = int(active.len())
-		isUnwanted = func(number uint64) bool { return number < v.State.NextNumber && !active.has(number) || v.isDropped(number) }
+		isUnwanted = func(number uint64) bool {
+			return number < v.State.NextNumber && !active.has(number) || v.isDropped(number)
+		}
 		s.cache.forget(isUnwanted)
 	}
 	s.cache.expect(count, s.budget.cache())
