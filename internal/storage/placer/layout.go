@@ -86,10 +86,23 @@ func (p *Placer) Change(ctx context.Context, edit func(*Map)) (Map, error) {
 }
 
 // Accepted returns the last map that this node has accepted, if any. It may never be chosen, so only a Change may act on it.
-func (p *Placer) Accepted() (m Map, ok bool) {
+// All callers share it, and none may change it.
+func (p *Placer) Accepted() (_ Map, ok bool) {
 	v, _ := p.member.Accepted()
-	ok = len(v.Data) > 0 && json.Unmarshal(v.Data, &m) == nil
-	return m, ok
+	last := p.accepted.Load()
+	if last == nil || last.ballot != v.Ballot {
+		last = &decoded{ballot: v.Ballot}
+		last.ok = len(v.Data) > 0 && json.Unmarshal(v.Data, &last.Map) == nil
+		p.accepted.Store(last)
+	}
+	return last.Map, last.ok
+}
+
+// A decoded is the map of one ballot.
+type decoded struct {
+	Map
+	ballot register.Ballot
+	ok     bool
 }
 
 // AwaitLead returns true once the node Leads, or false if ctx ends first.

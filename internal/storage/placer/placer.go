@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,9 @@ const (
 	requestCall = "map.request" // Request → Reply
 )
 
-type prepareRequest struct{ Ballot, Have register.Ballot }
+type prepareRequest struct {
+	Ballot, Have register.Ballot `json:",omitzero"`
+}
 
 // Config is what a Placer needs.
 type Config struct {
@@ -53,6 +56,8 @@ type Placer struct {
 	cfg    Config
 	member *register.Member
 	files  *files // nil on a query server
+	// accepted spares the first placer the decoding of an unchanged map, three times a second.
+	accepted atomic.Pointer[decoded]
 	// gathering is the batch for the next round, if any request waits.
 	gathering   *batch
 	gatheringMu sync.Mutex

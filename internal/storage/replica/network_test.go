@@ -96,10 +96,11 @@ func logUniform(random *rand.Rand, least, most time.Duration) time.Duration {
 // travel takes a message along r, and reports whether it arrives.
 func (f *fabric) travel(r route, beat time.Duration) bool {
 	for delay := beat; ; {
+		time.Sleep(delay) // far cheaper than a timer's channel
 		select {
-		case <-time.After(delay):
 		case <-f.closed:
 			return false
+		default:
 		}
 		var holder *rule
 		f.mu.Lock()
@@ -209,13 +210,11 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 				done <- outcome{err: e.breakLink()}
 				return
 			}
-			o := outcome{err: e.refusal(to)}
-			if peer := e.process(to); peer.handler(method) != nil {
-				o.err = fault.New(fault.Unavailable, "connection reset")
-				reply, err := peer.handler(method)(context.WithoutCancel(ctx), e.claims, bytes.Clone(request))
-				if e.process(to) == peer {
-					o = outcome{reply, err}
-				}
+			var o outcome
+			if peer := e.process(to); peer.handler(method) == nil {
+				o.err = e.refusal(to)
+			} else if o.reply, o.err = peer.handler(method)(context.WithoutCancel(ctx), e.claims, bytes.Clone(request)); e.process(to) != peer {
+				o = outcome{err: fault.New(fault.Unavailable, "connection reset")}
 			}
 			if !e.travel(back, home) {
 				o = outcome{err: e.breakLink()}

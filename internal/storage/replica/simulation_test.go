@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"maps"
 	"math/rand/v2"
@@ -61,6 +62,7 @@ func runSchedules(t *testing.T, count, enough uint64, simulate func(*testing.T, 
 		count = enough / 10
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
+	go holdDeepStack(t.Context(), runtime.GOMAXPROCS(0)*8)
 	var mu sync.Mutex
 	total := map[string]int{}
 	var running errgroup.Group
@@ -84,6 +86,18 @@ func runSchedules(t *testing.T, count, enough uint64, simulate func(*testing.T, 
 			t.Errorf("no schedule had %q", event)
 		}
 	}
+}
+
+// holdDeepStack keeps so many frames of 64 KiB. The runtime starts goroutines on stacks of the average size in use.
+// Each message has its own, and growing those took a seventh of the time.
+func holdDeepStack(ctx context.Context, frames int) byte {
+	var frame [64 << 10]byte
+	if frames == 0 {
+		<-ctx.Done()
+	} else {
+		frame[frames] = holdDeepStack(ctx, frames-1)
+	}
+	return frame[frames/2]
 }
 
 // kept is the retention setting of the schedules that have one. It keeps all of writtenDays but the last.

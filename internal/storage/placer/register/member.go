@@ -47,8 +47,11 @@ func (m *Member) Prepare(ballot, have Ballot) (Promise, error) {
 	}
 	state := m.state.Load()
 	p := Promise{Incarnation: m.incarnation, Promised: state.Promised, Accepted: state.Accepted, IsSure: m.isIn(state.Accepted)}
-	if p.Accepted.Ballot.Compare(have) <= 0 {
+	switch p.Accepted.Ballot.Compare(have) {
+	case -1:
 		p.Accepted = Value{Ballot: p.Accepted.Ballot, Descent: p.Accepted.Descent}
+	case 0:
+		p.Accepted = Value{Ballot: have}
 	}
 	switch {
 	case m.save == nil:

@@ -203,6 +203,9 @@ func (r *round) note(a answer) error {
 		return nil //nolint:nilerr // that member is absent
 	}
 	r.highest = max(r.highest, a.Promised.Number)
+	if a.Accepted.Ballot == r.have.Ballot {
+		a.Accepted = r.have
+	}
 	if !r.change.Force && areForked(a.Accepted, r.cached) {
 		r.cached = Value{} // it may be the one that is to go
 		return &ForkError{a.member}

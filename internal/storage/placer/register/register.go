@@ -67,10 +67,10 @@ const (
 // A Promise is a member's answer to Prepare.
 type Promise struct {
 	Incarnation uint64
-	Memory      Memory
+	Memory      Memory `json:",omitzero"`
 	// Promised is the highest ballot that it has seen. It has promised only if that is the one that was asked for.
 	Promised Ballot
-	// Accepted has only its Ballot and Descent if the asker has said that it has this value, or a later one.
+	// Accepted has only its Ballot if the asker has this value, and only that and its Descent if the asker has a later one.
 	Accepted Value
 	// IsSure says that this value names the member's incarnation.
 	IsSure bool

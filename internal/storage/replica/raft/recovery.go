@@ -23,6 +23,7 @@ type recovery struct {
 	// replies holds each peer's latest reply, if heard. A request would not do, since it may be older than this start.
 	replies [Size]Status
 	heard   [Size]bool
+	sources [Size - 1]Status // room for chooseSources
 	// tried marks the peers that have answered or failed.
 	tried [Size]bool
 	// asked says that the map has answered since the start, and mark is from its last answer.
@@ -134,6 +135,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 	}
 	best, end, ahead := n.log.last, n.log.last.Index, n.Status().Ahead
 	hasBadPeer := false
+	sources = r.sources[:0]
 	for _, peer := range Peers(n.self) {
 		reply := r.replies[peer]
 		switch {
