@@ -3,6 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // A refill or a mend can take the store beyond the log. At a reseed, how far it is decides whether the disk is kept.
@@ -14,18 +17,24 @@ type borrower struct {
 	stop func()
 }
 
-type borrowers struct{ refill, mend borrower }
+// borrowers keeps the Raft node's knowledge of the store in step with both.
+type borrowers struct {
+	loop         *loop
+	node         *raft.Node
+	store        *datadir.Store
+	refill, mend borrower
+}
 
-// borrow runs one attempt of b, which must not wait for the loop.
-func (s *session) borrow(b *borrower, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(s.ctx)
+// run makes one attempt of b, which must not wait for the loop.
+func (bs *borrowers) run(b *borrower, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(bs.loop.ctx)
 	defer cancel()
 	ended := make(chan struct{})
 	defer close(ended)
 	isFrozen := make(chan bool, 1)
-	err := s.post(ctx, func() {
+	err := bs.loop.post(ctx, func() {
 		b.stop = func() { cancel(); <-ended }
-		isFrozen <- s.node.State().Frozen != 0
+		isFrozen <- bs.node.State().Frozen != 0
 	})
 	if err != nil {
 		return err
@@ -36,17 +45,17 @@ func (s *session) borrow(b *borrower, attempt func(context.Context) error) error
 	return attempt(ctx)
 }
 
-// stopBorrowing ends the attempts that are under way, and tells the node where they have left the store.
-func (s *session) stopBorrowing() {
-	for _, b := range []borrower{s.borrowers.refill, s.borrowers.mend} {
+// stop ends the attempts that are under way, and tells the node where they have left the store.
+func (bs *borrowers) stop() {
+	for _, b := range []borrower{bs.refill, bs.mend} {
 		if b.stop != nil {
 			b.stop()
 		}
 	}
-	s.noteStore()
+	bs.noteStore()
 }
 
-func (s *session) noteStore() {
-	s.node.Stored(s.store.Load().Durable())
-	s.node.Mended(s.store.Load().Mended())
+func (bs *borrowers) noteStore() {
+	bs.node.Stored(bs.store.Load().Durable())
+	bs.node.Mended(bs.store.Load().Mended())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -179,4 +180,33 @@ func (r *Replica) openLog() (log *wal.Log, contents wal.Contents, _ error) {
 func (r *Replica) noteDamage(err error) {
 	r.cfg.Log.Error("the disk is damaged, and will be mended from the peers", "error", err)
 	r.damages.Add(1)
+}
+
+// probeIfIdle has an idle replica try its own disk, so that it falls silent if that hangs, and is fenced before a peer needs it.
+func (s *session) probeIfIdle() {
+	switch {
+	case !s.due(s.probedAt.Add(greetEvery)):
+	case s.syncedAt.After(s.probedAt): // it is not idle
+		s.probedAt = s.syncedAt
+		s.room.check()
+		s.due(s.probedAt.Add(greetEvery))
+	default:
+		s.probeDisk()
+	}
+}
+
+// probeDisk syncs, since a device that hangs still takes writes into the page cache.
+func (s *session) probeDisk() {
+	s.probedAt = s.now
+	s.room.check()
+	if err := s.log.Probe(); err != nil {
+		s.end(err)
+	}
+}
+
+// timeDisk is probeDisk, and counts as one of the log's syncs.
+func (s *session) timeDisk() {
+	began := time.Now()
+	s.probeDisk()
+	s.synced(began)
 }

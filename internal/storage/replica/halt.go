@@ -49,7 +49,7 @@ func (s *session) answerHalt(ctx context.Context, from int, request []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if answering, err := s.identify(ctx, from); err != nil || answering != incarnation {
+	if answering, err := s.identities.identify(ctx, from); err != nil || answering != incarnation {
 		return nil, cmp.Or(err, error(wire.ErrTwin))
 	}
 	if s.end(errPeerHalted); !s.isForked() {

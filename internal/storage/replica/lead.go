@@ -41,7 +41,7 @@ func (s *session) act(do *leadership.Actions) {
 	}
 	for _, peer := range raft.Peers(s.self) {
 		if do.Miss[peer] {
-			s.miss(peer, s.now, errors.New("no answer"))
+			s.messenger.miss(peer, s.now, errors.New("no answer"))
 		}
 		if do.Greet[peer] {
 			s.node.Greet(peer)
@@ -81,6 +81,13 @@ func (s *session) reportProgress() {
 		at.Held[peer] = held.Last.Index
 	}
 	s.leadership.Advanced(s.now, at)
+}
+
+// notes returns what the replica now tells its peers beside Raft.
+func (s *session) notes() notes {
+	n := notes{Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room()}
+	n.Fitness, n.Damaged = s.fitness(), s.mender.IsBusy()
+	return n
 }
 
 func (s *session) fitness() leadership.Fitness {

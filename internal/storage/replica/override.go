@@ -7,17 +7,15 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-	"kestrelgrid.example/sluice/internal/storage/replica/salvage"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
-// This file has a replica's answers to package override, and the seed's part in an override of damage.
+// This file has a replica's answers to package override.
 
 // rollCallTimeout is how long a survey waits for a peer that may be given up.
 const rollCallTimeout = 1500 * time.Millisecond
@@ -45,7 +43,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	var calls sync.WaitGroup
 	for _, peer := range raft.Peers(r.self) {
 		calls.Go(func() {
-			_, err := s.identify(ctx, peer)
+			_, err := s.identities.identify(ctx, peer)
 			survey.Running[peer] = wire.IsRunning(err)
 		})
 	}
@@ -80,82 +78,9 @@ func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.D
 		r.cfg.Log.Warn("an operator overrides the shard; saved writes may be lost", "through", from.Name, "wait", s.waiting())
 	}
 	return ask(ctx, s.loop, func() func() raft.Disk {
-		s.stopBorrowing()
+		s.borrowers.stop()
 		disk := s.node.Freeze(req.History)
 		s.liaison.noteFreeze()
 		return func() raft.Disk { return disk }
 	})
-}
-
-// salvage returns once a seed's store has given up what no replica can read, if it is to, or the session ends.
-// Until then nothing else may change that store.
-func (s *session) salvage() {
-	isDecided := func() bool {
-		v := s.view.Load()
-		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
-	}
-	for s.await(s.ctx, isDecided) == nil {
-		v := s.view.Load()
-		if !v.salvages || s.ctx.Err() != nil {
-			return
-		}
-		err := s.trySalvage(v)
-		if s.salvageFailure.Store(&err); err == nil {
-			_, _ = ask(s.ctx, s.loop, func() func() bool { s.node.Salvaged(); return func() bool { return true } })
-			continue
-		}
-		s.cfg.Log.Info("giving up the damaged samples will be tried again", "error", err)
-		timing.Sleep(s.ctx, maxPause)
-	}
-}
-
-func (s *session) trySalvage(v *view) error {
-	if s.store.Load().Applied() < v.needed { // it would give up all that the peers have in between
-		return errors.New("its store is older than its log; run the override again")
-	}
-	cfg := salvage.Config{
-		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
-		Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
-	}
-	if !v.reseed.After.IsAdopted() {
-		cfg.Committed = v.reseed.Through
-	}
-	for _, peer := range raft.Peers(s.self) {
-		if peer != v.excluded {
-			cfg.Peers = append(cfg.Peers, s.mendSource(peer))
-		}
-	}
-	return salvage.Run(s.ctx, cfg)
-}
-
-func (s *session) readEntries(ctx context.Context, first, last uint64) ([]raft.Entry, error) {
-	return ask(ctx, s.loop, func() func() []raft.Entry {
-		var entries []raft.Entry
-		if first > s.node.Base() {
-			entries = s.entries.Read(first, last)
-		}
-		return func() []raft.Entry { return entries }
-	})
-}
-
-// salvagingPeer returns the seed that answers, and that the replica has yet to follow into a salvage's history, or raft.None.
-func (s *session) salvagingPeer(v *view) int {
-	r := v.reseed
-	for _, peer := range raft.Peers(s.self) {
-		status, reachable := s.node.Peer(peer)
-		isSeed := reachable && status.Node == r.Seed && !status.Lost && status.Role == raft.Recovering && status.Last == r.Roster.Position()
-		if r.Salvages && r.History.ID == v.History.ID && isSeed && v.Commit.Index < r.Roster.Index {
-			return peer
-		}
-	}
-	return raft.None
-}
-
-// explainSalvage says what a seed is doing about its damage.
-func (s *session) explainSalvage() string {
-	const doing = "giving up the samples that no replica can read, after an override"
-	if failure := s.salvageFailure.Load(); failure != nil && *failure != nil {
-		return doing + "; the last attempt has failed: " + (*failure).Error()
-	}
-	return doing
 }

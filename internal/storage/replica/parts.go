@@ -92,7 +92,7 @@ func newStore(s *session) (*datadir.Store, error) {
 func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) {
 	mender := mend.New(mend.Config{
 		Store: held, Ledger: s.cfg.Ledger, Log: s.cfg.Log, PageBytes: s.cfg.limits.batchBytes,
-		Guard:   func(attempt func(context.Context) error) error { return s.borrow(&s.borrowers.mend, attempt) },
+		Guard:   func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.mend, attempt) },
 		HasLost: func() bool { return s.countLosses() > 0 },
 		OnAttempt: func(err error) {
 			if err != nil {
@@ -114,14 +114,14 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 }
 
 func (s *session) mendSource(slot int) mend.Source {
-	return mend.Source{Peers: storePeers{s.peers}, Slot: slot, Fetched: &s.fetchedBytes, Losses: s.countLosses(), CommitOf: s.askCommit}
+	return mend.Source{Peers: storePeers{s.peers}, Slot: slot, Fetched: &s.fetchedBytes, Losses: s.countLosses(), CommitOf: s.messenger.askCommit}
 }
 
 func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Lender) {
 	refiller := refill.New(refill.Config{
 		Store: held, Peers: storePeers{s.peers}, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
 		BatchBytes: s.cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: s.cfg.random,
-		Guard:      func(attempt func(context.Context) error) error { return s.borrow(&s.borrowers.refill, attempt) },
+		Guard:      func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.refill, attempt) },
 		Replicated: s.replicated, HasLost: s.hasHadLoss,
 		OnCopied: func(dir string) error { return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History.ID) },
 		OnReplaced: func(err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -78,167 +79,158 @@ type request struct {
 func (r *Replica) Suspect(node *topology.Node) {
 	s := r.session.Load()
 	if seat := s.seatOf(node); seat != raft.None && s.view.Load().occupants[seat] == raft.NodeID(node.ID()) {
-		s.suspected[seat].Store(true)
+		s.messenger.suspected[seat].Store(true)
 		s.wakeLoop()
 	}
 }
 
+// A messenger carries the Raft node's requests to its peers, and their replies back. It belongs to the loop.
+type messenger struct {
+	loop       *loop
+	self       int
+	founders   [raft.Size]raft.NodeID
+	node       *raft.Node
+	peers      *peerSet
+	identities *identities
+	contacts   *[raft.Size]contact
+	entries    *logReader
+	room       *room
+	// notes returns what the replica now tells its peers beside Raft.
+	notes func() notes
+	// checkPending is called at each step for a peer that has a call in flight.
+	checkPending func(peer int)
+	fetchedBytes *atomic.Int64
+
+	// suspected marks the peers whose links have broken. Any goroutine may set it.
+	suspected [raft.Size]atomic.Bool
+}
+
 // forgetLeavers drops what is known of a peer whose seat has gone to another node.
-func (s *session) forgetLeavers() {
-	for _, peer := range raft.Peers(s.self) {
-		if node := s.node.Occupant(peer); node != s.contacts[peer].node {
-			s.contacts[peer] = contact{node: node, notes: notes{Report: leadership.Report{Absent: raft.None}}}
-			s.incarnations[peer].Store(0)
+func (m *messenger) forgetLeavers() {
+	for _, peer := range raft.Peers(m.self) {
+		if node := m.node.Occupant(peer); node != m.contacts[peer].node {
+			m.contacts[peer] = contact{node: node, notes: notes{Report: leadership.Report{Absent: raft.None}}}
+			m.identities.known[peer].Store(0)
 		}
 	}
 }
 
-// greet asks for a greeting with each peer that has been silent. An idle replica also tries its own disk then,
-// so that it falls silent if that hangs, and is fenced before a peer needs it.
-func (s *session) greet() {
-	for _, peer := range raft.Peers(s.self) {
-		c := &s.contacts[peer]
+// greet asks for a greeting with each peer that has been silent.
+func (m *messenger) greet() {
+	for _, peer := range raft.Peers(m.self) {
+		c := &m.contacts[peer]
 		// The replica with the higher number waits a little longer, so that a pair seldom greets twice.
 		wait := greetEvery
-		if s.self > peer {
+		if m.self > peer {
 			wait += greetEvery / 10
 		}
-		suspected := s.suspected[peer].Swap(false) && !s.contacts[peer].isAway()
-		if suspected || s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
-			c.greeted = s.now
-			s.node.Greet(peer)
+		suspected := m.suspected[peer].Swap(false) && !m.contacts[peer].isAway()
+		if suspected || m.loop.due(c.heard.Add(wait)) && m.loop.due(c.greeted.Add(wait)) {
+			c.greeted = m.loop.now
+			m.node.Greet(peer)
 		}
-		if c.unanswered && s.node.Leader() == s.self {
-			s.node.Greet(peer)
+		if c.unanswered && m.node.Leader() == m.self {
+			m.node.Greet(peer)
 		}
 	}
-	switch r := &s.readiness; {
-	case !s.due(r.probed.Add(greetEvery)):
-	case r.synced.After(r.probed): // it is not idle
-		r.probed = r.synced
-		s.room.check()
-		s.due(r.probed.Add(greetEvery))
-	default:
-		s.probeDisk()
-	}
-}
-
-// probeDisk syncs, since a device that hangs still takes writes into the page cache.
-func (s *session) probeDisk() {
-	s.readiness.probed = s.now
-	s.room.check()
-	if err := s.log.Probe(); err != nil {
-		s.end(err)
-	}
-}
-
-// timeDisk is probeDisk, and counts as one of the log's syncs.
-func (s *session) timeDisk() {
-	began := time.Now()
-	s.probeDisk()
-	s.synced(began)
 }
 
 // callPeers sends each peer its next request.
-func (s *session) callPeers() {
-	for _, peer := range raft.Peers(s.self) {
-		c := &s.contacts[peer]
+func (m *messenger) callPeers() {
+	for _, peer := range raft.Peers(m.self) {
+		c := &m.contacts[peer]
 		if c.calling {
-			s.pinger.checkFollower(peer)
+			m.checkPending(peer)
 			continue
 		}
-		m, ok := s.node.Request(peer)
-		if !ok || m.Kind == raft.Fetch && s.isFetchingFrom(raft.Third(s.self, peer)) {
+		next, ok := m.node.Request(peer)
+		if !ok || next.Kind == raft.Fetch && m.isFetchingFrom(raft.Third(m.self, peer)) {
 			continue
 		}
-		if (request{m.Kind, m.Term}) != c.latest {
-			c.latest, c.notBefore = request{m.Kind, m.Term}, time.Time{}
+		if (request{next.Kind, next.Term}) != c.latest {
+			c.latest, c.notBefore = request{next.Kind, next.Term}, time.Time{}
 		}
-		if !s.due(c.notBefore) {
+		if !m.loop.due(c.notBefore) {
 			continue
 		}
-		c.calling, c.called = true, s.now
-		encoded := s.encode(envelope{Message: m, to: peer}, false)
+		c.calling, c.called = true, m.loop.now
+		encoded := m.encode(envelope{Message: next, to: peer}, false)
 		bytes := len(encoded)
-		if m.Kind == raft.Fetch {
-			bytes = s.cfg.limits.batchBytes
+		if next.Kind == raft.Fetch {
+			bytes = m.entries.batchBytes
 		}
 		timeout := callTimeout + time.Duration(bytes)*time.Second/slowestLink
 		c.isLong = timeout > longCall
 		node := c.node
-		s.workers.Go(func() { s.call(peer, node, encoded, timeout) })
+		m.loop.workers.Go(func() { m.call(peer, node, encoded, timeout) })
 	}
 }
 
 // isFetchingFrom reports whether a peer is sending entries, so that the other would send the same again.
-func (s *session) isFetchingFrom(peer int) bool {
-	c := &s.contacts[peer]
-	return c.calling && c.latest.kind == raft.Fetch && !s.due(c.called.Add(patientFetch))
+func (m *messenger) isFetchingFrom(peer int) bool {
+	c := &m.contacts[peer]
+	return c.calling && c.latest.kind == raft.Fetch && !m.loop.due(c.called.Add(patientFetch))
 }
 
 // encode returns a message with its entries and this replica's notes.
-func (s *session) encode(e envelope, isReply bool) []byte {
+func (m *messenger) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
-		halvings := s.contacts[e.to].halvings
+		halvings := m.contacts[e.to].halvings
 		if e.Guest {
 			halvings = 0
 		}
-		e.Entries = s.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>halvings))
+		e.Entries = m.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, m.entries.batchBytes>>halvings))
 	}
 	if !e.Trimmed && e.Override.Term == 0 {
 		e.Leaps = raft.Leaps{} // the peer has no use for them
 	}
-	e.From, e.shard = s.self, s.cfg.Self.Shard
-	e.notes = notes{
-		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room(),
-		spare: len(e.Entries) > 0 && !e.Guest && s.room.isSpare(e.to, &e),
-	}
-	e.Fitness, e.Damaged = s.fitness(), s.mender.IsBusy()
+	e.From, e.shard = m.self, m.peers.shard
+	e.notes = m.notes()
+	e.spare = len(e.Entries) > 0 && !e.Guest && m.room.isSpare(e.to, &e)
 	return e.encode()
 }
 
 // decode reads a node's message. It refuses one of another shard, or of a release that is too old.
-func (s *session) decode(from raft.NodeID, encoded []byte) (envelope, error) {
+func (m *messenger) decode(from raft.NodeID, encoded []byte) (envelope, error) {
 	e, err := parseEnvelope(encoded)
 	if err != nil {
 		return envelope{}, err
 	}
 	if e.Node = from; e.Knows < raft.NamesNodes { // it has the seat that the file gives it
-		founders := s.founders()
-		e.From, e.shard = slices.Index(founders[:], from), s.cfg.Self.Shard
+		e.From, e.shard = slices.Index(m.founders[:], from), m.peers.shard
 	}
-	if e.From == raft.None || e.shard != s.cfg.Self.Shard {
-		return envelope{}, fault.New(fault.Unavailable, "%s holds shard %d, and %s another", s.cfg.Self.Name, s.cfg.Self.Shard, nameOf(s.cfg.Nodes, from))
+	if e.From == raft.None || e.shard != m.peers.shard {
+		return envelope{}, fault.New(fault.Unavailable, "%s holds shard %d, and %s another", m.peers.Name(m.self), m.peers.shard, nameOf(m.peers.nodes, from))
 	}
-	return e, s.checkVersion(e)
+	return e, m.checkVersion(e)
 }
 
-func (s *session) call(peer int, node raft.NodeID, request []byte, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(m.loop.ctx, timeout)
 	defer cancel()
 	var reply envelope
-	encoded, err := s.peers.callNode(ctx, node, wire.Raft, request)
+	encoded, err := m.peers.callNode(ctx, node, wire.Raft, request)
 	if err == nil {
-		reply, err = s.decode(node, encoded)
+		reply, err = m.decode(node, encoded)
 	}
 	if err == nil && reply.From != peer {
 		err = errors.New("it has another seat")
 	}
-	s.tell(func() {
-		if s.contacts[peer].node != node {
+	m.loop.tell(func() {
+		if m.contacts[peer].node != node {
 			return
 		}
 		if err == nil {
-			s.incarnations[peer].Store(reply.Incarnation)
+			m.identities.known[peer].Store(reply.Incarnation)
 		}
-		s.endCall(peer, reply, err)
+		m.endCall(peer, reply, err)
 	})
 }
 
-func (s *session) endCall(peer int, reply envelope, err error) {
-	c := &s.contacts[peer]
+func (m *messenger) endCall(peer int, reply envelope, err error) {
+	c := &m.contacts[peer]
 	c.calling = false
-	switch took := s.now.Sub(c.called); {
+	switch took := m.loop.now.Sub(c.called); {
 	case c.latest.kind != raft.Append:
 	case err != nil:
 		c.halvings, c.middling = maxHalvings, 0
@@ -253,14 +245,14 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	switch {
 	case err == nil:
 		c.answered, c.unanswered = c.called, false
-		s.hear(&reply)
-		if progress = s.node.Step(reply.Message); s.node.IsStranger(peer) {
-			s.miss(peer, c.called, errStranger)
+		m.hear(&reply)
+		if progress = m.node.Step(reply.Message); m.node.IsStranger(peer) {
+			m.miss(peer, c.called, errStranger)
 		}
 	case wire.IsTwin(err):
-		s.end(err)
+		m.loop.end(err)
 	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
-		s.miss(peer, c.called, err)
+		m.miss(peer, c.called, err)
 	}
 	if progress {
 		c.pause = 0
@@ -271,26 +263,26 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 }
 
 // miss notes that a call which began at the given time has failed.
-func (s *session) miss(peer int, began time.Time, err error) {
+func (m *messenger) miss(peer int, began time.Time, err error) {
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errors.New("no answer")
 	}
-	c := &s.contacts[peer]
+	c := &m.contacts[peer]
 	if c.failures == 0 {
 		c.failingSince = began
-		s.contacts[raft.Third(s.self, peer)].endPause() // writes need that one now, and it may have caught up meanwhile
+		m.contacts[raft.Third(m.self, peer)].endPause() // writes need that one now, and it may have caught up meanwhile
 	}
 	c.failures++
 	c.failed, c.err, c.unanswered = began, err, true
-	s.node.Unreachable(peer)
+	m.node.Unreachable(peer)
 }
 
 // hear comes before the node gets a peer's message. It takes in the notes, and leaves only entries for which the disk has room.
-func (s *session) hear(e *envelope) {
-	c := &s.contacts[e.From]
-	before, reachable := s.node.Peer(e.From)
+func (m *messenger) hear(e *envelope) {
+	c := &m.contacts[e.From]
+	before, reachable := m.node.Peer(e.From)
 	// A peer of another history is as good as away, however often it calls.
-	if own := s.node.Status(); !own.History.ID.Admits(e.History.ID, max(own.Version, e.Version)) {
+	if own := m.node.Status(); !own.History.ID.Admits(e.History.ID, max(own.Version, e.Version)) {
 		e.Entries = nil
 		return
 	}
@@ -298,17 +290,17 @@ func (s *session) hear(e *envelope) {
 		before.Vouches != e.Vouches || c.notes.differ(&e.notes) {
 		c.endPause() // the peer has changed, so a request that had no effect may have one now
 	}
-	c.heard, c.notes, c.failures = s.now, e.notes, 0
+	c.heard, c.notes, c.failures = m.loop.now, e.notes, 0
 
-	if len(e.Entries) > 0 || s.room.isLacking() {
-		s.room.check()
+	if len(e.Entries) > 0 || m.room.isLacking() {
+		m.room.check()
 	}
-	if len(e.Entries) > 0 && !s.room.takes(e) {
+	if len(e.Entries) > 0 && !m.room.takes(e) {
 		e.Entries = nil
 	}
 	if e.Kind == raft.Fetch {
 		for _, entry := range e.Entries {
-			s.fetchedBytes.Add(int64(wal.RecordBytes(entry)))
+			m.fetchedBytes.Add(int64(wal.RecordBytes(entry)))
 		}
 	}
 }
@@ -316,26 +308,26 @@ func (s *session) hear(e *envelope) {
 // answerRaft answers any node that holds this shard, so that one which is retired hears of that.
 func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request []byte) ([]byte, error) {
 	s := r.session.Load()
-	e, err := s.decode(raft.NodeID(sender.ID()), request)
+	e, err := s.messenger.decode(raft.NodeID(sender.ID()), request)
 	if err != nil {
 		return nil, err
 	}
 	from := e.From
 	isPeer := from != s.self && s.view.Load().occupants[from] == e.Node
 	if isPeer {
-		if err := s.recognise(ctx, e.Header); err != nil {
+		if err := s.identities.recognise(ctx, e.Header); err != nil {
 			return nil, err
 		}
 	}
 	return ask(ctx, s.loop, func() func() []byte {
 		if !isPeer || s.node.Occupant(from) != e.Node {
 			reply := envelope{Message: s.guests.answer(&e), to: from}
-			return func() []byte { return s.encode(reply, true) }
+			return func() []byte { return s.messenger.encode(reply, true) }
 		}
 		if e.Leaving && e.Kind == raft.Hello && e.Absent != raft.Third(s.self, from) { // a fence will try the disk
 			s.timeDisk() // the peer will need this disk to recover, so it must not take a hung one for present
 		}
-		s.hear(&e)
+		s.messenger.hear(&e)
 		asked := e.Kind
 		if asked == raft.Append {
 			s.leadership.Served()
@@ -347,9 +339,36 @@ func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request
 		}
 		reply := envelope{Message: s.node.Answer(e.Message), to: from}
 		reply.Kind = asked
-		return func() []byte { return s.encode(reply, true) }
+		return func() []byte { return s.messenger.encode(reply, true) }
 	})
 }
 
 // isAway reports whether the last call to the peer has failed, and nothing has been heard of it since.
 func (c *contact) isAway() bool { return c.failures > 0 }
+
+// askStatus greets a peer apart from the loop, and returns the status that it has now.
+func (m *messenger) askStatus(ctx context.Context, peer int) (raft.Status, error) {
+	greeting, err := ask(ctx, m.loop, func() func() []byte {
+		return func() []byte {
+			hello := raft.Header{Kind: raft.Hello, Status: m.node.Status()}
+			return m.encode(envelope{Message: raft.Message{Header: hello}}, false)
+		}
+	})
+	if err != nil {
+		return raft.Status{}, err
+	}
+	encoded, err := m.peers.Call(ctx, peer, wire.Raft, greeting)
+	if err != nil {
+		return raft.Status{}, err
+	}
+	reply, err := m.decode(m.peers.view.Load().occupants[peer], encoded)
+	return reply.Status, err
+}
+
+// askCommit asks a peer how far it has committed.
+func (m *messenger) askCommit(ctx context.Context, peer int) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := m.askStatus(ctx, peer)
+	return status.Commit.Index, err
+}

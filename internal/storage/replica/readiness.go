@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -29,41 +30,43 @@ func (s *session) isCurrent() bool {
 
 // readiness is what the loop remembers of the way from a start to being ready.
 type readiness struct {
+	loop  *loop
+	self  int
+	node  *raft.Node
+	store *datadir.Store
+
 	// commit is how far the shard was known to have committed when the replica became readable.
 	readable, caughtUp bool
 	commit             uint64
 	lag                lag
-	// probed is when the disk was last tried, and synced when the log last synced entries.
-	probed, synced time.Time
 }
 
 // isCaughtUp reports whether the replica has caught up since its start.
 // It first waits for a leader, and for the lift of its fence, if those can come.
-func (s *session) isCaughtUp(v *view) bool {
-	r := &s.readiness
-	known := max(v.Commit.Index, s.commitOfPeers()) // after a refill, the peers are ahead by all that came meanwhile
+func (r *readiness) isCaughtUp(v *view) bool {
+	known := max(v.Commit.Index, r.commitOfPeers()) // after a refill, the peers are ahead by all that came meanwhile
 	if v.readable && !r.readable {
 		r.readable, r.commit = true, known
 	}
-	if !r.caughtUp && r.readable && s.store.Load().Applied() >= min(r.commit, known) {
-		peers := raft.Peers(s.self)
-		fenced := v.excluded == s.self
-		awaitsLeader := v.leader == raft.None && (counts(s.node, peers[0]) || counts(s.node, peers[1]))
+	if !r.caughtUp && r.readable && r.store.Load().Applied() >= min(r.commit, known) {
+		peers := raft.Peers(r.self)
+		fenced := v.excluded == r.self
+		awaitsLeader := v.leader == raft.None && (counts(r.node, peers[0]) || counts(r.node, peers[1]))
 		r.caughtUp = v.blocked || !fenced && !awaitsLeader
 	}
 	return r.caughtUp
 }
 
 // isBehind reports whether the shard goes on without this replica, or may do so unnoticed.
-func (s *session) isBehind(v *view) bool {
-	lags := s.readiness.lag.update(s.now, v.Commit.Index, s.commitOfPeers())
-	return lags || v.isCutOff() || v.excluded == s.self && !v.blocked
+func (r *readiness) isBehind(v *view) bool {
+	lags := r.lag.update(r.loop.now, v.Commit.Index, r.commitOfPeers())
+	return lags || v.isCutOff() || v.excluded == r.self && !v.blocked
 }
 
 // commitOfPeers returns the highest commit index of the peers that answer, from which the replica can get that far.
-func (s *session) commitOfPeers() (index uint64) {
-	for _, peer := range raft.Peers(s.self) {
-		if status, reachable := s.node.Peer(peer); reachable {
+func (r *readiness) commitOfPeers() (index uint64) {
+	for _, peer := range raft.Peers(r.self) {
+		if status, reachable := r.node.Peer(peer); reachable {
 			index = max(index, status.Commit.Index)
 		}
 	}

@@ -62,7 +62,7 @@ func (s *session) standing(v *view, lastEdit, applied uint64) stream.Standing {
 	}
 	standing.Shard, standing.History = s.cfg.Self.Shard, uint64(v.History.ID)
 	for seat, voter := range v.voters {
-		standing.Voters[seat], standing.Incarnations[seat] = uint64(voter), s.incarnations[seat].Load()
+		standing.Voters[seat], standing.Incarnations[seat] = uint64(voter), s.identities.known[seat].Load()
 	}
 	standing.Incarnations[s.self] = v.Incarnation
 	return standing

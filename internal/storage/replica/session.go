@@ -29,19 +29,20 @@ type session struct {
 	fencedAt   atomic.Pointer[raft.Position] // the last Commit of a fenceReply with Fenced
 	pinger     *pinger
 	stuckReads atomic.Int32 // of the store, for a write
-	suspected  [raft.Size]atomic.Bool
-	// incarnations holds the one that last answered at each peer's address.
-	incarnations   [raft.Size]atomic.Uint64
-	queue          queue
-	salvageFailure atomic.Pointer[error]
+	identities *identities
+	queue      queue
+	salvager   *salvager
 
 	// The rest belongs to the loop.
-	node       *raft.Node
-	log        *wal.Log
-	entries    *logReader
-	syncTime   time.Duration // of the last entries written
-	contacts   [raft.Size]contact
-	leadership *leadership.Machine
+	node     *raft.Node
+	log      *wal.Log
+	entries  *logReader
+	syncTime time.Duration // of the last entries written
+	// probedAt is when the disk was last tried, and syncedAt when the log last synced entries.
+	probedAt, syncedAt time.Time
+	contacts           [raft.Size]contact
+	messenger          *messenger
+	leadership         *leadership.Machine
 	// decided is what that has said in this step.
 	decided   leadership.Actions
 	rounds    rounds
@@ -61,6 +62,7 @@ type session struct {
 func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	s = &session{Replica: r, loop: newLoop(ctx, r.cfg.Log)}
 	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, shard: r.cfg.Self.Shard, view: &s.view}
+	s.identities = &identities{name: r.cfg.Self.Name, locate: r.cfg.Locate, peers: s.peers}
 	if s.parts, err = newParts(s); err == nil {
 		err = s.store.Open()
 	}
@@ -79,9 +81,11 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Incarnation: max(s.cfg.random(), 1), Knows: s.cfg.knows,
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
 	})
+	s.borrowers = borrowers{loop: s.loop, node: s.node, store: s.store}
+	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
-		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.stopBorrowing,
+		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.borrowers.stop,
 	}
 	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard}
 	s.standIn = &standIn{
@@ -98,12 +102,20 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		loop: s.loop, self: s.self, log: log, store: s.store, node: s.node, entries: s.entries, lender: s.lender, room: s.room,
 		limits: s.cfg.limits, purged: opened.Purged(),
 	}
+	s.salvager = &salvager{
+		loop: s.loop, self: s.self, node: s.node, entries: s.entries, store: s.store, view: &s.view, ledger: s.cfg.Ledger, source: s.mendSource,
+	}
+	s.messenger = &messenger{
+		loop: s.loop, self: s.self, founders: s.founders(), node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,
+		entries: s.entries, room: s.room, notes: s.notes, fetchedBytes: &s.fetchedBytes,
+	}
 	s.pinger = &pinger{
 		loop: s.loop, self: s.self, peers: s.peers, view: &s.view,
-		node: s.node, leadership: s.leadership, contacts: &s.contacts, miss: s.miss,
+		node: s.node, leadership: s.leadership, contacts: &s.contacts, miss: s.messenger.miss,
 	}
+	s.messenger.checkPending = s.pinger.checkFollower
 	s.room.check()
-	s.forgetLeavers()
+	s.messenger.forgetLeavers()
 	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.ctx), errRestart) {
 		for _, peer := range raft.Peers(s.self) {
 			if before.contacts[peer].isAway() { // recovery would wait for another call to fail
@@ -111,14 +123,14 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 			}
 		}
 	}
-	s.readiness.probed = s.now
+	s.probedAt = s.now
 	s.publish()
 }
 
 // run is the loop. It returns why the session has ended.
 func (s *session) run() error {
 	s.workers.Go(func() {
-		s.salvage()
+		s.salvager.run()
 		for _, run := range [...]func(context.Context){s.applier.Run, s.mender.Run, s.scrubber.Run, s.comparer.Run} {
 			s.workers.Go(func() { run(s.ctx) })
 		}
@@ -154,7 +166,7 @@ func (s *session) step(event func()) {
 	defer func() { s.leadership.WasBusy(time.Since(s.now)) }()
 	s.now, s.wakeAt = began, began.Add(greetEvery)
 
-	s.noteStore()
+	s.borrowers.noteStore()
 	s.guests.step()
 	s.node.SetRoom(s.room.fitsATerm())
 	if event != nil {
@@ -164,7 +176,8 @@ func (s *session) step(event func()) {
 		return
 	}
 	s.logScrub.Step(s.now, s.entries)
-	s.greet()
+	s.messenger.greet()
+	s.probeIfIdle()
 	s.lead()
 	s.checkGate()
 	s.expire()
@@ -203,7 +216,7 @@ func (s *session) persistAndPublish() bool {
 		s.synced(began)
 		s.noteWrites(update.Entries)
 	}
-	s.forgetLeavers()
+	s.messenger.forgetLeavers()
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
 	s.publish()
@@ -214,14 +227,14 @@ func (s *session) persistAndPublish() bool {
 	if leader := s.node.Leader(); !update.State.Salvages && s.applier.Feed(s.entries) && leader != s.self && leader != raft.None {
 		s.node.Greet(leader) // to hear that it knows of the commit too
 	}
-	s.callPeers()
+	s.messenger.callPeers()
 	return s.ctx.Err() == nil
 }
 
 // synced notes a sync of the log that has just ended.
 func (s *session) synced(began time.Time) {
 	s.now = time.Now()
-	s.syncTime, s.readiness.synced = s.now.Sub(began), s.now
+	s.syncTime, s.syncedAt = s.now.Sub(began), s.now
 	s.leadership.Synced(s.now, s.syncTime)
 }
 

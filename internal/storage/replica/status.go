@@ -126,7 +126,7 @@ func (s *session) waiting() string {
 	case v.Frozen:
 		return "frozen for a reseed"
 	case v.salvages:
-		return s.explainSalvage()
+		return s.salvager.explain()
 	case v.isGuest:
 		return s.explainGuest(v)
 	case v.blocked:

@@ -25,10 +25,10 @@ const (
 func (r *Replica) HasRoster() bool { return r.session.Load().view.Load().Version >= raft.NamesNodes }
 
 // checkVersion refuses a peer that has gone back to a release which could not read this replica's entries.
-func (s *session) checkVersion(peer envelope) error {
-	if version := s.view.Load().Version; peer.Knows < version {
+func (m *messenger) checkVersion(peer envelope) error {
+	if version := m.peers.view.Load().Version; peer.Knows < version {
 		return fault.New(fault.Unavailable, "%s knows only version %d, and its shard uses %d; upgrade it",
-			nameOf(s.cfg.Nodes, peer.Node), peer.Knows, version)
+			nameOf(m.peers.nodes, peer.Node), peer.Knows, version)
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (s *session) publish() {
 			v.leaderHeard = s.contacts[peer].heard
 		}
 	}
-	if v.awaitedSeed = s.salvagingPeer(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
+	if v.awaitedSeed = s.salvager.awaitedSeed(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
 		v.obstacle, v.blocked = raft.NoObstacle, false
 	}
 	switch v.obstacle {
@@ -130,7 +130,7 @@ func (s *session) publish() {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
 	v.blocked = v.blocked && !v.isGuest
-	v.caughtUp, v.behind = s.isCaughtUp(&v), s.isBehind(&v)
+	v.caughtUp, v.behind = s.readiness.isCaughtUp(&v), s.readiness.isBehind(&v)
 
 	if old != nil && *old == v {
 		return

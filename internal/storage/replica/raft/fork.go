@@ -70,21 +70,21 @@ func leap(term, random uint64) uint64 {
 }
 
 // noteLeaps remembers those among the entries that are about to be committed, through index.
-func (n *Node) noteLeaps(index uint64) {
-	for _, first := range n.log.termsAfter(n.commit) {
-		if from := n.log.At(first.Index - 1).Term; first.Index <= index && first.Term-from >= minLeap {
-			n.state.Leaps.add(Leap{Index: first.Index, From: from, To: first.Term})
+func (d *durable) noteLeaps(index uint64) {
+	for _, first := range d.log.termsAfter(d.commit) {
+		if from := d.log.At(first.Index - 1).Term; first.Index <= index && first.Term-from >= minLeap {
+			d.state.Leaps.add(Leap{Index: first.Index, From: from, To: first.Term})
 		}
 	}
 }
 
 // isForeign reports whether a position that a peer has committed contradicts what this replica has, in the same era.
-func (n *Node) isForeign(p Position) bool {
-	own := n.log.At(n.commit)
+func (d *durable) isForeign(p Position) bool {
+	own := d.log.At(d.commit)
 	if Era(p.Term) != Era(own.Term) || p.IsAdopted() || own.IsAdopted() {
 		return false
 	}
-	known := append(n.state.Leaps.Sides(), n.log.At(min(max(p.Index, n.log.base.Index), n.commit)))
+	known := append(d.state.Leaps.Sides(), d.log.At(min(max(p.Index, d.log.base.Index), d.commit)))
 	return slices.ContainsFunc(known, p.excludes)
 }
 

@@ -142,31 +142,31 @@ func (n *Node) Placed(q Question, row Row) {
 }
 
 // reach returns the last entry that this disk takes for committed.
-func (n *Node) reach() uint64 { return max(n.commit, n.stored, n.mended) }
+func (d *durable) reach() uint64 { return max(d.commit, d.stored, d.mended) }
 
 // mayHoldLostTail reports whether the log ends in entries that an override has given up, and that may have been saved.
 // A power cut can make a replica forget that they were committed.
-func (n *Node) mayHoldLostTail(r Reseed, through uint64) bool {
-	last := n.log.last
+func (d *durable) mayHoldLostTail(r Reseed, through uint64) bool {
+	last := d.log.last
 	isKept := last.Index <= through || last.Term == r.After.Term && last.Index <= r.After.Index
-	return !isKept && r.History.LostAt != n.state.History.LostAt && n.state.Frozen != r.History.ID
+	return !isKept && r.History.LostAt != d.state.History.LostAt && d.state.Frozen != r.History.ID
 }
 
 // isBlank reports whether the disk holds nothing of any history.
-func (n *Node) isBlank() bool {
-	return n.state.Lost && n.log.last.Index == 0 && n.reach() == 0 && n.state.Frozen == 0
+func (d *durable) isBlank() bool {
+	return d.state.Lost && d.log.last.Index == 0 && d.reach() == 0 && d.state.Frozen == 0
 }
 
 // enter makes the disk one of another history. The caller then gives the store its name, and calls Stamped.
-func (n *Node) enter(h History) {
-	n.state.Former, n.state.History = &Ancestor{ID: n.state.History.ID, Through: n.reach()}, h
+func (d *durable) enter(h History) {
+	d.state.Former, d.state.History = &Ancestor{ID: d.state.History.ID, Through: d.reach()}, h
 	if !h.ID.IsFounding() {
-		n.state.Joined = [Size]uint64{} // nobody has recovered in it yet
+		d.state.Joined = [Size]uint64{} // nobody has recovered in it yet
 	}
 }
 
 // Stamped says that the store names the log's history.
-func (n *Node) Stamped() { n.state.Former = nil }
+func (d *durable) Stamped() { d.state.Former = nil }
 
 // sharesHistory reports whether a message may have any effect. A blank disk takes the sender's history.
 func (n *Node) sharesHistory(m Message) bool {
@@ -187,15 +187,6 @@ func (n *Node) sharesHistory(m Message) bool {
 	return shares
 }
 
-// MeetsStranger reports whether either peer IsStranger.
-func (n *Node) MeetsStranger() bool {
-	peers := Peers(n.self)
-	return n.peers[peers[0]].isStranger || n.peers[peers[1]].isStranger
-}
-
-// IsStranger reports whether a peer's last message was of another history.
-func (n *Node) IsStranger(peer int) bool { return n.peers[peer].isStranger }
-
 // An Outcome is why a Node must not be used any more.
 type Outcome int
 
@@ -215,4 +206,4 @@ const (
 )
 
 // Outcome returns the first that the Node has met.
-func (n *Node) Outcome() Outcome { return n.outcome }
+func (d *durable) Outcome() Outcome { return d.outcome }

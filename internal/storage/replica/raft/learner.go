@@ -12,9 +12,12 @@ type learner struct {
 	goal, next uint64
 }
 
+// learners holds the one that is preferred for each seat.
+type learners [Size]learner
+
 // Prefer names the node that should have a seat, or with 0 none. Only that guest gets entries.
-func (n *Node) Prefer(seat int, node NodeID) {
-	if l := &n.learners[seat]; l.node != node {
+func (ls *learners) Prefer(seat int, node NodeID) {
+	if l := &ls[seat]; l.node != node {
 		*l = learner{node: node}
 	}
 }

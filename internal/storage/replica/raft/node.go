@@ -1,36 +1,5 @@
 package raft
 
-// State is what a replica keeps on disk beside its entries.
-type State struct {
-	Term uint64
-	// Vote is the replica that this one voted for in Term, or None.
-	Vote int
-	Base Base
-	// Lost says that the disk is known to be empty, old or damaged. Recovery clears it.
-	Lost bool
-	// Joined holds the term of each replica's last recovery, as far as this one knows.
-	// A replica whose peers know of a later term than its own disk does has an old disk.
-	Joined [Size]uint64
-	// Version is one that all three replicas know, or 0.
-	Version uint64  `json:",omitempty"`
-	Leaps   Leaps   `json:",omitzero"`
-	History History `json:",omitzero"`
-	// Former is the history that the store may still name, and how far it was when the log left that.
-	Former *Ancestor `json:",omitzero"`
-	// Frozen is the history that the reseed in which the replica takes part would begin, or 0.
-	Frozen HistoryID `json:",omitzero"`
-	// Seeds says that only this store can begin the history, and that the log has yet to.
-	Seeds bool `json:",omitzero"`
-	// Salvages says that the store has yet to give up its damaged samples for that.
-	Salvages bool `json:",omitzero"`
-	// Override and EraBegan are only passed on, to peers of version 4.
-	Override OldOverride
-	EraBegan uint64 `json:",omitzero"`
-}
-
-// NewState returns the state of a blank disk. In a cluster that is not new, such a disk is lost.
-func NewState(lost bool) State { return State{Vote: None, Lost: lost} }
-
 // Config describes a replica as it starts.
 type Config struct {
 	// Self is the seat that the Node has, or is to have.
@@ -50,49 +19,20 @@ type Config struct {
 	Stored, Mended uint64
 }
 
-// An Update is what must be durable before anything else happens: first Entries, then State.
-type Update struct {
-	// Entries replace the log from the index of the first one on. PrevTerm is that of the entry before.
-	Entries  []Entry
-	PrevTerm uint64
-	// Reset drops every entry. The log begins anew after State.Base. It never comes with Entries.
-	Reset bool
-	State State
-	// Commit may be saved lazily, unless SaveCommit is set.
-	Commit     Position
-	SaveCommit bool
-	// Stored is the base that the log would have, if it were trimmed as far as the store allows.
-	Stored Base
-}
-
 // A Node is one replica's state machine. It is not safe for concurrent use.
+//
+// It is built in layers, none of which knows the next: durable, seating and elector. The Node itself takes the messages,
+// and adds replication, recovery and reseeds.
 type Node struct {
-	self        int
-	id          NodeID
-	founders    [Size]NodeID
+	elector
+	learners
 	incarnation uint64
 	knows       uint64
-	state       State
-	log         Log
-	commit      uint64
-	role        Role
-	leader      int
-	peers       [Size]peer
 	recovery    recovery
-	retraction  retraction
-	// stored is the index through which the store holds the entries durably.
-	stored uint64
-	// needed is the index that the store must reach before the log can go on.
-	needed uint64
-	// mended is the last entry of which a mend has brought the store anything.
-	mended uint64
 	// confirmed is the last index that two voters know to be committed.
 	confirmed uint64
-	// newest is the last roster that is known to be committed, also if the log lacks it.
-	newest Roster
-	// learners holds those that are preferred for each seat. goal is the commit that the next to join must have.
-	learners [Size]learner
-	goal     uint64
+	// goal is the commit that the next to join must have.
+	goal uint64
 	// mapIsOlder says that the map does not know this disk's history.
 	mapIsOlder bool
 	// thawsRecovered says that the replica had recovered when it froze.
@@ -100,45 +40,14 @@ type Node struct {
 	// standIn is the learner with which a frozen seed is to make a pair.
 	standIn    NodeID
 	mayUpgrade bool
-	outcome    Outcome
-	unsaved    Update
-	// noRoom says that the log could not take the first entry of a term.
-	noRoom bool
-}
-
-// A peer is what a Node knows of another replica.
-type peer struct {
-	// node occupies the seat.
-	node NodeID
-	// history is that of its latest message. If that is not this replica's, it is a stranger, and counts as unreachable.
-	history    HistoryID
-	isStranger bool
-	// status is from its latest message. It is only a hint, since a request may be long delayed.
-	status Status
-	// reachable is true from a message of the peer's until a call to it fails.
-	reachable bool
-	// answered is true from a reply of the peer's until a call to it fails, or it is fenced.
-	answered bool
-	// greeted is the incarnation for which this replica has already left a term.
-	greeted uint64
-	// hello, vote and takeOver are requests that the peer is owed.
-	hello, vote, takeOver bool
-	// next is the first entry to send it, and matched says that it is known to hold those before.
-	next    uint64
-	matched bool
-	// wanted is the commit index up to which to fetch from it, and fetched the last position that it sent.
-	wanted  uint64
-	fetched Position
-	// withheld says that its last reply to a fetch brought none of the entries that it has. It may be unable to read them.
-	withheld bool
 }
 
 // New returns a Node in the role Recovering.
 func New(cfg Config) *Node {
+	disk := durable{state: cfg.State, log: cfg.Log, commit: max(cfg.Commit, cfg.State.Base.Index), stored: cfg.Stored, mended: cfg.Mended}
 	n := &Node{
-		self: cfg.Self, id: cfg.Node, founders: cfg.Founders, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
-		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
-		stored: cfg.Stored, mended: cfg.Mended,
+		elector:     elector{leader: None, seating: seating{durable: disk, self: cfg.Self, id: cfg.Node, founders: cfg.Founders}},
+		incarnation: cfg.Incarnation, knows: cfg.Knows,
 	}
 	// A roster is appended only once the one before it is committed.
 	if last := n.lastRoster(); last.Index > n.commit {
@@ -151,15 +60,6 @@ func New(cfg Config) *Node {
 		n.enterTerm(n.log.last.Term)
 	}
 	return n
-}
-
-// Update returns what has changed since the last call.
-func (n *Node) Update() Update {
-	update := n.unsaved
-	update.State, update.Commit = n.state, n.log.At(n.commit)
-	update.Stored = n.log.baseAt(max(n.log.base.Index, min(n.commit, n.stored)))
-	n.unsaved = Update{}
-	return update
 }
 
 // Status returns what the replica would now tell a peer.
@@ -180,31 +80,8 @@ func (n *Node) Status() Status {
 	return status
 }
 
-// State returns what the next Update will save.
-func (n *Node) State() State { return n.state }
-
 // Confirmed returns the last index that two voters know to be committed. No writer may be told of a later one.
 func (n *Node) Confirmed() uint64 { return n.confirmed }
-
-// Base returns the index after which the log begins.
-func (n *Node) Base() uint64 { return n.log.base.Index }
-
-// Leader returns the replica that leads in the current term, or None if none is known.
-func (n *Node) Leader() int { return n.leader }
-
-// Peer returns what a peer last said, and whether it has been heard since a call to it last failed.
-func (n *Node) Peer(peer int) (status Status, reachable bool) {
-	return n.peers[peer].status, n.peers[peer].reachable
-}
-
-// Peers returns the two replicas other than self.
-func Peers(self int) [Size - 1]int { return [...]int{(self + 1) % Size, (self + 2) % Size} }
-
-// Third returns the replica that is neither a nor b.
-func Third(a, b int) int { return Size - a - b }
-
-// Greet asks for an exchange of statuses with a peer.
-func (n *Node) Greet(peer int) { n.peers[peer].hello = true }
 
 // Request returns the next request for a peer, if there is one. The caller keeps at most one call to
 // each peer in flight, and ends it with Step or Unreachable. A request comes again and again until
@@ -219,7 +96,9 @@ func (n *Node) Request(to int) (Message, bool) {
 	case n.role == Leader && (!p.reachable || p.status.Role == Recovering):
 		return n.message(Hello), true
 	case n.role == Leader && n.lags(to):
-		return n.appendRequest(to), true
+		m := n.message(Append)
+		n.offer(&m, p.next-1)
+		return m, true
 	case n.role == Leader && p.takeOver:
 		return n.message(TakeOver), true
 	case n.fetchesFrom(to):
@@ -374,44 +253,4 @@ func (n *Node) observe(m Message) {
 	if m.Kind != Fetch && m.From != n.leader && !n.hasBadDisk(m.From, m.Status) {
 		p.wanted = m.Commit.Index
 	}
-}
-
-func (n *Node) enterTerm(term uint64) {
-	n.state.Term, n.state.Vote = term, None
-	n.follow(None)
-}
-
-// follow ends any campaign or lead.
-func (n *Node) follow(leader int) {
-	n.leader = leader
-	if n.role != Recovering {
-		n.role = Follower
-	}
-}
-
-func (n *Node) commitTo(index uint64) {
-	if index <= n.commit || n.state.Frozen != 0 { // a reseed keeps a disk by the commit that it has shown
-		return
-	}
-	// After a crash, a pair would otherwise wait for the replica that is out.
-	if n.log.rosterAt(index).Index > n.commit {
-		n.unsaved.SaveCommit = true
-	}
-	n.noteLeaps(index)
-	n.commit = index
-}
-
-// reset drops every entry, and begins the log anew after base.
-func (n *Node) reset(base Base) {
-	n.state.Base, n.log, n.commit = base, NewLog(base), base.Index
-	n.unsaved.Reset = true
-}
-
-// add puts an entry in the log, in place of any that were at its index or later.
-func (n *Node) add(e Entry) {
-	if len(n.unsaved.Entries) == 0 {
-		n.unsaved.PrevTerm = n.log.At(e.Index - 1).Term
-	}
-	n.log.Add(e)
-	n.unsaved.Entries = append(n.unsaved.Entries, e)
 }

@@ -88,8 +88,8 @@ func (n *Node) learnJoined(joined [Size]uint64) {
 }
 
 // hasBadDisk reports whether a peer says that its disk is lost, or has one from before its last recovery.
-func (n *Node) hasBadDisk(peer int, s Status) bool {
-	return s.Lost || s.Joined[peer] < n.state.Joined[peer]
+func (d *durable) hasBadDisk(peer int, s Status) bool {
+	return s.Lost || s.Joined[peer] < d.state.Joined[peer]
 }
 
 // Witnessed gives the last entry of which writers were told before this start, as far as they remember.

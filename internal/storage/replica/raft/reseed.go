@@ -176,10 +176,10 @@ func (d Disk) at(index uint64) Position {
 }
 
 // isSeedOf reports whether only this disk can begin the history, and still has what it had when it froze.
-func (n *Node) isSeedOf(r Reseed) bool {
-	isIntact := n.log.last == r.After && n.stored <= r.After.Index || r.After.IsAdopted() && n.stored == r.After.Index
-	isNeeded := r.Salvages || r.After.IsAdopted() && n.mended <= r.After.Index
-	return r.Seed == n.id && n.state.Frozen == r.History.ID && isIntact && isNeeded
+func (s *seating) isSeedOf(r Reseed) bool {
+	isIntact := s.log.last == r.After && s.stored <= r.After.Index || r.After.IsAdopted() && s.stored == r.After.Index
+	isNeeded := r.Salvages || r.After.IsAdopted() && s.mended <= r.After.Index
+	return r.Seed == s.id && s.state.Frozen == r.History.ID && isIntact && isNeeded
 }
 
 // join makes the disk one of the current history. Its uncommitted entries stay, and give way as a deposed leader's do.
@@ -219,14 +219,14 @@ func (n *Node) begin(r Reseed) {
 
 // IsSeeding reports whether the store has yet to become the one that its peers must copy.
 // Until then the replica hands out no entries, since they would make another store than its own.
-func (n *Node) IsSeeding() bool { return n.state.Seeds || n.state.Salvages }
+func (d *durable) IsSeeding() bool { return d.state.Seeds || d.state.Salvages }
 
 // Salvaging returns the index of the entry at which the store is to give up its damaged samples, or 0.
-func (n *Node) Salvaging() uint64 {
-	if !n.state.Salvages || n.state.Seeds || n.state.Frozen != 0 {
+func (d *durable) Salvaging() uint64 {
+	if !d.state.Salvages || d.state.Seeds || d.state.Frozen != 0 {
 		return 0
 	}
-	return n.commit
+	return d.commit
 }
 
 // Salvaged says that the store durably holds that entry, and has no damage. The log then begins after it.

@@ -21,50 +21,50 @@ type retraction struct {
 }
 
 // Retract makes a leader drop the entries that no follower holds. It reports whether it has begun to.
-func (n *Node) Retract() bool {
-	r, fenced := retraction{held: n.commit}, None
-	if f := n.Roster(); f.Out() != None {
+func (e *elector) Retract() bool {
+	r, fenced := retraction{held: e.commit}, None
+	if f := e.Roster(); f.Out() != None {
 		r.fence, fenced = f, f.Out()
 	}
-	if n.role != Leader || fenced == n.self {
+	if e.role != Leader || fenced == e.self {
 		return false
 	}
-	for _, peer := range Peers(n.self) {
-		p := &n.peers[peer]
+	for _, peer := range Peers(e.self) {
+		p := &e.peers[peer]
 		if peer == fenced {
 			continue
 		}
-		if !p.reachable || p.status.Role == Recovering || n.mayHaveCommitted(peer, p.status.Last) >= n.log.last.Index {
+		if !p.reachable || p.status.Role == Recovering || e.mayHaveCommitted(peer, p.status.Last) >= e.log.last.Index {
 			return false
 		}
 		r.voters++
 	}
-	n.askForVotes(Candidate)
-	for _, peer := range Peers(n.self) {
-		n.peers[peer].vote = peer != fenced
+	e.askForVotes(Candidate)
+	for _, peer := range Peers(e.self) {
+		e.peers[peer].vote = peer != fenced
 	}
-	n.retraction = r
+	e.retraction = r
 	return true
 }
 
 // mayHaveCommitted returns the last of this log's entries that a peer, whose log ends at last, can have committed.
-func (n *Node) mayHaveCommitted(peer int, last Position) uint64 {
-	if f := n.lastRoster(); f.Out() == peer {
+func (s *seating) mayHaveCommitted(peer int, last Position) uint64 {
+	if f := s.lastRoster(); f.Out() == peer {
 		return min(last.Index, f.Index-1)
 	}
 	return last.Index
 }
 
 // countRetraction takes a vote, and leads once it has all.
-func (n *Node) countRetraction(m Message) {
-	r := &n.retraction
-	r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))
+func (e *elector) countRetraction(m Message) {
+	r := &e.retraction
+	r.held = max(r.held, e.mayHaveCommitted(m.From, m.Last))
 	if r.voters--; r.voters > 0 {
 		return
 	}
-	end := min(max(r.held, n.commit), n.log.last.Index)
-	if r.fence.Index > 0 && n.log.rosterAt(end) != r.fence {
-		end = n.log.last.Index // the fence may have been lifted, so the peer that was not asked may hold more
+	end := min(max(r.held, e.commit), e.log.last.Index)
+	if r.fence.Index > 0 && e.log.rosterAt(end) != r.fence {
+		end = e.log.last.Index // the fence may have been lifted, so the peer that was not asked may hold more
 	}
-	n.lead(end)
+	e.lead(end)
 }

@@ -90,29 +90,39 @@ func (e Entry) Roster() (Roster, error) {
 	return r, nil
 }
 
-func (n *Node) lastRoster() Roster { return n.log.rosterAt(n.log.last.Index) }
+// A seating says who votes, by the rosters of a replica's log. It knows of no peer's state, and of no role.
+type seating struct {
+	durable
+	self     int
+	id       NodeID
+	founders [Size]NodeID
+	// newest is the last roster that is known to be committed, also if the log lacks it.
+	newest Roster
+}
+
+func (s *seating) lastRoster() Roster { return s.log.rosterAt(s.log.last.Index) }
 
 // Roster returns the last one of this log that is known to be committed.
-func (n *Node) Roster() Roster { return n.log.rosterAt(n.commit) }
+func (s *seating) Roster() Roster { return s.log.rosterAt(s.commit) }
 
-func (n *Node) nodesOf(r Roster) [Size]NodeID {
+func (s *seating) nodesOf(r Roster) [Size]NodeID {
 	if r.isNamed() {
 		return r.Nodes
 	}
-	return n.founders
+	return s.founders
 }
 
 // has reports whether r makes a node the voter of a seat.
-func (n *Node) has(r Roster, seat int, node NodeID) bool {
-	return seat != r.Out() && n.nodesOf(r)[seat] == node
+func (s *seating) has(r Roster, seat int, node NodeID) bool {
+	return seat != r.Out() && s.nodesOf(r)[seat] == node
 }
 
 // Excluded returns the seat that counts in no quorum, or None. To a learner that is its own.
-func (n *Node) Excluded() int {
-	switch last := n.lastRoster(); {
-	case n.nodesOf(last)[n.self] != n.id:
-		return n.self
-	case last.Full && last.Index > n.commit:
+func (s *seating) Excluded() int {
+	switch last := s.lastRoster(); {
+	case s.nodesOf(last)[s.self] != s.id:
+		return s.self
+	case last.Full && last.Index > s.commit:
 		return last.Seat
 	default:
 		return last.Out()
@@ -120,17 +130,17 @@ func (n *Node) Excluded() int {
 }
 
 // Voters returns the node in each seat, and 0 for the one that is Excluded.
-func (n *Node) Voters() [Size]NodeID {
-	voters := n.nodesOf(n.lastRoster())
-	if seat := n.Excluded(); seat != None {
+func (s *seating) Voters() [Size]NodeID {
+	voters := s.nodesOf(s.lastRoster())
+	if seat := s.Excluded(); seat != None {
 		voters[seat] = 0
 	}
 	return voters
 }
 
 // pairedOut returns the seat that is out, if the last roster is a committed pair, and otherwise None.
-func (n *Node) pairedOut() int {
-	if last := n.lastRoster(); last.Index <= n.commit {
+func (s *seating) pairedOut() int {
+	if last := s.lastRoster(); last.Index <= s.commit {
 		return last.Out()
 	}
 	return None
@@ -138,16 +148,16 @@ func (n *Node) pairedOut() int {
 
 // partner returns the other voter if the last roster is a committed pair with this replica, and otherwise None.
 // A replica that is recovering has none, since its disk may be a copy from before the pair ended.
-func (n *Node) partner() int {
-	if n.pairedOut() == None || n.role == Recovering || n.Excluded() == n.self {
+func (e *elector) partner() int {
+	if e.pairedOut() == None || e.role == Recovering || e.Excluded() == e.self {
 		return None
 	}
-	return Third(n.self, n.pairedOut())
+	return Third(e.self, e.pairedOut())
 }
 
-func (n *Node) vouches() int {
-	if partner := n.partner(); partner != None {
-		return Third(n.self, partner)
+func (e *elector) vouches() int {
+	if partner := e.partner(); partner != None {
+		return Third(e.self, partner)
 	}
 	return None
 }
@@ -181,17 +191,14 @@ func (n *Node) follows(peer int) bool {
 	return p.reachable && p.matched && p.next > n.commit
 }
 
-// Occupant returns the node that this replica calls for a seat.
-func (n *Node) Occupant(seat int) NodeID { return n.peers[seat].node }
-
 // learnRoster takes one that is committed.
-func (n *Node) learnRoster(r Roster) {
-	if r.Index > n.newest.Index {
-		n.newest = r
+func (s *seating) learnRoster(r Roster) {
+	if r.Index > s.newest.Index {
+		s.newest = r
 	}
 	// Whoever committed it may have lost its disk since, and without this nobody could lead.
-	if n.newest.isNamed() && n.log.Holds(n.newest.Position()) {
-		n.commitTo(n.newest.Index)
+	if s.newest.isNamed() && s.log.Holds(s.newest.Position()) {
+		s.commitTo(s.newest.Index)
 	}
 }
 

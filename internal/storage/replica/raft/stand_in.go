@@ -49,7 +49,7 @@ func (n *Node) IsCopied(seat int) bool {
 }
 
 // NeedsFrozenLearner reports whether the learner may be a voter, for all that the seed knows.
-func (n *Node) NeedsFrozenLearner() bool { return n.pairedOut() == None }
+func (s *seating) NeedsFrozenLearner() bool { return s.pairedOut() == None }
 
 // WithLearner completes the frozen seed's reseed by what its learner's Freeze has returned since it IsCopied.
 // It fails if that learner may have committed more. Both must then thaw.

@@ -52,9 +52,9 @@ func (n *Node) vet() {
 }
 
 // learnOldOverride takes it from a peer of the same history, for a log that has been lost.
-func (n *Node) learnOldOverride(m Message) {
-	if m.Override.Term > n.state.Override.Term {
-		n.state.Override, n.state.EraBegan = m.Override, m.EraBegan
+func (d *durable) learnOldOverride(m Message) {
+	if m.Override.Term > d.state.Override.Term {
+		d.state.Override, d.state.EraBegan = m.Override, m.EraBegan
 	}
 }
 

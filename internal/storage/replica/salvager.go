@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/mend"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/salvage"
+)
+
+// A salvager is a seed's part in an override of damage.
+type salvager struct {
+	loop    *loop
+	self    int
+	node    *raft.Node
+	entries *logReader
+	store   *datadir.Store
+	view    *atomic.Pointer[view]
+	ledger  *flow.Ledger
+	source  func(peer int) mend.Source
+
+	// failure is that of the last attempt.
+	failure atomic.Pointer[error]
+}
+
+// run returns once a seed's store has given up what no replica can read, if it is to, or the session ends.
+// Until then nothing else may change that store.
+func (s *salvager) run() {
+	isDecided := func() bool {
+		v := s.view.Load()
+		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
+	}
+	for s.loop.await(s.loop.ctx, isDecided) == nil {
+		v := s.view.Load()
+		if !v.salvages || s.loop.ctx.Err() != nil {
+			return
+		}
+		err := s.try(v)
+		if s.failure.Store(&err); err == nil {
+			_, _ = ask(s.loop.ctx, s.loop, func() func() bool { s.node.Salvaged(); return func() bool { return true } })
+			continue
+		}
+		s.loop.logger.Info("giving up the damaged samples will be tried again", "error", err)
+		timing.Sleep(s.loop.ctx, maxPause)
+	}
+}
+
+func (s *salvager) try(v *view) error {
+	if s.store.Load().Applied() < v.needed { // it would give up all that the peers have in between
+		return errors.New("its store is older than its log; run the override again")
+	}
+	cfg := salvage.Config{
+		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
+		Ledger: s.ledger, Log: s.loop.logger, PageBytes: s.entries.batchBytes,
+	}
+	if !v.reseed.After.IsAdopted() {
+		cfg.Committed = v.reseed.Through
+	}
+	for _, peer := range raft.Peers(s.self) {
+		if peer != v.excluded {
+			cfg.Peers = append(cfg.Peers, s.source(peer))
+		}
+	}
+	return salvage.Run(s.loop.ctx, cfg)
+}
+
+func (s *salvager) readEntries(ctx context.Context, first, last uint64) ([]raft.Entry, error) {
+	return ask(ctx, s.loop, func() func() []raft.Entry {
+		var entries []raft.Entry
+		if first > s.node.Base() {
+			entries = s.entries.Read(first, last)
+		}
+		return func() []raft.Entry { return entries }
+	})
+}
+
+// awaitedSeed returns the seed that answers, and that the replica has yet to follow into a salvage's history, or raft.None.
+func (s *salvager) awaitedSeed(v *view) int {
+	r := v.reseed
+	for _, peer := range raft.Peers(s.self) {
+		status, reachable := s.node.Peer(peer)
+		isSeed := reachable && status.Node == r.Seed && !status.Lost && status.Role == raft.Recovering && status.Last == r.Roster.Position()
+		if r.Salvages && r.History.ID == v.History.ID && isSeed && v.Commit.Index < r.Roster.Index {
+			return peer
+		}
+	}
+	return raft.None
+}
+
+// explain says what a seed is doing about its damage.
+func (s *salvager) explain() string {
+	const doing = "giving up the samples that no replica can read, after an override"
+	if failure := s.failure.Load(); failure != nil && *failure != nil {
+		return doing + "; the last attempt has failed: " + (*failure).Error()
+	}
+	return doing
+}
