@@ -35,7 +35,8 @@ func (s *salvager) run() {
 		v := s.view.Load()
 		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
 	}
-	for s.loop.await(s.loop.ctx, isDecided) == nil {
+	// The first attempt often comes before a peer has heard of the new history.
+	for pause := frozenPollEvery; s.loop.await(s.loop.ctx, isDecided) == nil; pause = min(2*pause, maxPause) {
 		v := s.view.Load()
 		if !v.salvages || s.loop.ctx.Err() != nil {
 			return
@@ -46,7 +47,7 @@ func (s *salvager) run() {
 			continue
 		}
 		s.loop.logger.Info("giving up the damaged samples will be tried again", "error", err)
-		timing.Sleep(s.loop.ctx, maxPause)
+		timing.Sleep(s.loop.ctx, pause)
 	}
 }
 
