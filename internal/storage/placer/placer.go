@@ -45,9 +45,10 @@ type Config struct {
 	// Any other disk without a map has lost it.
 	IsUnused func() bool
 
-	// A simulation sets these. By default they are the real disk and randomness.
-	FS     vfs.FS
-	Random func() uint64
+	// A simulation sets these. By default they are the real disk and randomness, and tendEvery.
+	TendEvery time.Duration
+	FS        vfs.FS
+	Random    func() uint64
 }
 
 // A Placer is one node's part in keeping the map. Most never keep it.
@@ -73,7 +74,7 @@ type Placer struct {
 
 // Open reads the node's copy of the map, if it has a disk, and starts answering.
 func Open(cfg Config) (*Placer, error) {
-	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	cfg.FS, cfg.TendEvery = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.TendEvery, tendEvery)
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}

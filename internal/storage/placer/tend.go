@@ -97,7 +97,7 @@ func (t *tender) run() {
 	for {
 		var next <-chan time.Time
 		if t.tend(t.ctx, false) {
-			next = time.After(tendEvery)
+			next = time.After(t.cfg.TendEvery)
 		}
 		select {
 		case <-next:

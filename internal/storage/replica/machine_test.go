@@ -150,6 +150,7 @@ func (s *shard) boot(m *machine) error {
 	if m.placer = nil; m.knows == 0 {
 		m.placer, err = placer.Open(placer.Config{
 			Client: placers, Self: self, Log: log, IsUnused: isUnused, FS: dir.FS, Random: seeded(draws.Load() + 1<<20),
+			TendEvery: s.tendEvery,
 		})
 		s.must(err)
 	}

@@ -53,7 +53,7 @@ func (s *shard) awaitCutoff(cutoff, purged int64) {
 
 func TestRetentionDeletesADayEachDay(t *testing.T) {
 	simulatesDays(t)
-	inShard(t, options{retention: 5 * day}, func(s *shard) {
+	inShard(t, options{tendEvery: time.Minute, retention: 5 * day}, func(s *shard) {
 		s.awaitCutoff(daysAgo(5), series.MinTime)
 		s.saveDays(6)
 		time.Sleep(day)
@@ -109,7 +109,7 @@ func TestALargeStepCanBeTakenBack(t *testing.T) {
 		"setting": {0, 3 * day},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inShard(t, options{retention: 30 * day}, func(s *shard) {
+			inShard(t, options{tendEvery: time.Minute, retention: 30 * day}, func(s *shard) {
 				written := s.saveDays(5) // the wrong setting hides only one day, but is a long step
 				s.reset(wrong.clockError, wrong.retention, A, B, C)
 				time.Sleep(23 * time.Hour) // past a midnight, and so a further step
@@ -124,7 +124,7 @@ func TestALargeStepCanBeTakenBack(t *testing.T) {
 
 func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
 	simulatesDays(t)
-	inShard(t, options{}, func(s *shard) {
+	inShard(t, options{tendEvery: time.Minute}, func(s *shard) {
 		s.saveDays(20)
 		s.reset(0, 3*day, A, B, C)
 		time.Sleep(13 * time.Hour)
@@ -141,7 +141,7 @@ func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
 // C keeps the wrong setting, leads, and is never restarted.
 func TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain(t *testing.T) {
 	simulatesDays(t)
-	inShard(t, options{preferred: new(C)}, func(s *shard) {
+	inShard(t, options{tendEvery: time.Minute, preferred: new(C)}, func(s *shard) {
 		written := s.saveDays(20)
 		s.reset(0, 3*day, C, A)
 		s.awaitCutoff(daysAgo(3), series.MinTime)
@@ -177,7 +177,7 @@ func TestASmallStepOfTheCutoffCanBeTakenBack(t *testing.T) {
 // C has counted 23 hours, and is down while the samples come back and are hidden again. Then it leads.
 func TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat(t *testing.T) {
 	simulatesDays(t)
-	inShard(t, options{preferred: new(C)}, func(s *shard) {
+	inShard(t, options{tendEvery: time.Minute, preferred: new(C)}, func(s *shard) {
 		written := s.saveDays(20)
 		s.reset(0, 3*day, A, B, C)
 		time.Sleep(23 * time.Hour)

@@ -78,6 +78,8 @@ type options struct {
 	hasThreeMachines bool
 	// healAfter, if set, makes it a cluster that heals: a second shard and spares, each node on a machine of its own.
 	healAfter time.Duration
+	// tendEvery is that of the placers, whose calls are most of the work of an idle day.
+	tendEvery time.Duration
 }
 
 // healingShape is that of such a cluster.
@@ -153,7 +155,7 @@ func (s *shard) restartRoots() {
 	for i, node := range s.topology.Tier(1) {
 		s.must(s.layouts[i].Replace(s.topology))
 		root, err := placer.Open(placer.Config{
-			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node)}, Self: node,
+			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node)}, Self: node, TendEvery: s.tendEvery,
 			Log: slog.New(traceHandler{&s.trace, node.Name}), Random: seeded(s.options.seed + node.ID() + uint64(time.Now().UnixNano())),
 		})
 		s.must(err)
