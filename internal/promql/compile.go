@@ -222,6 +222,8 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 	}
 	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, o)
 	c.streams++
+	c.operatorBytes += foldBytes(w.Grid)
+	c.columnBytes = max(c.columnBytes, w.Grid.columnBytes())
 	return v
 }
 

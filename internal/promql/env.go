@@ -18,7 +18,8 @@ type Env struct {
 	Reserve func(bytes int64, optional bool) error
 	// MaxBytes limits that memory, and TableBytes each table of groups within it.
 	MaxBytes, TableBytes int64
-	// MaxPasses limits how often an input is read because its groups do not fit a table.
+	// MaxPasses limits how often inputs are read because their groups do not fit a table. It is
+	// for all operators together, since an operator repeats the passes of those below it in each of its own.
 	MaxPasses int
 	// Workers is the number of further goroutines, of WorkerBytes each, that a pool may have.
 	Workers int
@@ -30,6 +31,7 @@ type Env struct {
 
 	held, reserved int64
 	work           int // since Working was called
+	repeats        int // passes after an operator's first
 }
 
 // unlimited returns an Env whose memory is not counted.
@@ -38,6 +40,17 @@ func unlimited(working func() error) *Env {
 	reserve := func(int64, bool) error { return nil }
 	return &Env{MaxBytes: plenty, TableBytes: plenty, Reserve: reserve, Working: working}
 }
+
+// passesLeft returns how many further passes the operators may begin.
+func (e *Env) passesLeft() int {
+	if e.MaxPasses == 0 {
+		return math.MaxInt32
+	}
+	return e.MaxPasses - 1 - e.repeats
+}
+
+// Restart forgets the passes of a stream that was parked, since a slow reader is no fault of its query.
+func (e *Env) Restart() { e.repeats = 0 }
 
 // An Opener opens the stream that answers a request.
 type Opener func(stream.Request) stream.Source

@@ -97,7 +97,8 @@ func (f *cellFolder) run(in records, flush func() error, send func(stream.Record
 		if err := f.cell.add(&f.codec, record); err != nil {
 			return err
 		}
-		return memory.resize(max(memory.bytes, int64(f.cell.partial.bytes()-freeCellBytes)))
+		excess := max(0, f.cell.partial.bytes()-freeStepBytes*f.codec.grid.blockLen(0)) + keyCopies*max(0, len(f.key)-freeKeyBytes)
+		return memory.resize(max(memory.bytes, int64(excess)))
 	})
 	if err != nil {
 		return err
@@ -105,8 +106,15 @@ func (f *cellFolder) run(in records, flush func() error, send func(stream.Record
 	return finishCell()
 }
 
-// freeCellBytes is the cell that a stream's fixed share of memory covers: an average of ordinary readings.
-const freeCellBytes = 48 << 10
+// A cellFolder's fixed share of memory covers the cell of an average of ordinary readings, and its copies of a usual key.
+const (
+	foldBaseBytes, foldStepBytes = 28 << 10, 152
+	freeStepBytes                = 32
+	freeKeyBytes, keyCopies      = 1 << 10, 4
+)
+
+// foldBytes returns the fixed share of a cellFolder on g.
+func foldBytes(g grid) int { return foldBaseBytes + g.blockLen(0)*foldStepBytes }
 
 // fold returns in, which is a merge of streams, with one cell for each key and block.
 func fold(env *Env, g grid, s span, in records) records {

@@ -59,7 +59,7 @@ type Plan struct {
 	recompile func() *Plan
 	absent    absentShards
 
-	operators, operatorBytes, streams, scalarSteps int
+	operators, operatorBytes, streams, columnBytes, scalarSteps int
 	// textBytes is what the names, patterns and replacements in its stages take as JSON.
 	textBytes int
 	// prepare is what must still be done before the result is opened. Each is done once,
@@ -162,6 +162,7 @@ func (p *Plan) compileStep(req stream.Request, ticks calendar.Ticks) error {
 		w.Function, w.Range, w.Offset = string(req.Agg)+"_over_time", g.Step, 1-g.Step
 	}
 	p.Type, p.Selectors, p.latest, p.operators, p.streams = parser.ValueTypeVector, req.Selectors, req.End, 1, 1
+	p.operatorBytes, p.columnBytes = foldBytes(g), g.columnBytes()
 	p.result = vector{grid: g, selectors: req.Selectors, stage: &stage{Operations: []operation{{Window: w}}}}
 	return CheckAgg(string(req.Agg))
 }
@@ -188,10 +189,13 @@ func UsesZone(req stream.Request) (bool, error) {
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }
 
-// Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
+// ColumnBytes returns what the values of one record take, in the stream with the most steps.
+func (p *Plan) ColumnBytes() int { return p.columnBytes }
+
+// Bytes returns the plan's fixed share of memory on the root.
 func (p *Plan) Bytes() int {
 	const copies = 3 // of a stage, while it is encoded
-	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps + copies*(p.textBytes+p.zoneBytes()) + p.Zone.Bytes()
+	return p.operatorBytes + 8*p.scalarSteps + copies*(p.textBytes+p.zoneBytes()) + p.Zone.Bytes()
 }
 
 // StageBytes bounds the size of all the plan's stages, as they are sent to one child.

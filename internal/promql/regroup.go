@@ -25,12 +25,15 @@ func regroup(env *Env, l *layout, s span, input scan) records {
 		t := &table{env: env, layout: l, codec: codec{grid: l.Grid, span: s}, memory: env.hold("one group")}
 		defer t.memory.release()
 		t.least, t.greatest = l.positions(s)
-		for pass := 1; ; pass++ {
+		for {
 			if err := t.fill(input); err != nil {
 				return err
 			}
-			if t.border != nil && (pass == env.MaxPasses || t.isHopeless(pass)) {
-				return t.refuse(pass)
+			if t.border != nil {
+				if t.isHopeless() {
+					return t.refuse()
+				}
+				env.repeats++
 			}
 			if err := t.send(send); err != nil || t.border == nil {
 				return err
@@ -118,9 +121,10 @@ func (t *table) isForLater(position []byte) bool {
 	return t.border != nil && bytes.Compare(position, t.border) >= 0 && (t.greatest == nil || bytes.Compare(position, t.greatest) <= 0)
 }
 
-// isHopeless reports whether other queries leave the table so little that its remaining passes would be in vain.
-func (t *table) isHopeless(pass int) bool {
-	return t.crowded != nil && t.env.MaxPasses > 0 && t.beyond.count() > (t.env.MaxPasses-pass)*len(t.cells)
+// isHopeless reports whether no pass is left, or other queries leave the table so little that it would use up half of them.
+func (t *table) isHopeless() bool {
+	left := t.env.passesLeft()
+	return left <= 0 || t.crowded != nil && t.beyond.count() > left/2*len(t.cells)
 }
 
 func (t *table) add(c column) error {
@@ -218,13 +222,13 @@ func (t *table) send(send func(stream.Record) error) error {
 	return nil
 }
 
-func (t *table) refuse(passes int) error {
+func (t *table) refuse() error {
 	if t.crowded != nil {
 		return t.crowded
 	}
 	limit := t.env.TableBytes
 	return tooLarge(limit+1, limit, "the query's groups would take more than %d passes through a table of %d bytes",
-		passes, limit)
+		t.env.MaxPasses, limit)
 }
 
 // inOrder is regroup for columns that come in the order of their positions already.

@@ -20,8 +20,8 @@ import (
 const (
 	// ShardBytes covers OpenShard: long keys, a decoder and an encoder, and a window's samples.
 	ShardBytes = 320 << 10
-	// FoldBytes covers Fold.
-	FoldBytes = 256 << 10
+	// FoldBytes covers Fold, for any number of steps.
+	FoldBytes = foldBaseBytes + blockSteps*foldStepBytes
 )
 
 // A stage is what the tree computes from the series of one selector. It travels in Request.Stage as JSON,

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -95,20 +95,22 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 }
 
 func TestThePassesOfNestedJoinsDoNotMultiply(t *testing.T) {
-	knownbug.Expect(t, "three joins read their input 4609 times, and one join 73 times", func(t *testing.T) {
-		readsOf := func(joins int) (reads int) {
-			small := newTree(meters(60, 1, func(meter int) float64 { return float64(meter) }), 1)
-			small.tableBytes, small.onOpen = 2500, func() { reads++ } // for about 8 passes
-			query := "m" + strings.Repeat(" * on () group_left vector(2)", joins)
-			if _, _, err := small.query(stream.Request{Query: query, Step: minute}); err != nil {
-				t.Fatal(err)
-			}
-			return reads
-		}
-		if one, three := readsOf(1), readsOf(3); three > 2*3*one {
-			t.Errorf("three joins read their input %d times, and one join %d times", three, one)
-		}
-	})
+	readsOf := func(joins int) (reads int, err error) {
+		small := newTree(meters(60, 1, func(meter int) float64 { return float64(meter) }), 1)
+		small.tableBytes, small.onOpen = 2500, func() { reads++ } // for about 8 passes
+		small.rootPasses = 32
+		query := "m" + strings.Repeat(" * on () group_left vector(2)", joins)
+		_, _, err = small.query(stream.Request{Query: query, Step: minute})
+		return reads, err
+	}
+	one, err := readsOf(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	three, err := readsOf(3)
+	if three > 2*3*one || err != nil && !fault.From(err).NeverFits() {
+		t.Errorf("three joins read their input %d times, and one join %d times: %v", three, one, err)
+	}
 }
 
 // It is not parallel, since it measures the heap.

@@ -82,9 +82,6 @@ func (r *Result) admit() (*delivery, error) {
 	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
 	}
-	if small, err := r.yield(ctx); small != nil || err != nil {
-		return small, err
-	}
 	need := e.floor(r.req) + clientFloor + r.who.Overhead
 	if floor, err := e.cfg.Ledger.Try(ctx, flow.Large, need); err == nil {
 		return r.deliver(r.req, floor, clientFloor), nil
@@ -127,6 +124,7 @@ func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 	r.retried = true
 	d := r.runBrieflyBelow()
 	if d == nil {
+		r.engine.cfg.Ledger.TicketOf(r.ctx).KeepPlace()
 		return false
 	}
 	r.delivery.Store(d)
@@ -157,7 +155,7 @@ func (r *Result) sample(req job) bool {
 		return true
 	}
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
-	req.Lineage = []uint64{r.engine.newStreamID()}
+	req.Lineage, req.Place = []uint64{r.engine.newStreamID()}, 0
 	req.plan, _ = compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
 	d := r.runBriefly(req, sampleBytes)
 	d.close()

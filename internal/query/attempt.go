@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -30,6 +31,8 @@ type attempt struct {
 	formerEnd time.Time
 	// standing is its replica's when it opened, or nil while that is the one which the request expects.
 	standing *stream.Standing
+	// isToOldNode says that the node runs release fd531f7c, which refuses a request with Streams or Place.
+	isToOldNode bool
 }
 
 // open asks node for the rest of the input.
@@ -44,15 +47,29 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.Node) *attempt {
 	r := in.run
 	a := &attempt{run: r, input: in, node: node, id: r.newStreamID(), window: window}
+	a.send(grant)
+	r.attempts[a] = struct{}{}
+	return a
+}
+
+// send opens a's stream.
+func (a *attempt) send(grant flow.Grant) {
+	r, in := a.run, a.input
 	rest := in.afterFrame()
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
 	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
 	req.Brief = r.req.Brief && a.tier > 0
-	a.stream = r.cfg.Network.Open(node, req.Encode(), grant)
-	a.seen, window.Grant = a.stream.Liveness(), a.stream.Grant
-	r.attempts[a] = struct{}{}
-	return a
+	if a.statesAdmission() {
+		req.Streams = max(r.req.Streams, streamsOf(r.req.plan))
+		if !r.pump.Started() && !in.late { // a query that runs stands in no queue
+			req.Place = r.req.Place
+		}
+	}
+	a.stream = r.cfg.Network.Open(a.node, req.Encode(), grant)
+	a.seen, a.window.Grant = a.stream.Liveness(), a.stream.Grant
 }
+
+func (a *attempt) statesAdmission() bool { return a.tier > 0 && !a.isToOldNode }
 
 func (a *attempt) server() *topology.Node {
 	if a == nil {
@@ -90,6 +107,12 @@ func (a *attempt) poll() (transport.Frame, error) {
 	frame, ok, err := a.stream.Poll()
 	if ok && a.takeLoneEdit(frame) {
 		frame, ok, err = a.stream.Poll()
+	}
+	if err != nil && a.statesAdmission() && fault.ReasonOf(err) == fault.TooNew {
+		a.isToOldNode = true
+		a.stream.Close()
+		a.send(a.window.Restart(a.input.heldBytes()))
+		return transport.Frame{}, nil
 	}
 	if ok || err != nil {
 		return frame, err

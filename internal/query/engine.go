@@ -57,7 +57,7 @@ type Engine struct {
 	// standings has each shard's as of this server's last read of it. A wrong one only costs a frame.
 	standings []atomic.Pointer[stream.Standing]
 
-	refusedBelow precedence
+	guests guests
 	// own maps each delivery that runs to the first id in its streams' lineage.
 	own sync.Map
 
@@ -68,7 +68,6 @@ type Engine struct {
 	random   *rand.Rand
 	draining bool
 	results  map[string]*Result
-	guests   map[guest][]*subtree
 }
 
 // NewEngine starts serving subtrees on cfg.Network.
@@ -82,7 +81,7 @@ func NewEngine(cfg Config) *Engine {
 		e.watch.start()
 	})
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
-	e.guests = make(map[guest][]*subtree)
+	e.guests = guests{ledger: cfg.Ledger, open: make(map[guestID]*guest)}
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	t := cfg.Topology.Snapshot()
 	e.standings = make([]atomic.Pointer[stream.Standing], t.Shards)
@@ -94,7 +93,7 @@ func NewEngine(cfg Config) *Engine {
 	return e
 }
 
-// serve runs a subtree. It never queues, so that no tier waits while another holds memory for it.
+// serve runs a subtree.
 func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
 	j := job{OpenRequest: req, topology: e.cfg.Topology.Snapshot()}
 	if err := j.check(); err != nil {
@@ -102,20 +101,17 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	}
 	// Only a parent that reads ahead begins with large frames. Every task of its export comes here too.
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
-		j = e.readingAhead(j, e.spareMemory())
+		j = e.readingAhead(j, e.spareMemory()/int64(max(j.Streams, 1)))
 	}
-	class := flow.Large
-	if req.Brief {
-		class = flow.Small
-	}
-	floor, err := e.cfg.Ledger.Reserve(class, e.floor(j))
+	g, floor, err := e.guests.enter(ctx, j, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
-		return e.explain(err, j)
+		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	defer e.host(j, &subtree{ctx, account})()
+	defer e.guests.leave(g, floor)
+	j.guest = g
 	return e.run(ctx, j, out, account, 0)
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// A query whose groups do not fit memory takes several passes. A leaf's pass only reads one
 	// shard again. The root's repeats the work of the whole tree, so it is allowed fewer.
-	maxShardPasses, maxRootPasses = 256, 16
+	maxShardPasses, maxRootPasses = 256, 32
 	// A run's own goroutine cannot feed more than maxWorkers.
 	maxWorkers = 8
 	// operatorFloor is the memory for tables that a run is admitted with, so
@@ -54,7 +54,7 @@ func workersOn(cores int) int {
 // as small queries are on a full server, puts in brief what it needs and memory cannot get.
 func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
-	limit := r.queryShare()
+	limit := queryShare(ledger)
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
 		limit = min(limit, max(ledger.Limit(flow.Large)-held-r.floor(r.req)-clientFloor, 0)*2/3)
 	}
@@ -75,9 +75,28 @@ func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers
 		}
 		return err
 	}
+	each := limit
+	if r.req.Streams > 1 {
+		reserve, each = r.withOtherStreams(reserve, limit), limit/int64(r.req.Streams)
+	}
 	return &promql.Env{
-		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working, Sparse: r.out.Sparse, Workers: min(workers, int(limit/8/promql.WorkerBytes)),
+		Reserve: reserve, MaxBytes: limit, TableBytes: each * 3 / 4 / int64(tables), MaxPasses: maxPasses,
+		Working: r.pump.Working, Sparse: r.out.Sparse, Workers: min(workers, int(each/8/promql.WorkerBytes)),
+	}
+}
+
+// withOtherStreams returns reserve, with one limit for all streams of the run's query on this server.
+func (r *run) withOtherStreams(reserve func(int64, bool) error, limit int64) func(int64, bool) error {
+	var held int64
+	together := &r.req.guest.operatorBytes
+	return func(bytes int64, optional bool) (err error) {
+		if needed := together.Add(bytes - held); bytes > held && needed > limit {
+			err = tooManySelectors(r.req.Streams, needed, limit)
+		} else if err = reserve(bytes, optional); err == nil {
+			held = bytes
+		}
+		together.Add(held - bytes)
+		return err
 	}
 }
 
@@ -89,10 +108,12 @@ func (r *run) evaluate(plan *promql.Plan) error {
 	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
 	if r.req.Tier == 1 {
-		tables, maxPasses, workers = max(len(r.req.Shards), 1), maxShardPasses, r.spareCores
+		tables, workers = max(len(r.req.Shards), 1), r.spareCores
+		maxPasses = tables * maxShardPasses
 	}
 	r.env = r.newEnv(memory, brief, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
+		r.env.Restart()
 		if plan != nil {
 			return openRetained(req, func(req stream.Request) stream.Source {
 				open := func() stream.Source { return plan.Open(r.env, req, r.readRetained) }

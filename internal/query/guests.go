@@ -2,67 +2,92 @@ package query
 
 import (
 	"context"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-// A guest is a query that a server runs subtrees of: one for each of its selectors.
+// A guest is the account of another server's query, which opens a stream here for each of its selectors.
+// The first reserves the floors of all, so that a query never holds some while it is refused the rest.
 type guest struct {
+	id guestID
+	// floors is what the query was admitted with, and inUse what its open streams have of that or beyond it.
+	floors, inUse int64
+	unused        *flow.Reservation
+	operatorBytes atomic.Int64 // of all its streams
+}
+
+// A guestID names a query, and the tier whose job this server does for it.
+type guestID struct {
 	query uint64
-	// standsIn is for those that belong to another server, and will go back there.
-	standsIn bool
+	tier  int
 }
 
-func (e *Engine) guestOf(req job) guest {
-	return guest{req.Lineage[0], len(req.Shards) == 0 || !e.route(req.topology, req.Tier, req.Shards[0]).Nodes[0].Is(e.cfg.Self)}
+// guests holds a server's guests while they have a stream open.
+type guests struct {
+	ledger *flow.Ledger
+
+	mu   sync.Mutex
+	open map[guestID]*guest
 }
 
-// A subtree is one of a guest's streams, once it is admitted.
-type subtree struct {
-	ctx     context.Context
-	account *flow.Account
-}
+// queryShare limits the floors of one query's selectors on a server, and also what its operators hold there.
+func queryShare(ledger *flow.Ledger) int64 { return ledger.Size() * 2 / 5 }
 
-// host notes a subtree, and returns the function that forgets it.
-func (e *Engine) host(req job, s *subtree) (leave func()) {
-	g := e.guestOf(req)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.guests[g] = append(e.guests[g], s)
-	return func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.guests[g] = slices.DeleteFunc(e.guests[g], func(other *subtree) bool { return other == s })
-		if len(e.guests[g]) == 0 {
-			delete(e.guests, g)
+// enter returns the floor of one of j's streams, which the caller gives back with leave.
+func (gs *guests) enter(ctx context.Context, j job, floor int64) (*guest, *flow.Reservation, error) {
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	id := guestID{j.Lineage[0], j.Tier}
+	g := gs.open[id]
+	if g == nil {
+		floors, err := gs.admit(ctx, j, floor*int64(max(j.Streams, 1)))
+		if err != nil {
+			return nil, nil, err
 		}
+		g = &guest{id: id, floors: floors.Bytes(), unused: floors}
+		gs.open[id] = g
+	}
+	// This grows for a longer selector, or if the server also stands in for another.
+	if err := g.unused.Resize(max(g.unused.Bytes(), floor)); err != nil {
+		return nil, nil, err
+	}
+	g.inUse += floor
+	return g, g.unused.Split(floor), nil
+}
+
+// admit never waits, so that no tier queues while another holds memory for it. But a client
+// that it refuses keeps its place here, before the later ones of every root.
+func (gs *guests) admit(ctx context.Context, j job, floors int64) (*flow.Reservation, error) {
+	switch limit := queryShare(gs.ledger); {
+	case j.Streams > 2 && floors > limit: // a ratio of two cannot be asked for in parts
+		return nil, tooManySelectors(j.Streams, floors, limit)
+	case j.Brief:
+		return gs.ledger.Reserve(flow.Small, floors)
+	case j.Place == 0:
+		return gs.ledger.Reserve(flow.Large, floors)
+	default:
+		return gs.ledger.Try(flow.WithPlace(ctx, j.Place), flow.Large, floors)
 	}
 }
 
-// explain returns the refusal of a subtree, with what its query needs for all those that it has here.
-// If that is nearly all Large memory, the query is in its own way, and the client must know that no retry will help.
-// The last eighth is no query's to count on, since a server in use is never quite free.
-func (e *Engine) explain(refusal error, req job) error {
-	g, limit := e.guestOf(req), e.cfg.Ledger.Limit(flow.Large)*7/8
-	streams, needed := 1, fault.From(refusal).NeededBytes
-	e.mu.Lock()
-	for _, s := range e.guests[g] {
-		if s.ctx.Err() == nil {
-			streams, needed = streams+1, needed+s.account.Pinned()
-		}
+func (gs *guests) leave(g *guest, floor *flow.Reservation) {
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	g.inUse -= floor.Bytes()
+	g.unused.Join(floor)
+	if g.inUse == 0 {
+		g.floors = 0
+		delete(gs.open, g.id)
 	}
-	e.mu.Unlock()
-	if g.standsIn || req.Brief || streams == 1 {
-		return refusal
-	}
-	remedy := "other queries hold the rest; retry later"
-	if needed > limit {
-		remedy = "ask for fewer at once"
-	}
+	_ = g.unused.Resize(max(0, g.floors-g.inUse)) // shrinking cannot fail
+}
+
+func tooManySelectors(selectors int, needed, limit int64) error {
 	err := fault.New(fault.MemoryBudget, "%d of the query's selectors need %d bytes of memory together, and the limit is %d; "+
-		"%s, or raise the server's memory", streams, needed, limit, remedy)
+		"ask for fewer at once, or raise the server's memory", selectors, needed, limit)
 	err.NeededBytes, err.LimitBytes = needed, limit
 	return err
 }

@@ -173,14 +173,19 @@ func (in *input) move(now time.Time) {
 // followMove keeps the frame at hand, and the new stream begins where that ends. It takes over the window, so a move needs no memory.
 func (in *input) followMove() {
 	in.run.racedReplica = in.run.racedReplica || in.hedge.Route.Tier == 0
-	window, held := in.primary.window, 0
-	if in.frame != nil {
-		held = cap(in.frame.Bytes)
-	}
+	window := in.primary.window
 	silent, ended := in.primary.silentSince(), in.primary.endedAt()
 	in.primary.drop()
-	in.primary = in.openIn(window, window.Restart(held), in.hedge.Primary())
+	in.primary = in.openIn(window, window.Restart(in.heldBytes()), in.hedge.Primary())
 	in.primary.called, in.primary.heardWhenCalled, in.primary.formerEnd = silent, in.primary.seen.Heard, ended
+}
+
+// heldBytes returns the buffer size of the frame at hand.
+func (in *input) heldBytes() int {
+	if in.frame == nil {
+		return 0
+	}
+	return cap(in.frame.Bytes)
 }
 
 // afterFrame returns the request for what follows the frame at hand.

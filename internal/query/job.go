@@ -40,6 +40,7 @@ type job struct {
 	// topology is the snapshot that the job works on, from its start to its end.
 	topology *topology.Topology
 	plan     *promql.Plan // set on the server that runs a client's PromQL
+	guest    *guest       // set on every other server
 	// retention is the plan's, and like it outlasts a run.
 	retention *retention
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
@@ -60,19 +61,26 @@ func (e *Engine) readingAhead(j job, free int64) job {
 	return j
 }
 
-// queryShare limits what one query's operators may hold on this server, and so does it the floors of all its selectors.
-func (e *Engine) queryShare() int64 { return e.cfg.Ledger.Size() * 2 / 5 }
-
 // spareMemory is what reading ahead may take of a server that needs half of its Large memory for other things:
 // for the subtrees of other tasks, or for the operators of a query that computes.
 func (e *Engine) spareMemory() int64 {
 	return (e.cfg.Ledger.Free(flow.Large) - e.cfg.Ledger.Limit(flow.Large)/2) / 2
 }
 
+// leastWindow returns the floor of a window for samples. A query with many selectors
+// has many windows, so it starts them at two of its records.
+func (j job) leastWindow() int {
+	const fewStreams, keyBytes = 4, 1 << 10
+	if streamsOf(j.plan) <= fewStreams || j.Tier == 1 {
+		return windowFloor
+	}
+	return min(windowFloor, 2*flow.BufferSize(keyBytes+j.plan.ColumnBytes()))
+}
+
 // windowLimits sizes the window of an input for req. In a wide tree each input
 // carries a small part of the stream, and needs no more than that for its bursts.
 func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
-	limits := flow.WindowLimits{Floor: windowFloor, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
+	limits := flow.WindowLimits{Floor: r.req.leastWindow(), MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	limits.Max = min(max(tierWindows/r.req.topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
 	if role != dataRole {
 		limits.Max /= secondShare
@@ -92,7 +100,7 @@ func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
 func (e *Engine) floor(j job) int64 {
-	window, witness := windowFloor, digestFloor
+	window, witness := j.leastWindow(), digestFloor
 	if j.readAhead > 0 {
 		window, witness = j.readAhead, readAheadMin
 	}
@@ -119,7 +127,7 @@ func (e *Engine) overhead(j job) int {
 		each, once = 2*each, once+unionBytes
 	}
 	if j.plan != nil || j.Stage != nil {
-		once += operatorFloor + promql.FoldBytes
+		once += operatorFloor
 		if j.Tier == 1 {
 			each += streamsOf(j.plan) * promql.ShardBytes
 		}
@@ -127,6 +135,8 @@ func (e *Engine) overhead(j job) int {
 	if j.plan != nil {
 		once += j.plan.Bytes()
 		each += j.plan.StageBytes()
+	} else if j.Stage != nil {
+		once += promql.FoldBytes
 	}
 	return once + each*j.children()
 }

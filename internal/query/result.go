@@ -50,7 +50,6 @@ type Result struct {
 	delivery      atomic.Pointer[delivery] // nil while queued
 	replacing     sync.Mutex               // held while Next may replace the delivery
 	retried       bool
-	settled       sync.Once
 	gaps          *gapMemory
 }
 
@@ -73,6 +72,9 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	req.Shards = ShardsOf(t, req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
+	if !who.Task {
+		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()
+	}
 	r.isInteractive = sync.OnceValue(func() bool { return r.sample(r.req) })
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {
@@ -116,7 +118,6 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 			}
 		}
 		if frame != nil || err != nil {
-			r.settled.Do(func() { r.settlePlace(err) })
 			return frame, err
 		}
 		select {

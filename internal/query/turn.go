@@ -50,6 +50,7 @@ func (s *inTurn) Next() (stream.Record, error) {
 		return nil, cmp.Or(context.Cause(r.ctx), err)
 	}
 	s.Close()
+	r.env.Restart()
 	s.Source = s.open()
 	return s.Source.Next()
 }

@@ -65,17 +65,6 @@ func (a *Account) Bytes() int64 {
 	return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes
 }
 
-// Pinned returns the account's Large bytes. Any goroutine may call it.
-func (a *Account) Pinned() int64 {
-	a.floor.ledger.mu.Lock()
-	defer a.floor.ledger.mu.Unlock()
-	bytes := a.overdraft.bytes + a.tables.bytes
-	if a.floor.pool == Large {
-		bytes += a.floor.bytes
-	}
-	return bytes
-}
-
 // Close releases everything.
 func (a *Account) Close() {
 	a.floor.Release()

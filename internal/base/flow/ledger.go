@@ -184,3 +184,6 @@ func (r *Reservation) Split(bytes int64) *Reservation {
 	r.bytes -= bytes
 	return &Reservation{ledger: r.ledger, pool: r.pool, bytes: bytes}
 }
+
+// Join undoes a Split, and leaves part empty.
+func (r *Reservation) Join(part *Reservation) { r.bytes, part.bytes = r.bytes+part.bytes, 0 }

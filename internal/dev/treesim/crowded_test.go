@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -49,10 +48,10 @@ func TestASmallQueryPassesFullServersBelowTheRoot(t *testing.T) {
 	}
 }
 
-// smallLeaf has a leaf with room for the streams of about six selectors.
+// smallLeaf has a leaf with room for the streams of about six selectors, and four of one query.
 func smallLeaf() setup {
 	s := plain(2000, 1, 1, 1)
-	s.ledgers = map[string]int64{"leaf-0": 7560 << 10}
+	s.ledgers = map[string]int64{"leaf-0": 12 << 20}
 	return s
 }
 
@@ -126,7 +125,7 @@ func TestNobodyWaitsForAQueryThatOutgrowsItsHalfOfALeaf(t *testing.T) {
 func TestAClientThatALeafRefusedKeepsItsPlace(t *testing.T) { requireLeafServesInOrder(t, "root-0") }
 
 func TestAClientThatALeafRefusedKeepsItsPlaceBeforeThoseOfOtherRoots(t *testing.T) {
-	knownbug.Expect(t, "a later client has taken the memory", func(t *testing.T) { requireLeafServesInOrder(t, "root-1") })
+	requireLeafServesInOrder(t, "root-1")
 }
 
 func requireLeafServesInOrder(t *testing.T, laterRoot string) {
@@ -242,48 +241,36 @@ func TestASmallQuerysOperatorsFindMemoryOnFullServers(t *testing.T) {
 }
 
 func TestASmallQueryWithManySelectorsPassesAFullServer(t *testing.T) {
-	knownbug.Expect(t, "a small query is refused: the request needs", func(t *testing.T) {
-		s := plain(2000, 12, 4, 1)
-		s.ledgers = map[string]int64{"root-0": flow.Capacity(64 << 20)}
-		inBubble(t, s, func(c *cluster) {
-			small := promQL(`m{n="000007"}` + strings.Repeat(` + m{n="000007"}`, 15))
-			c.mustRead(small, nil)
-			time.Sleep(time.Second)
-			c.fillTier(2, 0)
-			if _, err := c.read(c.t.Context(), small, nil); fault.Is(err, fault.MemoryBudget) {
-				c.t.Errorf("a small query is refused: %v", err)
-			}
-		})
+	s := plain(2000, 12, 4, 1)
+	s.ledgers = map[string]int64{"root-0": flow.Capacity(64 << 20)}
+	inBubble(t, s, func(c *cluster) {
+		c.fillTier(2, 0)
+		c.mustRead(promQL(`m{n="000007"}`+strings.Repeat(` + m{n="000007"}`, 15)), nil)
 	})
 }
 
 func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
-	knownbug.Expect(t, "one query has pinned up to 80% of the leaf's ledger", func(t *testing.T) {
+	for selectors := 4; selectors <= 6; selectors++ {
 		inBubble(t, smallLeaf(), func(c *cluster) {
-			opened, err := c.process("root-0").engine.Open(c.t.Context(), sumOf(4), query.Client{})
+			opened, err := c.process("root-0").engine.Open(c.t.Context(), sumOf(selectors), query.Client{})
 			if err != nil {
 				c.t.Fatal(err)
 			}
 			defer opened.Close()
 			time.Sleep(time.Second)
 			ledger := c.process("leaf-0").ledger
-			held := ledger.Limit(flow.Large) - ledger.Free(flow.Large)
-			if percent := 100 * held / smallLeaf().ledgers["leaf-0"]; percent > 80 {
-				c.t.Errorf("one query has pinned more than is known: %d%%", percent)
-			} else if held > ledger.Limit(flow.Large)/2 {
-				c.t.Errorf("one query has pinned up to 80%% of the leaf's ledger: %d%%", percent)
+			if percent := 100 * ledger.Reserved() / ledger.Size(); percent > 40 || selectors == 4 && percent == 0 {
+				c.t.Errorf("%d selectors hold %d%% of the leaf's ledger", selectors, percent)
 			}
 		})
-	})
+	}
 }
 
 func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
-	knownbug.Expect(t, "it is told to retry: leaf-0: 3 of the query's selectors need", func(t *testing.T) {
-		inBubble(t, smallLeaf(), func(c *cluster) {
-			c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Large)*2/3)
-			if _, err := c.read(c.t.Context(), sumOf(12), nil); fault.Is(err, fault.MemoryBudget) && !fault.From(err).NeverFits() {
-				c.t.Errorf("it is told to retry: %v", err)
-			}
-		})
+	inBubble(t, smallLeaf(), func(c *cluster) {
+		c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Large)*2/3)
+		if _, err := c.read(c.t.Context(), sumOf(12), nil); !fault.Is(err, fault.MemoryBudget) || !fault.From(err).NeverFits() {
+			c.t.Errorf("it is told to retry: %v", err)
+		}
 	})
 }

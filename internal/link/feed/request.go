@@ -27,6 +27,10 @@ type OpenRequest struct {
 	Lineage []uint64 `cbor:"-2,keyasint,omitzero"`
 	// Brief says that the root ends the query within a second, so it may run on Small memory. Storage never sees it set.
 	Brief bool `cbor:"-3,keyasint,omitzero"`
+	// Streams, if above one, is how many the query may have open on this server at once. Storage never sees it set.
+	Streams int `cbor:"-4,keyasint,omitzero"`
+	// Place is the flow.Ticket.Place of a client's query that has not yet begun. Storage never sees it set.
+	Place int64 `cbor:"-5,keyasint,omitzero"`
 	// Parent is the node that sent the request, as its link says.
 	Parent *topology.Node `cbor:"-"`
 	// HasOldParent says that this runs release fd531f7c. It does not travel either.
