@@ -36,6 +36,8 @@ type call struct {
 	began  time.Time
 	// isFull says that it has left spans in the queue.
 	isFull bool
+	// keepsDeferred says that it has deferred items, which it cannot pass on since it is pinned.
+	keepsDeferred bool
 
 	// pinned says that lastEdit stays as an attempt had it that got no reply.
 	pinned   bool
@@ -124,8 +126,9 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 
 	sentAt := time.Now()
 	reply, err := c.send(ctx, to, message)
-	if took := time.Since(sentAt); reply.Outcome != wire.Saved && took > callTimeout {
-		c.noteLoad(took, len(message)) // it may have been too large, and no reply will say so
+	took := time.Since(sentAt)
+	if reply.Outcome != wire.Saved && took > callTimeout {
+		c.noteLoad(took, len(message)-c.payloadAt) // it may have been too large, and no reply will say so
 	}
 	if item, reason, refused := wire.RefusedItem(err); refused {
 		return c.failItem(message, sent, item, reason), nil
@@ -152,8 +155,13 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 			// Any earlier attempt would have been an edit, so none was saved. After this one, none can be.
 			c.pinned = false
 		}
-		c.noteLoad(reply.Load, len(message))
-		c.conclude(message, sent, reply)
+		c.noteRefusals(message, sent, reply)
+		carried, deferred := c.takeBackDeferred(message, sent, reply.Refusals)
+		if deferred == carried && header.Comparison == wire.ForATurn {
+			timing.Sleep(ctx, maxPause) // the leader cannot read them yet
+		}
+		c.noteSaved(took, carried, deferred)
+		c.passOn(c.conclude(sent), deferred < carried)
 		return true, nil
 	case wire.KeysNeeded:
 		return c.includeKeys(message, sent, reply.Unknown), nil
@@ -188,6 +196,7 @@ func (c *call) nextHeader(to route) wire.WriteRequest {
 		c.lastEdit = to.lastEdit
 	}
 	header := wire.WriteRequest{Shard: c.shard.number, Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
+	header.Comparison = c.comparison()
 	if c.shard.needsAttempts.Load() {
 		header.NamesAttempts, header.Attempts = true, c.clientAttempts()
 	}

@@ -66,6 +66,8 @@ type Coordinator struct {
 	callBytes, fullBytes int
 	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
 	queues [wire.Withdraw + 1][]queue
+	// lateQueues hold the samples that leaders have deferred.
+	lateQueues []queue
 	// intake guards what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
 	intake     sync.Mutex
 	keyDemand  keyDemand
@@ -107,6 +109,7 @@ func New(cfg Config) *Coordinator {
 	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
 		c.queues[kind] = newQueues(c, kind, c.shards)
 	}
+	c.lateQueues = newLateQueues(c, c.shards)
 	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
@@ -186,11 +189,6 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 
 	c.intake.Lock()
 	defer c.intake.Unlock()
-	for shard, size := range s.sizes {
-		if err := queues[shard].checkBacklog(); err != nil && size > 0 {
-			return err
-		}
-	}
 	var from uint32
 	for shard, size := range s.sizes {
 		if size > 0 {

@@ -3,7 +3,6 @@ package write
 import (
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -18,8 +17,8 @@ const keyLengthBytes = 2
 type sentSpan struct {
 	span
 	// sentTo is how far in the request's items that attempt got, and end how far in its own message.
-	sentTo, end uint32
-	needsKeys   bool
+	sentTo, end           uint32
+	needsKeys, isDeferred bool
 }
 
 // measure returns the room that the next attempt needs for its payload.
@@ -158,15 +157,21 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 	return changed
 }
 
-// conclude gives each request its own refusals, and ends the spans that are saved.
-func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) {
+// noteRefusals gives each request its own.
+func (c *call) noteRefusals(message []byte, sent []sentSpan, reply wire.WriteReply) {
 	items := c.newItemFinder(message, sent)
 	for _, refusal := range reply.Refusals {
+		if refusal.Reason == batch.Deferred {
+			continue
+		}
 		if s := items.find(refusal.Item); s != nil {
 			refuseItem(s.request, items.item, refusal, reply.Cutoff)
 		}
 	}
+}
 
+// conclude ends the spans that are saved. It returns those for the late queue.
+func (c *call) conclude(sent []sentSpan) (late []span) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	for i := range sent {
@@ -176,16 +181,20 @@ func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) 
 		case s.request.isOver():
 		case s.size() == 0:
 			s.request.spanSaved()
+		case s.isDeferred && !c.pinned:
+			late = append(late, s.span)
 		case advanced && !s.needsKeys && !c.pinned:
 			// It is larger than a call, so others go before its rest. A rest that an
 			// unanswered attempt may have carried stays, since only this call knows of that.
 			c.queue.add(s.span)
 		default:
+			c.keepsDeferred = c.keepsDeferred || s.isDeferred
 			continue
 		}
 		s.request = nil
 	}
 	c.spans = slices.DeleteFunc(c.spans, func(s sentSpan) bool { return s.request == nil })
+	return late
 }
 
 // failItem fails the request of one item, so that the others do not wait with it.
@@ -196,9 +205,7 @@ func (c *call) failItem(message []byte, sent []sentSpan, index int, reason strin
 	if s == nil {
 		return false
 	}
-	err := fault.New(fault.ShardUnavailable, "shard %d: %s", c.shard.number, reason)
-	err.Shards = []int{c.shard.number}
-	s.request.fail(err)
+	s.request.fail(c.queue.failure(reason))
 	return true
 }
 

@@ -28,6 +28,7 @@ type queue struct {
 
 	server *Coordinator
 	kind   wire.Kind
+	isLate bool
 	shard  *shard
 	filled chan struct{} // wakes a worker that waits for the pacer
 	// stall says why requests are being failed, while they are.
@@ -56,13 +57,28 @@ func (q *queue) push(s span) {
 	q.waiting = append(q.waiting, s)
 	q.bytes += s.size()
 	switch {
-	case q.running > 0 && q.bytes < q.server.fullBytes:
+	case q.running > 0 && q.bytes < q.fullBytes():
 	case q.pacing:
 		flow.Signal(q.filled)
-	case q.running == 0, q.bytes >= q.running*q.server.callBytes/4 && q.running < maxWorkers && q.kind == wire.Samples:
+	case q.running == 0, q.wantsWorker():
 		q.running++
 		q.server.workers.Go(q.work)
 	}
+}
+
+// fullBytes returns what is worth a call beside those under way. It needs the intake lock, like wantsWorker.
+func (q *queue) fullBytes() int {
+	if q.isLate {
+		return min(q.server.fullBytes, q.callBytes())
+	}
+	return q.server.fullBytes
+}
+
+func (q *queue) wantsWorker() bool {
+	if q.isLate {
+		return q.running < maxLateWorkers
+	}
+	return q.bytes >= q.running*q.server.callBytes/4 && q.running < maxWorkers && q.kind == wire.Samples
 }
 
 // shed fails the waiting requests that arrived before a time, and drops those that are over.
@@ -99,7 +115,7 @@ func (q *queue) next() *call {
 	if q.bytes < min(q.server.fullBytes, q.callBytes()) && len(q.waiting) > 0 && q.running == 1 {
 		linger = q.pace()
 	}
-	if len(q.waiting) == 0 || q.bytes < q.server.fullBytes && q.running > 1 {
+	if len(q.waiting) == 0 || q.bytes < q.fullBytes() && q.running > 1 {
 		q.running--
 		return nil
 	}

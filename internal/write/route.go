@@ -108,7 +108,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	c.server.calls.Inc()
 	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
-	if err == nil && reply.Outcome == wire.Saved {
+	if err == nil && reply.Outcome == wire.Saved && c.comparison() != wire.ForATurn {
 		c.server.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.server.callTime.Load()) / callTimeWeight)
 	}
 

@@ -4,15 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
-// What a batch costs a store can differ a thousandfold, since repeats of saved samples are compared with its files.
-// A call takes all that has gathered during the last, so under overload calls would grow until they timed out,
-// and the shard would apply only writes whose senders have got 503. So a call holds no more than the leader can
-// apply in turnTime beside the other calls that it has, and a queue that is far behind refuses new requests whole.
+// A call takes all that has gathered during the last, so on a narrow link calls would grow until they timed out. And what
+// the leader cannot compare in a turn is sent in vain. So a call holds no more than has lately fit a turn.
+// A late queue that is many turns behind refuses new requests.
 const (
-	turnTime = 2 * time.Second
+	turnTime = wire.TurnTime
 	// maxBacklog is how much work may wait in a queue, if requests have been waiting there for patience.
 	maxBacklog = 10 * time.Second
 	// maxOnsetBacklog is how much may stay of what came before that, once requests have been waiting for callTimeout.
@@ -31,25 +30,40 @@ type share struct {
 }
 
 // callBytes returns how much the next call may hold. It needs the intake lock.
-func (q *queue) callBytes() int { return min(q.share.bytes, q.server.callBytes) }
-
-// noteLoad takes the wire.WriteReply.Load of an attempt with so many bytes. The share shrinks at once to what
-// fits. But a cheap call says little about the spans behind it, so the share grows only by what it has carried.
-func (c *call) noteLoad(load time.Duration, messageBytes int) {
-	bytes := 0
-	for i := range c.spans {
-		bytes += c.spans[i].size()
+func (q *queue) callBytes() int {
+	if q.isLate {
+		return min(q.share.bytes, minCallBytes) // so that a backlog is spread over the workers
 	}
-	if bytes = min(bytes, messageBytes); bytes == 0 { // a probe
+	return min(q.share.bytes, q.server.callBytes)
+}
+
+// noteSaved takes an attempt that has carried so many bytes, of which some are deferred.
+func (c *call) noteSaved(took time.Duration, carried, deferred int) {
+	switch {
+	case !c.queue.isLate:
+		c.noteLoad(1, carried)
+	case deferred == 0 || took < turnTime: // the rest of the time is the log's, and says nothing of what fits
+		c.noteLoad(min(took+1, turnTime*3/4), carried)
+	case deferred < carried:
+		c.isFull = true
+		c.noteLoad(turnTime, carried-deferred)
+	}
+}
+
+// noteLoad takes the time that so many bytes need. The share shrinks at once to what fits.
+// But a cheap call says little about the spans behind it, so the share grows only by what it has carried.
+func (c *call) noteLoad(load time.Duration, bytes int) {
+	if bytes == 0 { // a probe
 		return
 	}
 	c.server.intake.Lock()
 	defer c.server.intake.Unlock()
-	fitting := int64(c.server.callBytes)
-	if old := c.queue.callBytes(); load > 0 { // a leader of version 3 gives none
-		fitting = min(fitting, int64(bytes)*int64(turnTime)/int64(load), int64(old+min(bytes, old)))
+	old := c.queue.callBytes()
+	fitting := int(min(int64(bytes)*int64(turnTime)/int64(load), int64(old+min(bytes, old))))
+	if load < turnTime {
+		fitting = max(fitting, old)
 	}
-	c.queue.share = share{bytes: int(max(fitting, 1)), isUsedUp: c.isFull && load > turnTime/2}
+	c.queue.share = share{bytes: max(fitting, 1), isUsedUp: c.isFull && load > turnTime/2}
 	c.queue.trimBacklog()
 }
 
@@ -94,7 +108,5 @@ func (q *queue) isBehind(wait time.Duration) bool {
 func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
 
 func (q *queue) overloaded() error {
-	err := fault.New(fault.ShardUnavailable, "shard %d is overloaded: writes arrive faster than it can apply them", q.shard.number)
-	err.Shards = []int{q.shard.number}
-	return err
+	return q.failure("it is overloaded: writes arrive faster than it can compare them with the saved samples")
 }

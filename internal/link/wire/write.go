@@ -90,11 +90,28 @@ type Deletion struct {
 	Start, End int64
 }
 
+// A Comparison says how far a leader goes to compare Samples with those that it has saved. The rest is batch.Deferred.
+type Comparison uint8
+
+const (
+	// ToTheEnd defers nothing. It is for the servers of release fd531f7c.
+	ToTheEnd Comparison = iota
+	// InMemory reads no samples from a file.
+	InMemory
+	// ForATurn reads them for TurnTime.
+	ForATurn
+)
+
+// TurnTime is how long a leader compares one call with its files.
+const TurnTime = time.Second
+
 // A WriteRequest asks a shard's leader to append one entry to the log.
 type WriteRequest struct {
 	// Shard is the one that the sender means. A node may have gone on to another.
 	Shard int
 	Kind  Kind
+	// Comparison travels in the high byte of Shard.
+	Comparison Comparison
 	// LastEdit is the latest saved edit that the sender knows of, as a reply has named it. A leader whose log
 	// holds a later edit appends nothing, nor any edit after an override. So an attempt that was delayed,
 	// or is repeated inside the cluster, cannot undo an edit that followed its first copy.
@@ -115,7 +132,7 @@ type WriteRequest struct {
 }
 
 const (
-	shardBytes = 4
+	shardBytes, shardBits = 4, 24
 	// The rest of the header follows the shard.
 	flagsAt, fixedHeaderBytes = 1 + 8, 1 + 8 + 1 + 1
 	countBytes                = 4
@@ -143,7 +160,7 @@ func (r WriteRequest) HeaderBytes() int {
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
-	dst = append(le.AppendUint32(dst, uint32(r.Shard)), byte(r.Kind))
+	dst = append(le.AppendUint32(dst, uint32(r.Shard)|uint32(r.Comparison)<<shardBits), byte(r.Kind))
 	dst = le.AppendUint64(dst, r.LastEdit.number())
 	var flags byte
 	if r.Relay {
@@ -164,10 +181,12 @@ func (r WriteRequest) Append(dst []byte) []byte {
 
 // ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
 func ParseWriteRequest(src []byte) (WriteRequest, error) {
-	if len(src) < shardBytes {
+	if len(src) < shardBytes || Comparison(src[shardBytes-1]) > ForATurn {
 		return WriteRequest{}, malformed("write")
 	}
-	return ParseOldWriteRequest(int(le.Uint32(src)), src[shardBytes:])
+	r, err := ParseOldWriteRequest(int(le.Uint32(src)%(1<<shardBits)), src[shardBytes:])
+	r.Comparison = Comparison(src[shardBytes-1])
+	return r, err
 }
 
 // KindOf returns that of a request which WriteRequest.Append wrote.
@@ -201,6 +220,7 @@ type Outcome uint8
 
 const (
 	// Saved means that the entry is durable on two replicas, and applied on this one.
+	// If all items are deferred, there is no entry.
 	Saved Outcome = iota + 1
 	// NotLeader means that this replica does not lead. If it knows no leader, it starts an election.
 	NotLeader
@@ -243,9 +263,6 @@ type WriteReply struct {
 	// Position is that of the entry, for Saved. It travels in the place of Unknown, which version 3 then ignores.
 	// A replica of that version leaves it zero.
 	Position Position
-	// Load, which travels with Position, is how long the leader's store would take if each call that it now has were
-	// like this one. It is in whole microseconds.
-	Load time.Duration
 	// Refusals are in the order of their items, for Saved.
 	Refusals []batch.Refusal
 	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
@@ -260,7 +277,7 @@ const (
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
-	positionBytes    = 8 + 8 + 4 // with Load
+	positionBytes    = 8 + 8 + 4 // release fd531f7c reads a load in the last four, and takes 0 for none
 	// longEdit is added to the outcome of a reply whose header is followed by the history of its edit.
 	longEdit = 128
 )
@@ -280,7 +297,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	} else {
 		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, positionBytes/unknownBytes))
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
-		dst = le.AppendUint32(dst, uint32(min(r.Load.Microseconds(), math.MaxUint32)))
+		dst = le.AppendUint32(dst, 0)
 	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
@@ -291,7 +308,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	for _, refusal := range r.Refusals {
 		dst = le.AppendUint32(dst, uint32(refusal.Item))
 		dst = append(dst, byte(refusal.Reason))
-		dst = le.AppendUint16(dst, uint16(refusal.Count)) // a run holds at most chunk.MaxSamples
+		dst = le.AppendUint16(dst, uint16(refusal.Count)) // no run has more samples, and no batch more items
 		dst = le.AppendUint64(dst, uint64(refusal.Time))
 	}
 	return dst
@@ -332,7 +349,6 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 	}
 	if r.Outcome == Saved && unknown*unknownBytes == positionBytes && le.Uint64(src) > 0 {
 		r.Position = Position{le.Uint64(src), le.Uint64(src[8:])}
-		r.Load = time.Duration(le.Uint32(src[16:])) * time.Microsecond
 		unknown, src = 0, src[positionBytes:]
 	}
 	for range unknown {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
@@ -42,7 +41,7 @@ func FuzzWriteReply(f *testing.F) {
 		Outcome: Saved, Leader: NoLeader, Term: 2, LastEdit: Edit{OldHistory(2, 9), 3}, Cutoff: -4, Unknown: []int{5, 6},
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired, Count: 1536, Time: -9}},
 	}, {
-		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, Load: time.Second, LastEdit: long,
+		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, LastEdit: long,
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired}},
 	}, {
 		Outcome: Withdrawn, Refused: attempts, Epoch: 4, LastEdit: long,

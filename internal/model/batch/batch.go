@@ -119,7 +119,7 @@ func (e *Encoder) Append(dst []byte, id series.ID, key series.Key, samples chunk
 	return dst
 }
 
-// A Reason says why a shard will never save a sample.
+// A Reason says why a shard has not saved a sample.
 type Reason uint8
 
 const (
@@ -127,6 +127,8 @@ const (
 	Conflict Reason = iota + 1
 	// Expired means that the sample lies before the shard's retention cutoff.
 	Expired
+	// Deferred means that the item has yet to be compared with the shard's files, and must be sent again.
+	Deferred
 )
 
 // A Refusal stands for the samples of one item that were refused for one reason. So a batch
@@ -137,4 +139,13 @@ type Refusal struct {
 	Reason Reason
 	Count  int
 	Time   int64 // of the first refused sample
+}
+
+// AppendDeferred notes that an item is deferred. Such a refusal stands for Count items in a row, which have no other.
+func AppendDeferred(refusals []Refusal, item int) []Refusal {
+	if n := len(refusals) - 1; n >= 0 && refusals[n].Reason == Deferred && refusals[n].Item+refusals[n].Count == item {
+		refusals[n].Count++
+		return refusals
+	}
+	return append(refusals, Refusal{Item: item, Reason: Deferred, Count: 1})
 }

@@ -34,6 +34,14 @@ func (r Run) Append(dst []byte) []byte {
 	return append(binary.AppendUvarint(dst, header), r.Data...)
 }
 
+// Chunk returns the run's encoded chunk, or nil if it is plain.
+func (r Run) Chunk() []byte {
+	if r.Encoded {
+		return r.Data
+	}
+	return nil
+}
+
 // CutRun splits the first run off src.
 func CutRun(src []byte) (run Run, rest []byte, err error) {
 	header, n := binary.Uvarint(src)

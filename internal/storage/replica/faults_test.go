@@ -128,14 +128,15 @@ func TestReadsNeverWaitForAnElection(t *testing.T) {
 }
 
 func TestAReadWaitsForASlowStore(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		written := s.fill("x", 3)
+	inShard(t, options{knows: version4}, func(s *shard) {
+		written := values{{"x", 0}: 0, {"x", 2}: 2}
+		s.save(point{"x", 0}.with(0), point{"x", 2}.with(2))
 		s.flush(A, B, C)
 		leader, second, third := s.leader()
 		s.crash(third)
 		s.machines[second].faults.slow.Store(true)
-		between := point{"x", -1} // applying it reads the files
-		s.save(between.with(7), point{"x", 1}.with(1))
+		between := point{"x", 1} // in version 4, applying it reads the files
+		s.save(between.with(7))
 		written[between] = 7
 		if s.status(second).Applied >= s.status(leader).Applied {
 			s.t.Fatal("the follower's store is not behind")

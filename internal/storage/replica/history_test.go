@@ -27,6 +27,8 @@ type op struct {
 	// ended is when it was answered, and seen when a reader was first shown its value. Either may be zero.
 	ended, seen time.Time
 	outcome     outcome
+	// isForgiven says that an override may have given up what it has met.
+	isForgiven bool
 }
 
 type outcome int
@@ -84,6 +86,7 @@ func (h *history) forgive(since time.Time) {
 			if o.outcome == saved && !o.began.Before(since) {
 				o.outcome = unknown
 			}
+			o.isForgiven = o.isForgiven || o.ended.IsZero() || !o.ended.Before(since)
 		}
 	}
 }
@@ -143,6 +146,10 @@ func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem s
 		}
 	}
 	for _, o := range ops {
+		deletes := func(edit *op) bool { return edit.kind == wire.Delete && !edit.settledBefore(o.began) }
+		if !held && o.kind == wire.Samples && o.outcome == refused && o.ended.Before(began) && !o.isForgiven && !slices.ContainsFunc(ops, deletes) {
+			return fmt.Sprintf("%v was refused for another value", o.value)
+		}
 		if o == source || !o.savedBefore(began) {
 			continue
 		}

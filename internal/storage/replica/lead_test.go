@@ -138,7 +138,7 @@ func TestOverloadAloneMovesNoLeader(t *testing.T) {
 }
 
 func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
-	for name, first := range map[string]point{"applying": {"x", 1}, "preparing": {"new", 1}} {
+	for name, first := range map[string]point{"comparing": {"x", 1}, "preparing": {"new", 1}} {
 		t.Run(name, func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {
 				s.fill("x", 3)
@@ -149,6 +149,8 @@ func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
 					s.t.Errorf("a write took %v, and %s leads", took, letter(s.leading()))
 				}
 				s.fill("later", 10)
+				_, err := s.writers[0].Replace(s.t.Context(), []write.Series{point{"other", 1}.with(1)}) // applying it reads the table
+				s.must(err)
 				s.await("known to be stuck", func() bool { return s.status(leader).Waiting != "" })
 			})
 		})
@@ -157,8 +159,8 @@ func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
 
 func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 	for seed := range uint64(4) {
-		inShard(t, options{seed: seed}, func(s *shard) {
-			s.fill("x", 100)
+		inShard(t, options{seed: seed, knows: version4}, func(s *shard) {
+			s.save(point{"x", 0}.with(0), point{"x", 100}.with(100))
 			s.flush(A, B, C)
 			leader, lagging, other := s.leader()
 			if seed%2 == 0 {
@@ -166,7 +168,7 @@ func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 			}
 			s.machines[lagging].faults.slow.Store(true)
 			defer s.machines[lagging].faults.slow.Store(false)
-			s.fill("x", 100) // applying these reads the files
+			s.fill("x", 100) // in version 4, applying these reads the files
 			s.stop(leader)
 			if s.leading() != other {
 				s.t.Errorf("%s leads, and the store of %s lags", letter(s.leading()), letter(lagging))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,7 +70,8 @@ func TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten(t *test
 	replayOverLostSamples(t, options{}, func(s *shard, doomed write.Series) {
 		_, err := s.writers[1].Write(s.t.Context(), []write.Series{y.with(1)}) // so that it knows the leader
 		s.must(err)
-		heal := s.impose(false, func(r route) bool { return r.method == "reply to "+wire.Write })
+		var replies atomic.Int32 // the first only defers the sample
+		heal := s.impose(false, func(r route) bool { return r.method == "reply to "+wire.Write && replies.Add(1) > 1 })
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 		defer cancel()
 		before := s.status(A).Applied

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
@@ -64,14 +63,12 @@ func TestAWriteThatRepeatsLostSamplesFailsAlone(t *testing.T) {
 }
 
 func TestAWriteThatIsFirstToMeetLostSamplesFailsAlone(t *testing.T) {
-	knownbug.Expect(t, "another series cannot be written: shard 0: no two replicas have saved the write", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.repeatLostSamples()
-			time.Sleep(10 * time.Minute)
-			if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(1)}); err != nil {
-				s.t.Errorf("another series cannot be written: %v", err)
-			}
-		})
+	inShard(t, options{}, func(s *shard) {
+		s.repeatLostSamples()
+		time.Sleep(10 * time.Minute)
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(1)}); err != nil {
+			s.t.Errorf("another series cannot be written: %v", err)
+		}
 	})
 }
 

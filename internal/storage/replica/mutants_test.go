@@ -303,7 +303,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a replica campaigns without room": {"TestAReplicaWithNoRoomForAnEntryDoesNotCampaign", "raft/election.go",
 			" && !e.noRoom", ""},
 		"a distant writer gets no turn": {"TestADistantServerGoesOnBesideSustainedEdits", "write.go",
-			"s.queue.turns.give(from)", ""},
+			"s.queue.turns.give(from)\n", ""},
 		"a round goes on behind a withdrawal": {"TestNothingOfAnAttemptIsLoggedBehindItsWithdrawal", "round.go",
 			" || store.IsWithdrawal(p.command)", ""},
 		"a write that a refill passes counts as refused": {"TestAWriteThatARefillPassesOverDoesNotUndoADeletion",

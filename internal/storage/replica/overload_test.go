@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -134,33 +133,31 @@ func TestTheOnsetOfAnOverloadLeavesNoSenderWithoutAnAnswer(t *testing.T) {
 
 // Cheap calls have raised the first server's share to its limit, so its first costly call takes all the backlog.
 func TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther(t *testing.T) {
-	knownbug.Expect(t, "of the other server's writes fail, until the overload has passed", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			day := s.costlyDay()
-			for i := range int64(20) {
-				s.save(newMeterDay(daysAgo(0)+i, 3000, 1)...)
-			}
-			var senders sync.WaitGroup
-			var failed atomic.Int64
-			for i := range 400 {
-				senders.Go(func() { _, _ = s.writers[0].Write(s.t.Context(), []write.Series{day[i*37%len(day)]}) })
-			}
-			for i := range int64(30) {
-				time.Sleep(time.Second)
-				senders.Go(func() {
-					if _, err := s.writers[1].Write(s.t.Context(), []write.Series{point{"live", i}.with(1)}); err != nil {
-						failed.Add(1)
-					}
-				})
-			}
-			senders.Wait()
-			s.await("writable after the overload", func() bool {
-				_, err := s.writers[1].Write(s.t.Context(), []write.Series{x.with(1)})
-				return err == nil
+	inShard(t, options{}, func(s *shard) {
+		day := s.costlyDay()
+		for i := range int64(20) {
+			s.save(newMeterDay(daysAgo(0)+i, 3000, 1)...)
+		}
+		var senders sync.WaitGroup
+		var failed atomic.Int64
+		for i := range 400 {
+			senders.Go(func() { _, _ = s.writers[0].Write(s.t.Context(), []write.Series{day[i*37%len(day)]}) })
+		}
+		for i := range int64(30) {
+			time.Sleep(time.Second)
+			senders.Go(func() {
+				if _, err := s.writers[1].Write(s.t.Context(), []write.Series{point{"live", i}.with(1)}); err != nil {
+					failed.Add(1)
+				}
 			})
-			if failed.Load() > 0 {
-				s.t.Errorf("%d of the other server's writes fail, until the overload has passed", failed.Load())
-			}
+		}
+		senders.Wait()
+		s.await("writable after the overload", func() bool {
+			_, err := s.writers[1].Write(s.t.Context(), []write.Series{x.with(1)})
+			return err == nil
 		})
+		if failed.Load() > 0 {
+			s.t.Errorf("%d of the other server's writes fail, until the overload has passed", failed.Load())
+		}
 	})
 }

@@ -64,10 +64,7 @@ func errNoRoom(name string, mayBeStuck bool) error {
 	return fault.New(fault.ShardUnavailable, "the disk of %s is full", name)
 }
 
-func hasSamples(e raft.Entry) bool {
-	kind := command.KindOf(e.Data)
-	return kind == command.Write || kind == command.Replace
-}
+func hasSamples(e raft.Entry) bool { return command.HasSamples(e.Command()) }
 
 // takes reports whether to take the entries of a peer's message.
 func (r *room) takes(e *envelope) bool {

@@ -161,7 +161,8 @@ func (s *shard) repeatWrites(bytes int64) {
 	const meters, readings = 2, 400
 	batch := newMeterDay(daysAgo(0), meters, readings)
 	for range bytes / (meters * readings * 7) {
-		s.save(batch...)
+		_, err := s.writers[0].Replace(s.t.Context(), batch)
+		s.must(err)
 	}
 }
 

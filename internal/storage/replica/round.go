@@ -3,10 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // A leader appends commands in rounds: it syncs all that wait, sends them, and starts the next round once
@@ -30,7 +31,9 @@ const (
 
 // A proposal is a command on its way into the log.
 type proposal struct {
+	// Samples come as a verdict, and anything else as a command.
 	command []byte
+	verdict *verdict.Verdict
 	// request is the call that the command was made from, or nil if it is the leader's own.
 	request *wire.WriteRequest
 	// term, if not 0, is the only one in which the command may be appended.
@@ -40,6 +43,7 @@ type proposal struct {
 	// startBy is until when the command may wait for others to join its round.
 	startBy time.Time
 
+	size     int // of either, before any recheck
 	position raft.Position
 	done     chan result
 }
@@ -52,18 +56,17 @@ func (p *proposal) conclude(o apply.Outcome) {
 	case o.Replaced:
 		p.done <- result{outcome: wire.NotLeader}
 	default:
-		p.done <- result{outcome: wire.Saved, Result: o.Result, position: p.position, cutoff: o.Cutoff, took: o.Took}
+		p.done <- result{outcome: wire.Saved, position: p.position, isStale: o.Stale}
 	}
 }
 
 // A result is what became of a proposal.
 type result struct {
 	outcome wire.Outcome
-	store.Result
-	// position, cutoff and the time that the store took are for wire.Saved.
+	// position is that of the entry, for wire.Saved.
 	position raft.Position
-	cutoff   int64
-	took     time.Duration
+	// isStale says that the proposal had no effect, and must be made again once the store has applied position.
+	isStale bool
 	// refused and epoch are for wire.Withdrawn.
 	refused []withdrawal.Attempt
 	epoch   uint64
@@ -72,17 +75,14 @@ type result struct {
 }
 
 func (r result) reply() wire.WriteReply {
-	return wire.WriteReply{
-		Outcome: r.outcome, Position: wire.Position(r.position), Refusals: r.Refusals, Cutoff: r.cutoff,
-		Refused: r.refused, Epoch: r.epoch,
-	}
+	return wire.WriteReply{Outcome: r.outcome, Position: wire.Position(r.position), Refused: r.refused, Epoch: r.epoch}
 }
 
 // A queue holds the proposals that wait for a round.
 type queue struct {
 	turns turns
-	// calls counts the requests that the replica is saving.
-	calls atomic.Int32
+	// pending has the entries that a verdict may have missed.
+	pending verdict.Pending
 
 	mu      sync.Mutex
 	waiting []*proposal
@@ -98,6 +98,7 @@ type rounds struct {
 	// term is that in which this replica last led. No round starts until the store has applied gate:
 	// the leader's first entry, or its latest edit or withdrawal. So the store always knows the log's last of each.
 	term, gate uint64
+	history    raft.HistoryID // of that term
 	// current says that the replica leads, and that the store had applied gate when the loop's step began.
 	current bool
 	// shared says that commands gather. Then the next round rests first, unless it is full.
@@ -108,7 +109,10 @@ type rounds struct {
 
 // propose returns once p has been applied, or has been refused.
 func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
-	p.done = make(chan result, 1)
+	p.done, p.size = make(chan result, 1), len(p.command)
+	if p.verdict != nil {
+		p.size = p.verdict.Size()
+	}
 	if s.queue.add(p) {
 		s.wakeLoop()
 	}
@@ -136,15 +140,33 @@ func (s *session) proposeOwn(ctx context.Context, term uint64, command []byte) e
 // proposeFirst appends a command of the leader's own, if there is room. No round starts until the store has applied it.
 func (s *session) proposeFirst(command []byte) {
 	if s.log.Reserve(wal.RecordBytes(raft.Entry{Data: command})) {
-		s.rounds.gate, s.rounds.current = s.node.Propose(command).Index, false
+		s.rounds.gate, s.rounds.current = s.queue.appendCommand(s.node, command).Index, false
 	}
+}
+
+// appendCommand and appendVerdict are the only ways into a leader's log, since q.pending must know of every entry.
+func (q *queue) appendCommand(node *raft.Node, command []byte) raft.Position {
+	position := node.Propose(command)
+	q.pending.Note(position.Index, command)
+	return position
+}
+
+// appendVerdict sets the command and the position of a proposal, or else fails with verdict.ErrStale.
+func (q *queue) appendVerdict(node *raft.Node, p *proposal) error {
+	status := node.Status()
+	if err := q.pending.Admit(status.Last.Index+1, p.verdict); err != nil {
+		return err
+	}
+	p.command = p.verdict.Command(status.Version >= raft.NamesNodes)
+	p.position = node.Propose(p.command)
+	return nil
 }
 
 func (q *queue) add(p *proposal) (wake bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, p)
-	q.bytes += len(p.command)
+	q.bytes += p.size
 	sooner := len(q.waiting) == 1 || p.startBy.Before(q.startBy)
 	if sooner {
 		q.startBy = p.startBy
@@ -157,7 +179,7 @@ func (q *queue) withdraw(p *proposal) {
 	defer q.mu.Unlock()
 	if i := slices.Index(q.waiting, p); i >= 0 {
 		q.waiting = slices.Delete(q.waiting, i, i+1)
-		q.bytes -= len(p.command)
+		q.bytes -= p.size
 	}
 }
 
@@ -174,20 +196,21 @@ func (q *queue) size(wakeAt int) (count, bytes int, startBy time.Time) {
 func (q *queue) pop(maxBytes int) *proposal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 || len(q.waiting[0].command) > maxBytes {
+	if len(q.waiting) == 0 || q.waiting[0].size > maxBytes {
 		return nil
 	}
 	p := q.waiting[0]
 	q.waiting[0], q.waiting = nil, q.waiting[1:]
-	q.bytes -= len(p.command)
+	q.bytes -= p.size
 	return p
 }
 
 // checkGate sets rounds.current.
 func (s *session) checkGate() {
 	r, status := &s.rounds, s.node.Status()
-	if status.Role == raft.Leader && r.term != status.Term {
-		r.term, r.gate = status.Term, status.Last.Index
+	if status.Role == raft.Leader && (r.term != status.Term || r.history != status.History.ID) {
+		r.term, r.history, r.gate = status.Term, status.History.ID, status.Last.Index
+		s.queue.pending.Lead(r.gate, int(s.cfg.Memory/logShare/4))
 	}
 	r.current = status.Role == raft.Leader && s.store.Load().Applied() >= r.gate
 }
@@ -228,13 +251,21 @@ func (s *session) startRound() {
 		if p == nil {
 			return
 		}
-		size := wal.RecordBytes(raft.Entry{Data: p.command})
+		size := wal.RecordBytes(raft.Entry{}) + p.size
 		if refusal, refused := s.refuse(p, taken+size); refused {
 			p.done <- refusal
 			continue
 		}
+		if p.verdict == nil {
+			p.position = s.queue.appendCommand(s.node, p.command)
+		} else if err := s.queue.appendVerdict(s.node, p); errors.Is(err, verdict.ErrStale) {
+			p.done <- result{position: s.node.Status().Last, isStale: true}
+			continue
+		} else if err != nil {
+			p.done <- result{err: refusal(err)}
+			continue
+		}
 		taken += size
-		p.position = s.node.Propose(p.command)
 		s.applier.Expect(p.position, p.conclude)
 		if store.IsEdit(p.command) || store.IsWithdrawal(p.command) {
 			r.gate = p.position.Index

@@ -15,7 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
-	"kestrelgrid.example/sluice/internal/storage/store/command"
 )
 
 // Status describes a replica for an operator.
@@ -64,10 +63,7 @@ type counters struct {
 
 // noteWrites follows a sync of entries. Those of elections and upkeep don't count, since no client waits for them.
 func (s *session) noteWrites(entries []raft.Entry) {
-	if slices.ContainsFunc(entries, func(e raft.Entry) bool {
-		kind := command.KindOf(e.Data)
-		return e.Kind == raft.Command && (kind == command.Write || kind == command.Replace)
-	}) {
+	if slices.ContainsFunc(entries, hasSamples) {
 		s.lastWrite.Store(new(s.now))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // relayTimeout is longer than any query server waits for a write.
@@ -128,13 +129,15 @@ func (s *session) saveInTurn(ctx context.Context, from writer, req wire.WriteReq
 
 // save takes a request through the log.
 func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
-	memory, err := s.cfg.Ledger.Reserve(flow.Calls, int64(len(req.Payload))) // for the command
+	memory, err := s.cfg.Ledger.Reserve(flow.Calls, commandBytes(&req))
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
 	defer memory.Release()
-	calls := s.queue.calls.Add(1)
-	defer s.queue.calls.Add(-1)
+	var startBy time.Time
+	if req.Linger > 0 {
+		startBy = time.Now().Add(req.Linger)
+	}
 	for {
 		if refusal, refused := s.refuseLate(&req); refused {
 			return refusal.reply(), refusal.err
@@ -144,53 +147,105 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 				return wire.WriteReply{}, refusal(err)
 			}
 		}
-		command, unknown, err := s.prepare(req)
-		switch {
-		case fault.Is(err, fault.BadRequest):
-			return wire.WriteReply{}, err
-		case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrClosed):
-			return wire.WriteReply{Outcome: wire.Busy}, nil
-		case errors.Is(err, store.ErrFull):
-			return wire.WriteReply{}, refusal(err)
-		case err != nil:
-			return wire.WriteReply{}, s.refuseAsUnfit(err)
-		case len(unknown) > 0:
-			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
-		}
-		if err := s.mender.CheckWrite(command); errors.Is(err, store.ErrCorrupt) {
-			return wire.WriteReply{}, s.refuseAsUnfit(err)
-		} else if err != nil {
-			return wire.WriteReply{}, err
-		}
-		p := &proposal{command: command, request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw}
-		if req.Linger > 0 {
-			p.startBy = time.Now().Add(req.Linger)
-		}
-		result, err := s.propose(ctx, p)
-		if err != nil || !result.Stale {
-			reply := result.reply()
-			reply.Load = max(result.took*time.Duration(max(calls, s.queue.calls.Load())), time.Microsecond)
+		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy}
+		reply, isStale, err := s.attempt(ctx, p)
+		if err != nil || !isStale {
 			return reply, err
+		}
+		s.queue.turns.give(from) // or edits might make it stale for ever
+		err = s.await(ctx, func() bool {
+			v := s.view.Load()
+			return s.store.Load().Applied() >= reply.Position.Index || v.Term != reply.Position.Term || v.leader != s.self
+		})
+		if err != nil {
+			return wire.WriteReply{}, refusal(err)
 		}
 	}
 }
 
-func (s *session) prepare(req wire.WriteRequest) (command []byte, unknown []int, err error) {
-	defer s.watchStore()()
-	switch req.Kind {
-	case wire.Delete:
+// commandBytes returns the memory that it takes to make a request's command.
+func commandBytes(req *wire.WriteRequest) int64 {
+	bytes := verdict.BytesPerBatchByte * int64(len(req.Payload))
+	if req.Kind == wire.Samples && req.Comparison != wire.InMemory {
+		bytes += store.ReadingBytes
+	}
+	return bytes
+}
+
+// attempt makes the command of a proposal, and proposes it. After isStale, the reply has only the position to await.
+func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, isStale bool, _ error) {
+	unknown, reading, err := s.prepare(ctx, p)
+	switch {
+	case fault.Is(err, fault.BadRequest):
+		return wire.WriteReply{}, false, err
+	case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrClosed):
+		return wire.WriteReply{Outcome: wire.Busy}, false, nil
+	case errors.Is(err, store.ErrFull):
+		return wire.WriteReply{}, false, refusal(err)
+	case err != nil:
+		return wire.WriteReply{}, false, s.refuseAsUnfit(err)
+	case len(unknown) > 0:
+		return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, false, nil
+	case p.verdict == nil:
+		result, err := s.propose(ctx, p)
+		return result.reply(), false, err
+	}
+
+	v := p.verdict
+	defer func() { s.queue.pending.Close(v, s.store.Load().Applied()) }()
+	if err := s.mender.RefuseUnread(reading.Failed, reading.Failure); errors.Is(err, store.ErrCorrupt) {
+		return wire.WriteReply{}, false, s.refuseAsUnfit(err)
+	} else if err != nil {
+		return wire.WriteReply{}, false, err
+	}
+	isShort := v.Deferred > 0 && p.request.Comparison == wire.ToTheEnd
+	saved := result{outcome: wire.Saved}
+	if v.Deferred < v.Items || v.Items == 0 {
+		saved, err = s.propose(ctx, p)
+	} else if isShort {
+		saved.outcome = wire.Busy
+	}
+	reply := saved.reply()
+	if err != nil || saved.isStale || saved.outcome != wire.Saved {
+		return reply, saved.isStale, err
+	}
+	if isShort {
+		return wire.WriteReply{}, false, fault.New(fault.Unavailable, "only a part of the write could be compared and saved")
+	}
+	reply.Refusals, reply.Cutoff = v.Refusals, v.Cutoff
+	return reply, false, nil
+}
+
+// prepare sets the command or the verdict of a proposal, unless it lacks keys.
+func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, reading store.Reading, err error) {
+	done := s.watchStore()
+	defer func() { done() }()
+	source, req := s.store.Load(), p.request
+	switch {
+	case req.Kind == wire.Delete:
 		var deletion wire.DeletePayload
 		if err := json.Unmarshal(req.Payload, &deletion); err != nil {
-			return nil, nil, fault.New(fault.BadRequest, "a deletion: %v", err)
+			return nil, reading, fault.New(fault.BadRequest, "a deletion: %v", err)
 		}
 		if deletion.MixedCase != nil {
 			deletion.Selectors = deletion.MixedCase
 		}
-		command, err = s.store.Load().PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
-	case wire.Withdraw:
-		command, err = s.store.Load().PrepareWithdrawal(req.Payload)
+		p.command, err = source.PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
+	case req.Kind == wire.Withdraw:
+		p.command, err = source.PrepareWithdrawal(req.Payload)
+	case req.Comparison == wire.InMemory:
+		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, nil)
 	default:
-		return s.store.Load().Prepare(req.Payload, req.Kind == wire.Replace)
+		began, watched := time.Now(), time.Duration(0)
+		reading.GoesOn = func() bool {
+			took := time.Since(began)
+			if took-watched > stuckAfter/8 { // a store is stuck only if one read takes long
+				done()
+				done, watched = s.watchStore(), took
+			}
+			return (took < wire.TurnTime || req.Comparison == wire.ToTheEnd) && ctx.Err() == nil
+		}
+		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, &reading)
 	}
-	return command, nil, err
+	return unknown, reading, err
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
@@ -25,17 +24,6 @@ func (s *Store) ApplyComparable(ctx context.Context, index uint64, cmd []byte) e
 type incomparable struct {
 	samples int
 	times   piece.Range
-}
-
-// dropIncomparable takes the error of comparing some lookups, which share a time. It returns nil if they are dropped.
-func (w *writer) dropIncomparable(lookups []lookup, err error) error {
-	if w.dropped == nil || !errors.Is(w.store.notice(err), ErrCorrupt) {
-		return err
-	}
-	w.dropped.samples += len(lookups)
-	w.dropped.times = w.dropped.times.Hull(piece.Range{Start: lookups[0].time, End: lookups[0].time})
-	w.free.Reset()
-	return nil
 }
 
 // GiveUpPreparedWrites durably makes every Write and Replace that has been prepared so far Stale.

@@ -17,23 +17,20 @@ import (
 
 // A machine is the part of the store that only Apply changes.
 type machine struct {
-	state    state
-	newest   newestTimes
-	presence presence
-	recent   dayCounts // the samples since the last tick
-	changes  changes
+	state   state
+	recent  dayCounts // the samples since the last tick
+	changes changes
 	// begun is the last entry of which a part may show. Any goroutine may read it.
 	begun atomic.Uint64
 }
 
 // A Result is the outcome of a command. It is the same on every replica.
 type Result struct {
-	Refusals []batch.Refusal // in order of item
+	// Refusals are for a command that had no verdict yet. A store that was mended from ahead may find others.
+	Refusals []batch.Refusal
 	// Stale says that the command had no effect, because a Sweep dropped series after it
 	// was prepared. Prepare the batch again. A stale replacement still counts as an edit.
 	Stale bool
-	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples.
-	Unsure bool
 }
 
 // Apply carries out the command of the log's entry with the given index. Indexes must rise, and
@@ -56,12 +53,11 @@ func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, droppe
 		return Result{}, fmt.Errorf("entry %d comes after entry %d", index, s.machine.state.Index)
 	}
 	s.machine.begun.Store(index)
-	switch kind := command.KindOf(cmd); kind {
+	switch command.KindOf(cmd) {
 	case command.None:
 		s.advance(index)
-	case command.Write, command.Replace:
+	case command.Write, command.Replace, command.Accepted:
 		result, err = s.applySamples(ctx, index, cmd, dropped)
-		result.Unsure = kind == command.Write && index <= s.Mended()
 	default:
 		err = s.applyDecision(index, cmd)
 	}
@@ -211,8 +207,8 @@ const maxReplayCost = 56 << 20
 func (s *Store) makeRoom(ctx context.Context) error {
 	v := s.view.Load()
 	m := v.active
-	if p := &s.machine.presence; p.bytes.Load() > 0 && s.indexBytes(v) > s.budget.indexes() {
-		p.reset()
+	if s.sealed.presence.bytes.Load() > 0 && s.indexBytes(v) > s.budget.indexes() {
+		s.sealed.forgetPresence()
 	}
 	limit, total := s.memtableLimits(v)
 	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost ||
@@ -236,10 +232,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 func (s *Store) freeze(f frozen) {
 	state := &s.machine.state
 	f.memtable, f.end = s.view.Load().active, s.view.Load().frozenCopy(*state)
-	s.machine.newest.grow(state.NextNumber, s.budget.newest())
-	for number, t := range f.samples.Newest {
-		s.machine.newest.raise(number, t)
-	}
+	s.sealed.cover(f.memtable, state.NextNumber, s.budget.newest())
 	s.publish(func(v *view) {
 		v.frozen = append(slices.Clip(v.frozen), &f)
 		v.active, v.state = newMemtable(*state, f.samples.Len()), f.end

@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // Run the benchmarks with -benchtime 1x: each loads a store on the real disk.
@@ -33,6 +34,7 @@ var (
 	benchColocate  = flag.String("colocate", "", "a selector of the series that a benchmark's store keeps together")
 	benchDeletions = flag.Int("deletions", 250, "deletions that wait in BenchmarkTombstones")
 	benchShape     = flag.String("shape", "grid", "of a benchmark's samples: grid, scraped or floats")
+	benchVersion4  = flag.Bool("version4", false, "log writes as a shard does in an upgrade, so that applying compares them again")
 	benchMemory    = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
 )
 
@@ -53,7 +55,9 @@ type fleet struct {
 	samples  chunk.Samples
 	batch    []byte
 	items    int
-	commands chan []byte
+	pending  verdict.Pending
+	last     uint64 // the log's last entry
+	commands chan *verdict.Verdict
 	applied  chan struct{}
 	logBytes int64
 	warmth   uint64
@@ -111,7 +115,7 @@ func scrapedSample(i, scrape int, noise uint64) (int64, float64) {
 }
 
 func newFleet(b *testing.B, count int) *fleet {
-	f := &fleet{B: b, dir: b.TempDir(), commands: make(chan []byte, 16), applied: make(chan struct{})}
+	f := &fleet{B: b, dir: b.TempDir(), commands: make(chan *verdict.Verdict, 16), applied: make(chan struct{})}
 	for i := range count {
 		f.ids = append(f.ids, testHasher.ID(fleetKey(i)))
 	}
@@ -121,6 +125,7 @@ func newFleet(b *testing.B, count int) *fleet {
 		opts.Colocate = filterFor(*benchColocate)
 	}
 	f.store = must(Open(f.dir, testID, opts))
+	f.pending.Lead(0, math.MaxInt)
 	go f.applyAll()
 	b.Cleanup(func() {
 		close(f.commands)
@@ -130,15 +135,16 @@ func newFleet(b *testing.B, count int) *fleet {
 }
 
 func (f *fleet) applyAll() {
-	for cmd := range f.commands {
-		if cmd == nil {
+	for v := range f.commands {
+		if v == nil {
 			f.applied <- struct{}{}
 			continue
 		}
 		start := time.Now()
-		if result := must(apply(f.store, cmd)); len(result.Refusals) > 0 {
-			panic(fmt.Sprint(result))
+		if result := must(apply(f.store, v.Command(!*benchVersion4))); result.Stale || len(v.Refusals) > 0 {
+			panic(fmt.Sprint(result, v.Refusals))
 		}
+		f.pending.Close(v, f.store.Applied())
 		f.slowest.Store(max(f.slowest.Load(), int64(time.Since(start))))
 	}
 }
@@ -162,12 +168,14 @@ func (f *fleet) add(i int, isNew bool, m, count int) {
 }
 
 func (f *fleet) send() {
-	cmd, unknown, err := f.store.Prepare(f.batch, false)
+	v, unknown, err := f.store.Judge(&f.pending, f.batch, false, toTheEnd())
 	if err != nil || len(unknown) > 0 {
 		f.Fatalf("%d unknown series: %v", len(unknown), err)
 	}
-	f.logBytes += int64(len(cmd))
-	f.commands <- cmd
+	f.last++
+	check(f, f.pending.Admit(f.last, v))
+	f.logBytes += int64(v.Size())
+	f.commands <- v
 	f.batch, f.items = f.batch[:0], 0
 }
 
@@ -262,17 +270,22 @@ func (f *fleet) scans(name string, day int64) {
 		}
 		f.ReportMetric(best, name+"-"+kind.name+"-ns/series")
 	}
-	for file := range f.store.view.Load().files {
-		opened := must(os.Open(file.disk.Path))
-		pagecache.Release(opened)
-		check(f, opened.Close())
-	}
+	f.evict()
 	start := time.Now()
 	_, before, _ := usage()
 	_, bytes := f.scan(day, `{plan="p07"}`, stream.Samples)
 	_, after, _ := usage()
 	f.ReportMetric(time.Since(start).Seconds(), name+"-cold-s")
 	f.ReportMetric((after-before)/float64(bytes), name+"-cold-read/result")
+}
+
+// evict takes the store's files out of the page cache.
+func (f *fleet) evict() {
+	for file := range f.store.view.Load().files {
+		opened := must(os.Open(file.disk.Path))
+		pagecache.Release(opened)
+		check(f, opened.Close())
+	}
 }
 
 // finishDay does what the ticks do in the minutes after midnight.
@@ -291,6 +304,40 @@ func BenchmarkLive(b *testing.B) {
 	f.rate("finish", samples, func() { f.finishDay(0) })
 	f.scans("merged", 0)
 	b.ReportMetric(float64(f.store.Stats().DiskBytes)/float64(samples), "disk-B/sample")
+}
+
+// BenchmarkLate sends whole minutes again, or for the first time but late.
+func BenchmarkLate(b *testing.B) {
+	f, sealed := newFleet(b, *benchSeries), *benchMinutes
+	send := func(name string, m int) {
+		before, _, _ := usage()
+		start := time.Now()
+		f.live(m, m+1)
+		after, _, _ := usage()
+		b.ReportMetric(float64(after-before)/float64(len(f.ids)), name+"-cpu-ns")
+		b.ReportMetric(float64(time.Since(start))/float64(len(f.ids)), name+"-wall-ns")
+	}
+	f.live(0, 3)
+	f.live(4, sealed)
+	flush(b, f.store)
+	f.live(sealed, sealed+4)
+	f.live(sealed+5, sealed+10)
+	send("live", sealed+10)
+	send("unsealed-repeat", sealed+3)
+	send("unsealed-late", sealed+4)
+	send("sealed-first", 1)
+	send("sealed-repeat", 2)
+	send("sealed-late", 3)
+	f.evict()
+	send("sealed-cold", 4)
+
+	claim := must(f.store.jobs.claimAll(b.Context())) // so that the tombstone stays
+	defer f.store.jobs.unclaim(claim, true)
+	f.last++
+	must(apply(f.store, deletion(f.store, `{device="none"}`, math.MinInt64, math.MaxInt64)))
+	check(b, f.store.Flush(b.Context()))
+	send("tombstone-first", 1)
+	send("tombstone-repeat", 2)
 }
 
 func BenchmarkBackfill(b *testing.B) {

@@ -41,15 +41,28 @@ func (b budget) indexes() int64 { return b.cache() + b.newest() + b.filters() }
 
 // indexBytes returns what those indexes hold.
 func (s *Store) indexBytes(v *view) int64 {
-	return s.cache.bytes.Load() + s.machine.newest.bytes.Load() + v.filterBytes() + s.machine.presence.bytes.Load()
+	return s.cache.bytes.Load() + s.sealed.newest.bytes.Load() + v.filterBytes() + s.sealed.presence.bytes.Load()
 }
 
 // memtableLimits returns the size at which the active memtable is frozen, and the size of all
 // memtables at which Apply waits for a seal. Each seal pays about 50 bytes for each of its
 // series, so the active memtable gets most of the room and not half.
 func (s *Store) memtableLimits(v *view) (freeze, wait int64) {
+	room := s.memtableRoom(v)
+	return room * 7 / 10, room - s.repeatBytes(v)
+}
+
+func (s *Store) memtableRoom(v *view) int64 {
 	b := s.budget
-	wait = int64(b) - (1+maxJobs)*b.job() - b.reading() - b.command() - s.indexBytes(v)
-	wait -= max(v.tombstones.bytes-freeTombstoneBytes, 0)
-	return wait * 7 / 10, wait
+	room := int64(b) - (1+maxJobs)*b.job() - b.reading() - b.command() - s.indexBytes(v)
+	return room - max(v.tombstones.bytes-freeTombstoneBytes, 0)
+}
+
+// What only repeats need takes up to half of the room that the next memtable has during a seal. So it never brings a seal forward.
+func (s *Store) locatorRoom(v *view) int64 { return s.memtableRoom(v)*3/20 - s.budget.spared() }
+func (b budget) spared() int64             { return int64(b) / 512 }
+
+// repeatBytes returns what that holds.
+func (s *Store) repeatBytes(v *view) int64 {
+	return v.locatorBytes() + s.sealed.unbuiltBytes.Load() + v.tombstones.spared.Load().bytes()
 }

@@ -58,11 +58,8 @@ type handle struct {
 	front      frontState
 	former     *handle // of the same bytes, before the last front moved
 
-	filter   atomic.Pointer[table.Filter] // of a table, once it is loaded
-	covered  atomic.Bool                  // machine.newest includes this segment
-	probes   int64                        // reads that being covered would have spared; under Store.applying
-	listedIn atomic.Uint64                // the round of machine.presence that includes this segment
-	misses   int64                        // lookups that have found nothing since it was last to be listed; under Store.applying
+	filter  atomic.Pointer[table.Filter] // of a table, once it is loaded
+	indexed                              // of a segment
 }
 
 type tableFile struct {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 const (
@@ -95,8 +97,8 @@ func itemsOf(key series.Key, samples chunk.Samples) (items []write) {
 	return items
 }
 
-// prepare sends keys only when it is asked for them, as a coordinator does.
-func prepare(s *Store, items []write, replace bool) ([]byte, error) {
+// withKeys sends keys only when it is asked for them, as a coordinator does.
+func withKeys[T any](items []write, prepare func(data []byte) (_ T, unknown []int, _ error)) (T, error) {
 	var encoder batch.Encoder
 	keyed := make([]bool, len(items))
 	for {
@@ -108,9 +110,9 @@ func prepare(s *Store, items []write, replace bool) ([]byte, error) {
 			}
 			data = encoder.Append(data, testHasher.ID(item.key), key, item.samples)
 		}
-		cmd, unknown, err := s.Prepare(data, replace)
+		prepared, unknown, err := prepare(data)
 		if len(unknown) == 0 {
-			return cmd, err
+			return prepared, err
 		}
 		for _, i := range unknown {
 			keyed[i] = true
@@ -118,16 +120,34 @@ func prepare(s *Store, items []write, replace bool) ([]byte, error) {
 	}
 }
 
+// prepare returns a command that has no verdict.
+func prepare(s *Store, items []write, replace bool) ([]byte, error) {
+	return withKeys(items, func(data []byte) ([]byte, []int, error) { return s.Prepare(data, replace) })
+}
+
+func judge(s *Store, pending *verdict.Pending, items []write, replace bool, reading *Reading) (*verdict.Verdict, error) {
+	return withKeys(items, func(data []byte) (*verdict.Verdict, []int, error) { return s.Judge(pending, data, replace, reading) })
+}
+
+func toTheEnd() *Reading { return &Reading{GoesOn: func() bool { return true }} }
+
 func apply(s *Store, cmd []byte) (Result, error) {
 	return s.Apply(context.Background(), s.Applied()+1, cmd)
 }
 
+// put writes as a leader does.
 func put(s *Store, items ...write) (Result, error) {
-	cmd, err := prepare(s, items, false)
+	pending, reading := new(verdict.Pending), toTheEnd()
+	v, err := judge(s, pending, items, false, reading)
+	if err = cmp.Or(err, reading.Failure); err == nil {
+		err = pending.Admit(s.Applied()+1, v)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	return apply(s, cmd)
+	result, err := apply(s, v.Command(true))
+	result.Refusals = v.Refusals
+	return result, err
 }
 
 // save writes samples that must not be refused.

@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // threeReplicas returns stores with the same ten days of 40 series, each in one segment.
@@ -135,13 +136,17 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 	check(t, s.Close())
 	s = openStore(t, Options{FS: s.fs})
 
+	var pending verdict.Pending
+	pending.Note(s.Applied()+2, log[1])
+	v := must(judge(s, &pending, []write{{first, evenly(epoch, 1, 1, 99)}}, false, toTheEnd()))
+	if err := pending.Admit(peer.Applied()+1, v); !errors.Is(err, verdict.ErrStale) {
+		t.Errorf("a verdict by samples from the future is admitted: %v", err)
+	}
 	for i, cmd := range log {
 		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
 			t.Fatalf("%d entries before the peer's place, a scan gave %v", len(log)-i, err)
 		}
-		if result := must(apply(s, cmd)); i == 0 && !result.Unsure {
-			t.Errorf("a write that the peer refused ends with %+v", result)
-		}
+		must(apply(s, cmd))
 	}
 	holds(t, s, m)
 }

@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 var seeds = flag.Int("seeds", 40, "how many random histories each model test runs")
@@ -56,6 +57,9 @@ type history struct {
 
 	log     []entry // the entry with index i+1
 	delayed []entry // prepared, and not yet in the log
+	pending verdict.Pending
+	// unjudged is the percentage of writes that are logged without a verdict, as in version 4.
+	unjudged int
 
 	model          model
 	cutoff, purged int64
@@ -64,6 +68,7 @@ type history struct {
 
 type entry struct {
 	command []byte
+	verdict *verdict.Verdict
 	items   []write
 	result  Result
 }
@@ -118,6 +123,8 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 		model: model{}, cutoff: series.MinTime, purged: series.MinTime,
 	}
 	h.days, h.longest = pick(h, int64(1), 3, 80), pick(h, 70, 70, 2000)
+	h.unjudged = pick(h, 0, 0, 0, 10, 100)
+	h.pending.Lead(0, math.MaxInt)
 	for i := range pick(h, 2, 12, 400) {
 		key := numbered(i)
 		switch h.rand.IntN(12) {
@@ -167,7 +174,7 @@ func (h *history) run() {
 		case n < 75:
 			h.damage(r)
 		case n < 77:
-			h.append(entry{})
+			h.changeLeader()
 		case n < 80 && h.failing:
 			r.setFailures(pick(h, 0.02, 0.3, 1))
 			r.failed = true
@@ -211,27 +218,57 @@ func (h *history) catchUp(r *replica) {
 	}
 }
 
+// changeLeader forgets the pending entries. The new leader knows nothing of the last one's.
+func (h *history) changeLeader() {
+	h.append(entry{})
+	h.pending.Lead(uint64(len(h.log)), pick(h, 0, math.MaxInt))
+}
+
 // append has one replica apply a new entry at once. The other may lag.
 func (h *history) append(e entry) {
+	index := uint64(len(h.log)) + 1
+	if e.verdict == nil {
+		h.pending.Note(index, e.command)
+	} else {
+		defer func() { h.pending.Close(e.verdict, min(h.replicas[0].Applied(), pick(h, h.replicas[:]...).Applied())) }()
+		err := h.pending.Admit(index, e.verdict)
+		if errors.Is(err, verdict.ErrStale) {
+			return
+		}
+		check(h.t, err)
+		e.command = e.verdict.Command(h.rand.IntN(100) >= h.unjudged)
+	}
 	r := pick(h, h.replicas[:]...)
 	h.catchUp(r)
 	h.log = append(h.log, e)
-	index := uint64(len(h.log))
 	result := h.apply(r, index)
 	h.log[index-1].result = result
 	if IsEdit(e.command) {
 		h.lastEdit = index
 	}
+	if e.verdict != nil {
+		if result.Stale || len(result.Refusals) > 0 {
+			h.t.Fatalf("entry %d was admitted, and ends with %+v", index, result)
+		}
+		result.Refusals = e.verdict.Refusals
+	}
 	if result.Stale {
 		return
 	}
-	if want := h.modelWrite(e.items, IsEdit(e.command)); !reflect.DeepEqual(result.Refusals, want) {
+	if want := h.modelWrite(e.items, IsEdit(e.command), result.Refusals); !slices.Equal(result.Refusals, want) {
 		h.t.Fatalf("entry %d has the refusals %+v, not %+v", index, result.Refusals, want)
 	}
 }
 
-func (h *history) modelWrite(items []write, replace bool) (refusals []batch.Refusal) {
+// modelWrite takes from the store's refusals only which items are deferred. No later item may take their place.
+func (h *history) modelWrite(items []write, replace bool, got []batch.Refusal) (refusals []batch.Refusal) {
+	deferred := model{}
 	for i, item := range items {
+		if slices.ContainsFunc(got, func(r batch.Refusal) bool { return r.Reason == batch.Deferred && r.Item <= i && i < r.Item+r.Count }) {
+			refusals = batch.AppendDeferred(refusals, i)
+			deferred.add(item.key, item.samples)
+			continue
+		}
 		for j, t := range item.samples.Times {
 			v := item.samples.Values[j]
 			saved, found := h.model[string(item.key)][t]
@@ -240,6 +277,9 @@ func (h *history) modelWrite(items []write, replace bool) (refusals []batch.Refu
 			case t < h.cutoff:
 				reason = batch.Expired
 			case !found || replace || saved == math.Float64bits(v):
+				if _, overtakes := deferred[string(item.key)][t]; overtakes && !found {
+					h.t.Fatalf("item %d takes the place of a deferred one", i)
+				}
 				h.model.set(item.key, t, v)
 				continue
 			}
@@ -273,7 +313,24 @@ func (h *history) write(r *replica, replace bool) {
 		}
 		items = append(items, itemsOf(pick(h, h.keys...), samples)...)
 	}
-	h.delayed = append(h.delayed, entry{command: must(prepare(r.Store, items, replace)), items: items})
+	if len(h.log) > 0 && h.rand.IntN(4) == 0 { // a retry, or a twin
+		items = append(items, pick(h, h.log[max(len(h.log)-8, 0):]...).items...)
+		items = items[:min(len(items), 200)]
+	}
+	e := entry{items: items}
+	if h.rand.IntN(2) == 0 {
+		h.catchUp(r)
+	}
+	if h.rand.IntN(100) < h.unjudged {
+		e.command = must(prepare(r.Store, items, replace))
+	} else {
+		reads := h.rand.IntN(20)
+		reading := pick(h, toTheEnd(), toTheEnd(), nil, &Reading{GoesOn: func() bool { reads--; return reads > 0 }})
+		if e.verdict = must(judge(r.Store, &h.pending, items, replace, reading)); reading != nil {
+			check(h.t, reading.Failure)
+		}
+	}
+	h.delayed = append(h.delayed, e)
 	for len(h.delayed) > 0 && h.rand.IntN(4) > 0 {
 		i := h.rand.IntN(len(h.delayed))
 		next := h.delayed[i]

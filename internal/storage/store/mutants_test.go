@@ -17,8 +17,6 @@ func TestMendingCatchesMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"a store that is ahead of its log is read": {"TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp", "scan.go",
 			"applied < s.view.Mended", "applied > applied+s.view.Mended"},
-		"a write is sure of samples from the future": {"TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp", "apply.go",
-			"index <= s.Mended()", "false"},
 		"a peer may lack what an earlier mend brought": {"TestASecondMendKeepsWhatTheFirstHasBrought", "mend_segment.go",
 			", min(s.Mended(), s.Applied()))", ")"},
 		"a peer must have all that the store has sealed": {"TestAPeerThatHasAllOfASegmentMendsItThoughTheStoreHasGoneOn",

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 
@@ -10,9 +11,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
-// MaxCommandBytes is the size of the largest command.
+// MaxCommandBytes is the size of the largest command, but for what a verdict may add.
 const MaxCommandBytes = batch.MaxBytes + 64
 
 // A preparation is the scratch memory of one Prepare.
@@ -28,13 +30,31 @@ type preparation struct {
 
 var preparations = sync.Pool{New: func() any { return &preparation{indexes: make(map[series.ID]int)} }}
 
-// Prepare turns a batch into a command, or else lists the items whose keys it needs.
-// A bad batch fails with fault.BadRequest. The command does not share the batch's memory.
-func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, err error) {
-	if len(items) > batch.MaxBytes {
-		return nil, nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d",
-			len(items), batch.MaxBytes)
+// Judge is how a leader makes a command. It compares a batch with the store, or else lists the items whose keys it needs.
+// The verdict is open in pending. Without a reading, it defers the items that take a file to compare.
+// A bad batch fails with fault.BadRequest. The verdict does not share the batch's memory.
+func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
+	judged := pending.Open(s.Applied) // before the view, which then has all of that
+	p := preparations.Get().(*preparation)
+	defer p.recycle()
+	v, err := s.acquire()
+	if err == nil {
+		defer v.release()
+		unknown, err = s.prepare(v, p, items, replace)
 	}
+	if err == nil && len(unknown) == 0 {
+		w := verdict.Write{Command: bytes.Clone(p.command), IDs: p.ids, NewIDs: slices.Collect(maps.Keys(p.indexes)), MaxBytes: MaxCommandBytes}
+		err = s.compare(v, judged, w, reading)
+	}
+	if err != nil || len(unknown) > 0 {
+		pending.Close(judged, s.Applied())
+		return nil, unknown, err
+	}
+	return judged, nil, nil
+}
+
+// Prepare turns a batch into a command that Apply compares, as release fd531f7c does. It is for a store without a log.
+func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, err error) {
 	v, err := s.acquire()
 	if err != nil {
 		return nil, nil, err
@@ -42,25 +62,34 @@ func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, 
 	defer v.release()
 	p := preparations.Get().(*preparation)
 	defer p.recycle()
+	if unknown, err = s.prepare(v, p, items, replace); err != nil || len(unknown) > 0 {
+		return nil, unknown, err
+	}
+	return bytes.Clone(p.command), nil, nil
+}
 
+// prepare sets p.command, unless it lacks keys.
+func (s *Store) prepare(v *view, p *preparation, items []byte, replace bool) (unknown []int, err error) {
+	if len(items) > batch.MaxBytes {
+		return nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d", len(items), batch.MaxBytes)
+	}
 	if err := p.readIDs(items); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := s.findNumbers(v, p.ids, p.numbers); err != nil {
-		return nil, nil, s.notice(err)
+		return nil, s.notice(err)
 	}
 	if slices.Contains(p.numbers, 0) {
 		unknown, err = s.collectKeys(v, p, items)
 		if len(unknown) > 0 || err != nil {
-			return nil, unknown, err
+			return unknown, err
 		}
 	}
 	kind := command.Write
 	if replace {
 		kind = command.Replace
 	}
-	cmd, err = p.encode(kind, v.generation(), items)
-	return cmd, nil, err
+	return nil, p.encode(kind, v.generation(), items)
 }
 
 func (p *preparation) recycle() {
@@ -125,7 +154,7 @@ func (s *Store) checkKey(item batch.Item) error {
 	return nil
 }
 
-func (p *preparation) encode(kind command.Kind, generation uint64, items []byte) ([]byte, error) {
+func (p *preparation) encode(kind command.Kind, generation uint64, items []byte) error {
 	w := command.NewWriter(p.command[:0], kind, generation, p.keys)
 	for i, number := range p.numbers {
 		if number == 0 {
@@ -137,12 +166,12 @@ func (p *preparation) encode(kind command.Kind, generation uint64, items []byte)
 		}
 		item, _, _ := batch.Cut(items[p.starts[i]:]) // readIDs has checked it
 		if err := p.checkRun(item.Run); err != nil {
-			return nil, err
+			return err
 		}
 		w.AddRun(number, item.Run)
 	}
 	p.command = w.Bytes()
-	return bytes.Clone(p.command), nil
+	return nil
 }
 
 func (p *preparation) checkRun(run batch.Run) error {

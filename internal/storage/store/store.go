@@ -1,6 +1,6 @@
 // Package store keeps one replica's samples on disk, as the state machine of its shard's log.
 //
-// The leader Prepares a batch as a command, the log orders the commands, and every replica Applies
+// The leader Judges a batch to make a command, the log orders the commands, and every replica Applies
 // them. Equal commands in equal order give equal contents, series numbers and Results, whatever a
 // replica's memory, timing and files. The store has no log of its own: after a crash it opens at
 // its Durable index, and the replica applies the rest again.
@@ -92,6 +92,7 @@ type Store struct {
 	applied, lastEdit atomic.Uint64
 	cache             numberCache
 	warmer            warmer
+	sealed            sealedIndex
 	scans             sync.Map // the open ones, as keys
 
 	// Locks are taken in this order: applying or scrubbing, committing, jobs.mu, mu.
@@ -209,7 +210,7 @@ type Stats struct {
 // Stats returns the store's present size, without reading the disk.
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
-	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.memtableBytes() + s.indexBytes(v)}
+	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.memtableBytes() + s.indexBytes(v) + s.repeatBytes(v)}
 	include := func(times piece.Range) {
 		if times.End >= v.state.Purged {
 			stats.MinTime = min(stats.MinTime, max(times.Start, v.state.Purged))

@@ -51,8 +51,8 @@ func (s *Store) tick() {
 	now := q.calendar.next(time.Now(), &s.machine.recent, days)
 	q.mu.Unlock()
 	s.machine.recent = dayCounts{}
-	if now.isIdle() {
-		s.machine.presence.reset()
+	if v.dropUnusedLocators(); now.isIdle() {
+		s.sealed.forgetPresence()
 	}
 
 	unsealed := !m.changed.IsZero()
@@ -71,7 +71,7 @@ func (s *Store) tick() {
 	q.update(func() {
 		q.calendar, q.timer = now, nil
 		q.retryLocked()
-		if unsealed || !now.isIdle() || now.waiting || hindered {
+		if unsealed || !now.isIdle() || now.waiting || hindered || v.locatorBytes() > 0 {
 			q.armTimerLocked()
 		}
 	})

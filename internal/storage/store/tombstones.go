@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -73,10 +74,11 @@ func (t *tombstone) hides(f *segmentFile) bool {
 
 // A tombstoneSet is compiled tombstones, the oldest first. It is immutable, and all its readers share one index.
 type tombstoneSet struct {
-	all   []*tombstone
-	bytes int64
-	work  int
-	index func() *tombstoneIndex // builds it at the first call
+	all    []*tombstone
+	bytes  int64
+	work   int
+	index  func() *tombstoneIndex // builds it at the first call
+	spared atomic.Pointer[sparedSeries]
 }
 
 func newTombstoneSet(all []*tombstone) *tombstoneSet {
@@ -85,6 +87,17 @@ func newTombstoneSet(all []*tombstone) *tombstoneSet {
 		s.bytes, s.work = s.bytes+t.bytes, s.work+t.work
 	}
 	return s
+}
+
+// timesAfter bounds the times of the tombstones after an index.
+func (s *tombstoneSet) timesAfter(index uint64) piece.Range {
+	times := noTimes
+	for _, t := range s.all {
+		if t.Index > index {
+			times = times.Hull(t.times)
+		}
+	}
+	return times
 }
 
 // pick returns a finder of the tombstones that keep accepts, or nil if there are none.

@@ -5,7 +5,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
-	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -279,21 +278,3 @@ func (r *reader) warm(rows []table.Row) {
 
 // prefetchBytes bounds the chunks that are asked for with one batch.
 const prefetchBytes = 4 << 20
-
-// prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
-func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
-	r.rewind()
-	for _, i := range r.windows.at(t).segments {
-		f := r.segments[i]
-		if !f.mayHold(number) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
-			continue
-		}
-		prefetcher := tree.Prefetcher{File: f.disk}
-		if err := f.focus(key, number).PrefetchPage(&prefetcher, t); err != nil {
-			return 0, err
-		}
-		prefetcher.Flush()
-		pages++
-	}
-	return pages, nil
-}

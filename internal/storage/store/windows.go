@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // A window is some whole days, and the segments that may hold them. A reader takes a series through one
@@ -52,14 +51,4 @@ func newWindows(segments []*segmentFile) (all windows) {
 // at returns the window of a time.
 func (w windows) at(t int64) *window {
 	return &w[sort.Search(len(w)-1, func(i int) bool { return w[i].end >= t })]
-}
-
-// samplesAlone is Samples, but reads no segment that lies outside the range, and none at all unless inFiles
-// is set. That pays where a series is looked at here and there, and not from one piece to the next.
-func (r *reader) samplesAlone(start, end int64, inFiles bool) (chunk.Samples, error) {
-	r.series.span, r.window = noTimes, nil
-	if inFiles {
-		r.series.span = piece.Range{Start: start, End: end}
-	}
-	return r.Samples(start, end)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -10,27 +9,21 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
-	"kestrelgrid.example/sluice/internal/storage/store/piece"
-	"kestrelgrid.example/sluice/internal/storage/store/value"
 )
 
 // What steps add to a memtable's replayCost, in live samples.
 const (
-	keyCost        = 40 // to add a key, or to find one
+	keyCost        = 40
 	runCost        = 10
-	layerCost      = 60 // to read what one layer holds of a series
 	samplesPerCost = 8  // in a run
 	bytesPerCost   = 16 // to read the log
 )
 
-// A writer applies one Write or Replace.
-//
-// Applying a command again changes nothing, and meets the same refusals. So a writer
-// that fails midway, because a file cannot be read, need not undo anything.
+// A writer applies one command with samples. For a command.Accepted it checks nothing, and reads no file.
+// Any other may fail on a file, but only before it has added a sample.
 type writer struct {
 	store   *Store
 	view    *view
-	keys    keyFinder
 	active  *memtable
 	index   uint64
 	replace bool
@@ -38,15 +31,6 @@ type writer struct {
 	result  Result
 	// dropped is set for ApplyComparable, which reads nothing but what each sample needs.
 	dropped *incomparable
-
-	// sealed bounds the times of all segments, and uncovered those that machine.newest leaves out.
-	sealed, uncovered piece.Range
-	near              []*segmentFile // those that overlap nearDays
-	nearDays          piece.Range
-	// These are made when the first sample has to be compared with saved ones.
-	saved      *reader
-	cold       bool // a comparison has waited for the disk
-	prefetched int  // of the lookups
 
 	*writerScratch
 }
@@ -58,8 +42,7 @@ type writerScratch struct {
 	ids      []series.ID
 	runs     batch.Decoder
 	head     head.Scratch
-	lookups  []lookup
-	free     chunk.Samples
+	numbered []byte // a command without keys
 }
 
 var writerScratches = sync.Pool{New: func() any { return new(writerScratch) }}
@@ -70,38 +53,31 @@ func (s *Store) newWriter() (*writer, error) {
 		return nil, err
 	}
 	s.touch()
-	w := &writer{store: s, view: v, keys: keyFinder{view: v}, active: v.active, writerScratch: writerScratches.Get().(*writerScratch)}
-	w.measureSegments()
+	w := &writer{store: s, view: v, active: v.active, writerScratch: writerScratches.Get().(*writerScratch)}
 	return w, nil
-}
-
-func (w *writer) measureSegments() {
-	w.sealed, w.uncovered = noTimes, noTimes
-	for _, f := range w.view.Segments {
-		w.sealed = w.sealed.Hull(f.Times)
-		if !f.covered.Load() {
-			w.uncovered = w.uncovered.Hull(f.Times)
-		}
-	}
 }
 
 func (w *writer) close() {
 	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes())
 	w.view.release()
-	w.lookups = w.lookups[:0]
 	writerScratches.Put(w.writerScratch)
 }
 
 func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	state := &w.store.machine.state
-	w.index, w.replace = index, command.KindOf(cmd) == command.Replace
+	kind := command.KindOf(cmd)
+	w.index, w.replace = index, kind == command.Replace
 	w.active.replayCost += 1 + int64(len(cmd))/bytesPerCost
 	if err := w.commands.Reset(cmd); err != nil {
 		return Result{}, err
 	}
 	w.result.Stale = w.commands.Generation != w.view.generation()
 	if !w.result.Stale {
-		if err := w.numberKeys(); err != nil {
+		err := w.numberKeys(kind == command.Accepted)
+		if err == nil && kind != command.Accepted {
+			err = w.judge(kind)
+		}
+		if err != nil {
 			return Result{}, err
 		}
 	}
@@ -116,12 +92,11 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	if w.replace {
 		state.LastEdit, w.active.edit = index, index
 	}
-	slices.SortStableFunc(w.result.Refusals, func(a, b batch.Refusal) int { return cmp.Compare(a.Item, b.Item) })
 	return w.result, nil
 }
 
 // numberKeys gives the command's keys their numbers: the next free one, unless the series has one by now.
-func (w *writer) numberKeys() error {
+func (w *writer) numberKeys(areNew bool) error {
 	s, keys := w.store, w.commands.Keys
 	if len(keys) == 0 {
 		return nil
@@ -131,7 +106,9 @@ func (w *writer) numberKeys() error {
 		w.ids = append(w.ids, s.hasher.ID(key))
 	}
 	numbers := slices.Grow(w.commands.Numbers, len(keys))[:len(keys)]
-	if err := s.findNumbers(w.view, w.ids, numbers); err != nil {
+	if areNew {
+		clear(numbers)
+	} else if err := s.findNumbers(w.view, w.ids, numbers); err != nil {
 		return err
 	}
 	var added []int
@@ -158,11 +135,8 @@ func (w *writer) addSeries(id series.ID, key series.Key) (number uint64) {
 func (w *writer) addItems() error {
 	for {
 		items, err := w.commands.Read(w.items[:])
-		if err != nil {
+		if err != nil || len(items) == 0 {
 			return err
-		}
-		if len(items) == 0 {
-			return w.resolve()
 		}
 		for i := range items {
 			w.numbers[i] = items[i].Number
@@ -190,46 +164,17 @@ func (w *writer) addItem(item *command.Item) error {
 		return w.addRunItem(item.Number, item.Run)
 	}
 	w.active.replayCost++
-	switch {
-	case item.Time < state.Cutoff:
-		w.refuse(w.item, batch.Expired, item.Time, 1)
-	case w.replace || !w.mayHold(item.Number, piece.Range{Start: item.Time, End: item.Time}):
-		w.count(item.Time, 1)
-		return w.active.samples.Add(item.Number, item.Time, item.Value, &w.head)
-	default:
-		v, _ := value.Read(item.Value)
-		w.lookUp(item.Number, item.Time, v)
-		if len(w.lookups) >= maxLookups {
-			return w.resolve()
-		}
-	}
-	return nil
+	w.count(item.Time, 1)
+	return w.active.samples.Add(item.Number, item.Time, item.Value, &w.head)
 }
 
 func (w *writer) addRunItem(number uint64, run batch.Run) error {
-	all, err := w.runs.Decode(run)
+	samples, err := w.runs.Decode(run)
 	if err != nil {
 		return err
 	}
-	w.active.replayCost += runCost + int64(all.Len())/samplesPerCost
-	samples := all.Between(w.store.machine.state.Cutoff, series.MaxTime)
-	expired := all.Len() - samples.Len()
-	if expired > 0 {
-		w.refuse(w.item, batch.Expired, all.Times[0], expired)
-	}
-	switch {
-	case samples.Len() == 0:
-		return nil
-	case !w.replace && w.mayHold(number, piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}):
-		for i, t := range samples.Times {
-			w.lookUp(number, t, samples.Values[i])
-		}
-		return w.resolve()
-	case run.Encoded && expired == 0:
-		return w.addRun(number, samples, run.Data)
-	default:
-		return w.addRun(number, samples, nil)
-	}
+	w.active.replayCost += runCost + int64(samples.Len())/samplesPerCost
+	return w.addRun(number, samples, run.Chunk())
 }
 
 // addRun adds samples that fit one chunk. encoded is that chunk, or nil.
@@ -245,13 +190,4 @@ func (w *writer) count(t int64, samples int) {
 	if w.replace {
 		w.active.overrides.add(w.index, t)
 	}
-}
-
-func (w *writer) refuse(item int, reason batch.Reason, t int64, count int) {
-	refusals := w.result.Refusals
-	if n := len(refusals); n > 0 && refusals[n-1].Item == item && refusals[n-1].Reason == reason {
-		refusals[n-1].Count += count
-		return
-	}
-	w.result.Refusals = append(w.result.Refusals, batch.Refusal{Item: item, Reason: reason, Count: count, Time: t})
 }

@@ -124,10 +124,8 @@ func (a *Applier) applyBatch(ctx context.Context, t task) {
 		if e.Index != a.cfg.Store.Load().Applied()+1 {
 			continue
 		}
-		began := time.Now()
 		if result, ok := a.apply(ctx, e); ok {
-			applied := Outcome{Result: result, Cutoff: a.cfg.Store.Load().Cutoff(), Took: time.Since(began)}
-			t.waiters.takeThrough(e.Index).answer(e.Position, applied)
+			t.waiters.takeThrough(e.Index).answer(e.Position, Outcome{Result: result})
 		}
 	}
 	t.waiters.fail(errRefilled)

@@ -2,27 +2,21 @@ package apply
 
 import (
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
-var (
-	errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")
-	errMended   = fault.New(fault.Unavailable, "the replica's store was mended while it saved the write")
-)
+var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")
 
 // An Outcome is what became of a proposed entry.
 type Outcome struct {
 	// Err says that nobody knows, and Replaced that another leader's entry has its place.
 	Err      error
 	Replaced bool
-	// Otherwise the store has applied it in the time Took, and then had this Cutoff.
+	// Otherwise the store has applied it.
 	store.Result
-	Cutoff int64
-	Took   time.Duration
 }
 
 // A waiter is the proposer of the entry at a position.
@@ -74,8 +68,6 @@ func (ws waiters) answer(entry raft.Position, applied Outcome) {
 			w.tell(Outcome{Err: errRefilled})
 		case w.position != entry:
 			w.tell(Outcome{Replaced: true})
-		case applied.Unsure:
-			w.tell(Outcome{Err: errMended})
 		default:
 			w.tell(applied)
 		}

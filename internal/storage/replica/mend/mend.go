@@ -102,17 +102,15 @@ func (m *Mender) Unmendable() string {
 	return first
 }
 
-// CheckWrite refuses a write that repeats samples which the last attempt has left damaged. Perhaps nobody could
-// apply it, and all later entries would wait, also the deletion that ends the damage.
-// The error is store.ErrCorrupt if the fault is this replica's own, so that another could take the write.
-func (m *Mender) CheckWrite(command []byte) error {
+// RefuseUnread takes the error, if any, with which a write's item could not be compared. It returns nil
+// while a mend may yet help, and store.ErrCorrupt if the fault is this replica's own, so that another could take the write.
+func (m *Mender) RefuseUnread(item int, err error) error {
 	failure := m.Failure()
-	if failure == nil {
+	switch isDamage := errors.Is(err, store.ErrCorrupt); {
+	case err == nil, isDamage && failure == nil:
 		return nil
-	}
-	item, err := m.cfg.Store.Load().CheckComparable(command)
-	if !errors.Is(err, store.ErrCorrupt) {
-		return nil
+	case !isDamage:
+		return wire.RefuseItem(item, fmt.Sprintf("the write cannot be compared with the saved samples: %v", err))
 	}
 	const format = "the write repeats or spans samples that are damaged, and that %s; see `sluice status`: %v"
 	switch _, isLost := errors.AsType[*store.LossError](failure); {

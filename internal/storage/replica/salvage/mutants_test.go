@@ -17,8 +17,8 @@ func TestSalvageCatchesMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"samples go before the log is applied": {"TestASalvageSavesNoValueThatWasRefused", "salvage.go",
 			"store.MendOptions{})", "store.MendOptions{AcceptLoss: true})"},
-		"a series is dropped from a write as a whole": {"TestASalvageSavesNoValueThatWasRefused", "../../store/conflicts.go",
-			" || w.dropped != nil && rest[i].time > rest[0].time", ""},
+		"a series is dropped from a write as a whole": {"TestASalvageSavesNoValueThatWasRefused", "../../store/verdict/case.go",
+			"c.keep(all.Slice(i, i+1)); compare()", "c.keep(all); compare()"},
 		"no peer is asked first": {"TestASalvageLosesNothingThatAPeerCanSupply", "salvage.go",
 			"DamagedFiles == s.unmendable", "DamagedFiles >= 0"},
 		"a peer that is away lacks everything": {"TestASalvageDropsNothingWhileAPeerIsAway", "peer.go",

@@ -45,6 +45,8 @@ const (
 	Loss
 	// Refused records which samples of earlier Writes were refused for a conflict.
 	Refused
+	// Accepted is a Write that its leader has compared with all before it. Its keys are new, and the times of its samples free.
+	Accepted
 )
 
 // KindOf returns a command's kind.
@@ -53,6 +55,12 @@ func KindOf(command []byte) Kind {
 		return None
 	}
 	return Kind(command[0])
+}
+
+// HasSamples reports whether a command is a Write, a Replace or an Accepted.
+func HasSamples(command []byte) bool {
+	kind := KindOf(command)
+	return kind == Write || kind == Replace || kind == Accepted
 }
 
 // WithInteger returns a Cutoff, Purge or Loss for a time, or a Swept for an index.

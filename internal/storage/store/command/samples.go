@@ -48,13 +48,28 @@ func (w *Writer) UseKey(index int) (number uint64) {
 
 // AddSample adds an item of one sample.
 func (w *Writer) AddSample(number uint64, t int64, v float64) {
+	w.startSample(number, t)
+	w.dst = value.Append(w.dst, v)
+}
+
+// Add adds an item of another command, under the given number.
+func (w *Writer) Add(number uint64, item *Item) {
+	if item.Value == nil {
+		w.AddRun(number, item.Run)
+		return
+	}
+	w.startSample(number, item.Time)
+	w.dst = append(w.dst, item.Value...)
+}
+
+func (w *Writer) startSample(number uint64, t int64) {
 	if t == w.time {
 		w.startItem(number, sameTime)
 	} else {
 		w.startItem(number, otherTime)
 		w.dst = varint.Append(w.dst, varint.Zigzag(t-w.time))
 	}
-	w.dst, w.time = value.Append(w.dst, v), t
+	w.time = t
 }
 
 // AddRun adds an item of any samples.

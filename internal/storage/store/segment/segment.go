@@ -115,6 +115,10 @@ func (f *File) Pages() *Pages { return &Pages{cursor: f.Cursor(4 * PagesBytes), 
 
 // Next calls visit with the series' number and the end of each fragment in a batch. It reports whether more follow.
 func (p *Pages) Next(visit func(number uint64, t int64)) (more bool, _ error) {
+	return p.nextRows(func(p *page, at place) { visit(p.number(at), p.maxTime(at)) })
+}
+
+func (p *Pages) nextRows(visit func(*page, place)) (more bool, _ error) {
 	c := p.cursor
 	end := min(p.next+BatchPages, c.file.Directory.Entries)
 	if err := c.prefetchPages(p.next, end); err != nil {
@@ -125,7 +129,7 @@ func (p *Pages) Next(visit func(number uint64, t int64)) (more bool, _ error) {
 			return false, err
 		}
 		for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
-			visit(c.page.number(at), c.page.maxTime(at))
+			visit(&c.page, at)
 		}
 	}
 	return end < c.file.Directory.Entries, nil

@@ -1,0 +1,280 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+)
+
+// ReadingBytes is what a comparison holds to read files.
+const ReadingBytes = 512 << 10
+
+// A Reading lets a comparison read files. The items that need them, and are not compared, are deferred.
+type Reading struct {
+	// GoesOn is asked before each item but the first. It is also called between the reads of an index, which never ends early.
+	GoesOn func() bool
+	// Failure is the first error in reading. It has cost only the item with the index Failed.
+	Failure error
+	Failed  int
+
+	// givenUp is set for ApplyComparable, which reads nothing but what each sample needs.
+	givenUp *incomparable
+}
+
+// A fileComparison is the part of a comparison that may wait for a disk. It holds no lock meanwhile.
+type fileComparison struct {
+	*comparison
+	reading *Reading
+
+	keys       keyFinder
+	tombstones *tombstoneFinder
+	deleted    piece.Range // bounds their times
+	pool       *segment.Pool
+	cursors    map[*segmentFile]*segment.Cursor
+	located    segment.Located
+
+	// These are of the open case.
+	matched    []*tombstone
+	hidden     []piece.Range
+	candidates []*segmentFile
+}
+
+// prefetchItems bounds what the page cache of the smallest node has to hold for a prefetch.
+const prefetchItems = 256
+
+func (c *fileComparison) run(of *comparison, reading *Reading) error {
+	doubts := of.doubts
+	if reading != nil {
+		c.begin(of, reading)
+		defer c.end()
+	}
+	isCold, prefetched := false, 0
+	for i := range doubts {
+		if reading == nil || i > 0 && !reading.GoesOn() {
+			for _, d := range doubts[i:] {
+				of.sheet.Defer(d.index)
+			}
+			return nil
+		}
+		if isCold = isCold || c.located.Cold() || c.pool.Cold(); isCold && i >= prefetched {
+			prefetched = min(i+prefetchItems, len(doubts))
+			c.prefetch(doubts[i:prefetched])
+		}
+		if i%prefetchItems == prefetchItems-1 {
+			runtime.Gosched() // live writes may need the core
+		}
+		if err := c.settle(&doubts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *fileComparison) begin(of *comparison, reading *Reading) {
+	c.comparison, c.reading, c.keys = of, reading, keyFinder{view: of.view}
+	c.tombstones, c.deleted = of.view.tombstones.pick(func(*tombstone) bool { return true }), of.view.tombstones.timesAfter(0)
+	c.pool, c.cursors = segment.NewPool(ReadingBytes/2), make(map[*segmentFile]*segment.Cursor)
+}
+
+func (c *fileComparison) end() {
+	c.pool.Close()
+	c.located.Release()
+	*c = fileComparison{located: c.located}
+}
+
+// settle compares an item, or defers it if a file cannot be read.
+func (c *fileComparison) settle(d *doubt) error {
+	open, err := c.sheet.Open(d.index, &d.item)
+	if err != nil {
+		return err
+	}
+	if givenUp := c.reading.givenUp; givenUp == nil {
+		err = c.store.notice(c.compareCase(open))
+	} else {
+		open.CompareEach(func() bool {
+			span := open.Span()
+			failure := c.store.notice(c.compareCase(open))
+			if errors.Is(failure, ErrCorrupt) {
+				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
+			} else if failure != nil {
+				err = failure
+			}
+			return failure == nil
+		})
+	}
+	if err == nil {
+		c.sheet.Settle()
+		return nil
+	}
+	if c.sheet.Defer(d.index); c.reading.Failure == nil {
+		c.reading.Failure, c.reading.Failed = err, d.index
+	}
+	return nil
+}
+
+// compareCase goes through the memtables and the segments, the newest first, until no sample is left.
+func (c *fileComparison) compareCase(open *verdict.Case) error {
+	if err := c.matchTombstones(open); err != nil {
+		return err
+	}
+	for _, m := range c.memtables {
+		m.mu.RLock()
+		err := open.CompareHead(m.samples, open.Number, c.deletedAfter(m.began))
+		if m.mu.RUnlock(); err != nil {
+			return err
+		}
+	}
+	for _, f := range slices.Backward(c.findCandidates(open.Number, open.Span())) {
+		span := open.Span()
+		if !f.Times.Overlaps(span) {
+			continue
+		}
+		source, err := c.focus(f, open.Number)
+		if err == nil && source != nil {
+			err = open.Compare(source, c.deletedAfter(f.Deleted))
+		}
+		if err != nil {
+			return err
+		}
+		if c.reading.givenUp == nil {
+			c.store.noteRead(c.view, f, open.Number, span, open.Span() == span, c.reading.GoesOn)
+		}
+	}
+	return nil
+}
+
+// findCandidates returns the segments that may hold a series in span, the oldest first.
+func (c *fileComparison) findCandidates(number uint64, span piece.Range) []*segmentFile {
+	c.sealed.index.mu.RLock()
+	defer c.sealed.index.mu.RUnlock()
+	c.candidates = c.candidates[:0]
+	for _, f := range c.sealed.segmentsNear(span) {
+		if c.sealed.index.mayHold(f, number, span) {
+			c.candidates = append(c.candidates, f)
+		}
+	}
+	return c.candidates
+}
+
+// matchTombstones sets c.matched. That takes the series' key, unless an earlier comparison has found that none picks it.
+func (c *fileComparison) matchTombstones(open *verdict.Case) error {
+	c.matched = c.matched[:0]
+	if !c.deleted.Overlaps(open.Span()) {
+		return nil
+	}
+	spared := c.view.tombstones.sparedIn(c.view, c.store.budget.spared())
+	if spared.has(open.Number) {
+		return nil
+	}
+	key, err := c.keys.keyOf(open.Number)
+	if err != nil || key == nil {
+		return err
+	}
+	if c.matched = c.tombstones.appendMatches(c.matched, key); len(c.matched) == 0 {
+		spared.add(open.Number)
+	}
+	return nil
+}
+
+// deletedAfter returns the times that the deletions after an index have taken from the open case's series.
+func (c *fileComparison) deletedAfter(index uint64) []piece.Range {
+	c.hidden = c.hidden[:0]
+	for _, t := range c.matched {
+		if t.Index > index {
+			c.hidden = append(c.hidden, t.times)
+		}
+	}
+	return c.hidden
+}
+
+// focus returns what a segment has of a series. That is nil if the store has no key for it.
+func (c *fileComparison) focus(f *segmentFile, number uint64) (verdict.Source, error) {
+	if l := f.useLocator(); l != nil {
+		c.located.Focus(l, number)
+		return &c.located, nil
+	}
+	cursor, err := c.focusCursor(f, number)
+	if cursor == nil {
+		return nil, err
+	}
+	return cursor, nil
+}
+
+func (c *fileComparison) focusCursor(f *segmentFile, number uint64) (*segment.Cursor, error) {
+	key, err := c.keys.keyOf(number)
+	if err != nil || key == nil {
+		return nil, err
+	}
+	cursor := c.cursors[f]
+	if cursor == nil {
+		cursor = c.pool.Cursor(f.open(), 0)
+		c.cursors[f] = cursor
+	}
+	cursor.Rewind()
+	cursor.Focus(key, number)
+	return cursor, nil
+}
+
+// prefetch asks the disk for the first thing that each of some items will wait for. It leaves errors to their own reads.
+func (c *fileComparison) prefetch(doubts []doubt) {
+	for _, d := range doubts {
+		for _, f := range c.findCandidates(d.item.Number, piece.Range{Start: d.start, End: d.start}) {
+			p := tree.Prefetcher{File: f.disk}
+			if l := f.useLocator(); l != nil {
+				l.Prefetch(&p, d.item.Number, d.start)
+			} else if !c.reading.GoesOn() {
+				return
+			} else if cursor, _ := c.focusCursor(f, d.item.Number); cursor != nil {
+				_ = cursor.PrefetchPage(&p, d.start)
+			}
+			p.Flush()
+		}
+	}
+}
+
+// A keyFinder finds the keys of a view's series by their numbers.
+type keyFinder struct {
+	view    *view
+	finders []*table.Finder // made when they are needed
+	number  uint64
+	key     series.Key // of that number
+}
+
+// keyOf returns a series' key, which is valid until it is called for another.
+func (k *keyFinder) keyOf(number uint64) (_ series.Key, err error) {
+	if number != k.number {
+		k.number = 0
+		if k.key, err = k.find(number); err != nil {
+			return nil, err
+		}
+		k.number = number
+	}
+	return k.key, nil
+}
+
+func (k *keyFinder) find(number uint64) (series.Key, error) {
+	for m := range k.view.memtables {
+		if key := m.series.Key(number); key != nil {
+			return key, nil
+		}
+	}
+	tables := k.view.Tables
+	i := slices.IndexFunc(tables, func(f *tableFile) bool { return f.numbers().has(number) })
+	if i < 0 {
+		return nil, nil
+	}
+	if k.finders == nil {
+		k.finders = make([]*table.Finder, len(tables))
+	}
+	if k.finders[i] == nil {
+		k.finders[i] = tables[i].open().Finder()
+	}
+	return k.finders[i].Key(number)
+}
