@@ -77,7 +77,7 @@ func TestAFollowerAloneDeposesNoLeader(t *testing.T) {
 // slowDown makes all links ever slower and more uneven, under writes. It counts the elections that follow a
 // follower's finding that the leader is slower than the other follower, and all the rest.
 func slowDown(t *testing.T) (forSlowness, others int) {
-	for seed := range uint64(10) {
+	for seed := range uint64(40) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			leader, _, _ := s.leader()
 			term := s.status(leader).Term
