@@ -29,6 +29,8 @@ What the test does not show is when a full shard seals. That is calculated from 
 ## Traps
 
 - **An old date melts the layout.** A store takes any day before the clock's as ended, and merges it two minutes after its start. So the data is of today, and the senders run ahead of the clock.
+- **Loaded data must lie before the log.** At first the store was filled at index 0. A replica with an empty disk then applied the whole log, took itself to have caught up, and gave new series the numbers of loaded ones.
+  A rehearsal that replaced a machine found that, by a wrong trailer. The log now begins after a snapshot, as it does after a migration.
 - **Each start begins a scrub,** which reads the whole store at 8 MiB a second. The first run at full size read 861 GB in the night beside it, and 533 to 601 afterwards. The benchmark waits for it.
 - **Thin shards would seal by age,** every 50 minutes, and so have another layout than a full one. They are given a full shard's seals.
 - **Replicas on one machine must not share files by hard links,** though they are equal. They would share the page cache too, and the witness would read nothing.

@@ -19,7 +19,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
@@ -80,7 +82,7 @@ func (f Fill) Run(ctx context.Context, of Remote, t *topology.Topology, nodes []
 			if err := errors.Join(err, s.Close()); err != nil {
 				return fmt.Errorf("filling %s: %w", n.Name, err)
 			}
-			return nil
+			return replica.Adopt(t, n, store.FilledIndex, raft.None)
 		})
 	}
 	err := replicas.Wait()

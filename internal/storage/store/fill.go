@@ -48,8 +48,13 @@ func SealInterval(seriesCount int64) time.Duration {
 	return min(time.Duration(max(minutes, 1))*time.Minute, maxMemtableAge)
 }
 
+// FilledIndex is where a filled store opens. Its log must begin after that: a peer with
+// an empty disk would otherwise apply the whole log, and take itself to have caught up.
+const FilledIndex = 1
+
 // Fill gives an empty store the files that the seals of p, and the merges between them, would have left.
 // It writes each sample once. Every day but the last has had its last merge. It returns the segments' times.
+// The store must then be closed.
 func (s *Store) Fill(ctx context.Context, p Past) ([]piece.Range, error) {
 	if s.view.Load().State.NextNumber != 1 {
 		return nil, errors.New("only an empty store can be filled")
@@ -73,7 +78,7 @@ func (s *Store) Fill(ctx context.Context, p Past) ([]piece.Range, error) {
 		s.discardAll(filesOf(segments))
 		return nil, err
 	}
-	return spans, s.commit(filesOf(segments), nil, func(c *contents) { c.Segments = segments })
+	return spans, s.commit(filesOf(segments), nil, func(c *contents) { c.Segments, c.State.Index = segments, FilledIndex })
 }
 
 // fillTables writes each seal's new series, and waits for the merges that follow.
