@@ -17,6 +17,7 @@ import (
 func (s *storageNode) disk(dataDir string) *status.Disk {
 	replica := s.replica.Status()
 	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes, Version: replica.Version}
+	disk.ExcerptBytes, disk.ExcerptsDue = s.replica.Excerpts()
 	if replica.Checked != nil {
 		disk.Checked = new(replica.Checked.UTC())
 	}
@@ -63,6 +64,10 @@ func (s *storageNode) registerDiskMetrics(n *node) {
 		func(d *status.Disk) int64 { return unixOrZero(d.OldestSample) })
 	gauge("retention_cutoff_timestamp_seconds", "Retention has deleted the samples before this time. 0 if it has not.",
 		func(d *status.Disk) int64 { return unixOrZero(d.RetentionCutoff) })
+	gauge("excerpt_bytes", "Size of the excerpts that this replica keeps for daily jobs.",
+		func(d *status.Disk) int64 { return d.ExcerptBytes })
+	gauge("excerpts_due", "Excerpts that this replica has yet to write, or has no room for.",
+		func(d *status.Disk) int64 { return int64(d.ExcerptsDue) })
 	gauge("disk_free_bytes", "Room left on the file system that holds the data.",
 		func(d *status.Disk) int64 { return d.FreeBytes })
 	gauge("disk_size_bytes", "Size of the file system that holds the data.",

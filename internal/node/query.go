@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/learn"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -43,11 +44,17 @@ func newQueryServer(n *node) (*queryServer, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	q.stopSpreading = stop
 	go spreader.Run(ctx)
+	recorder := learn.NewRecorder()
+	go recorder.Run(ctx, spreader, p, n.Log)
+	if n.Self.Tier == 1 {
+		go learn.TellStorage(ctx, spreader)
+	}
 	q.registerMetrics(n)
 	n.metrics.MustRegister(p)
 	cancelled := new(export.Cancellations)
 	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
+		OnDaily: recorder.Hear,
 	})
 	task.Register(n.mux, task.Config{
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,

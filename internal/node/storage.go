@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
+	"kestrelgrid.example/sluice/internal/storage/learn"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
@@ -58,6 +59,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	n.metrics.MustRegister(r)
 	ctx, stop := context.WithCancel(context.Background())
 	go record.Keep(ctx, placers, n.Self.Shard, n.Log)
+	go learn.Review(ctx, n.topology, r.ReviewJobs)
 	s := &storageNode{replica: r, tenancy: t, lineage: record, stopKeeping: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{

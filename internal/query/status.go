@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -62,7 +60,7 @@ func (r *Result) status() QueryStatus {
 		s.Selectors = []string{fmt.Sprintf("%.500s", r.req.Query)}
 	} else {
 		for _, sel := range r.req.Selectors {
-			s.Selectors = append(s.Selectors, describe(sel))
+			s.Selectors = append(s.Selectors, sel.String())
 		}
 	}
 	d := r.delivery.Load()
@@ -84,14 +82,6 @@ func (r *Result) status() QueryStatus {
 		s.WaitsFor = WaitsForPriority
 	}
 	return s
-}
-
-func describe(s selector.Selector) string {
-	matchers := make([]string, len(s))
-	for i, m := range s {
-		matchers[i] = fmt.Sprintf("%s%s%.200q", series.QuoteName(m.Name), m.Type, m.Value)
-	}
-	return "{" + strings.Join(matchers, ",") + "}"
 }
 
 // progress counts what a root has merged.

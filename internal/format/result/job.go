@@ -5,6 +5,9 @@ import "kestrelgrid.example/sluice/internal/base/fault"
 // JobPath takes a form whose field "job" holds a Job.
 const JobPath = "/api/v1/export/job"
 
+// DailyPath takes the parameters of a day's export that has ended well, with date_tz, days and name.
+const DailyPath = "/api/v1/export/daily"
+
 // MaxJobName limits Job.Name, in bytes.
 const MaxJobName = 64
 

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -34,6 +35,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Cancelled may be nil.
 	Cancelled *Cancellations
+	// OnDaily, if set, is given the reads of each daily job that has ended well. It must not block.
+	OnDaily func([]daily.Job)
 }
 
 type server struct {
@@ -72,6 +75,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))
 	mux.HandleFunc("POST "+result.JobPath, respond.OrError(s.serveJob))
+	mux.HandleFunc("POST "+result.DailyPath, s.aboutExport(s.serveDaily))
 	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
 }
 

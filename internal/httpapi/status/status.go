@@ -56,6 +56,9 @@ type Disk struct {
 	UsedBytes       int64      `json:"used_bytes"`
 	FreeBytes       int64      `json:"free_bytes"`
 	SizeBytes       int64      `json:"size_bytes"`
+	// ExcerptBytes is used beside UsedBytes. ExcerptsDue have yet to be written.
+	ExcerptBytes int64 `json:"excerpt_bytes,omitempty"`
+	ExcerptsDue  int   `json:"excerpts_due,omitempty"`
 	// Version is that of the shard's log and files. It rises once all three replicas run a newer release.
 	Version uint64 `json:"version,omitempty"`
 	// Lineage is when it last had `sluice init` or took an override, in milliseconds, if it knows.
@@ -152,13 +155,14 @@ type Cluster struct {
 	// Moves lists the replicas that share a rack with a peer.
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.
-	UnknownRacks []string  `json:"unknown_racks,omitempty"`
-	Machines     []Machine `json:"machines"`
-	Copies       []Copy    `json:"copies,omitempty"`
-	Suspects     []Suspect `json:"suspects"`
-	Queries      []Query   `json:"queries"`
-	MoreQueries  int       `json:"more_queries,omitempty"`
-	Nodes        []Node    `json:"nodes"`
+	UnknownRacks []string   `json:"unknown_racks,omitempty"`
+	Machines     []Machine  `json:"machines"`
+	Copies       []Copy     `json:"copies,omitempty"`
+	DailyJobs    []DailyJob `json:"daily_jobs,omitempty"`
+	Suspects     []Suspect  `json:"suspects"`
+	Queries      []Query    `json:"queries"`
+	MoreQueries  int        `json:"more_queries,omitempty"`
+	Nodes        []Node     `json:"nodes"`
 }
 
 // summarise joins the reports, in the topology's order. The added roots come last.
@@ -166,7 +170,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 	c := &Cluster{
 		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards, ShardBy: t.ShardBy,
 		Degraded: []Shard{}, Moves: t.Moves(), UnknownRacks: t.HostsOfUnknownRack(),
-		Suspects: []Suspect{}, Queries: []Query{},
+		DailyJobs: dailyJobs(t), Suspects: []Suspect{}, Queries: []Query{},
 	}
 	byName := make(map[string]Node, len(reports))
 	for _, r := range reports {

@@ -73,6 +73,10 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 		fmt.Fprintf(&text, "\nMachines with racks unknown: %d, such as %s\n", len(hosts), printable(hosts[0]))
 		fmt.Fprintln(&text, `  Replicas may share a rack. In the topology, give each machine's nodes one "rack", or set "no_racks".`)
 	}
+	if len(c.DailyJobs) > 0 {
+		section("Daily jobs", columns("ZONE", "DAYS", "EXPIRES", "SERIES"), c.dailyJobRows())
+		fmt.Fprintln(&text, "  "+c.describeExcerpts())
+	}
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
 		"CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {

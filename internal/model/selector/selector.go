@@ -2,7 +2,9 @@
 package selector
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -25,6 +27,15 @@ func (m Matcher) isNegated() bool {
 
 // A Selector picks the series that meet all its matchers.
 type Selector []Matcher
+
+// String is for people, and cuts long values short.
+func (s Selector) String() string {
+	matchers := make([]string, len(s))
+	for i, m := range s {
+		matchers[i] = fmt.Sprintf("%s%s%.200q", series.QuoteName(m.Name), m.Type, m.Value)
+	}
+	return "{" + strings.Join(matchers, ",") + "}"
+}
 
 // Everything selects every series, also those without a name, which PromQL cannot say.
 const Everything = "*"

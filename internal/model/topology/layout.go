@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/daily"
 )
 
 // NoShard is the Shard of a spare: a storage node that waits to be given one.
@@ -42,6 +44,8 @@ type Layout struct {
 	Learners map[int]Learner          `json:",omitempty"`
 	// SeatedAt has the term and index of the roster that each shard's Seats are from.
 	SeatedAt map[int][2]uint64 `json:",omitempty"`
+	// DailyJobs are those that the cluster has learned. The slice is replaced, and never changed.
+	DailyJobs []daily.Job `json:",omitempty"`
 }
 
 // A Learner is a node that is to take a seat, once it has caught up.
@@ -54,6 +58,11 @@ type Learner struct {
 // formatted again can found such a second map, which knows nothing of the moves.
 func (l Layout) Disowns(origin uint64) bool { return len(l.Seats) > 0 && l.Origin != origin }
 
+// ChangesNodes reports whether any node has been added, removed or moved, or is being moved.
+func (l Layout) ChangesNodes() bool {
+	return len(l.Added)+len(l.Removed)+len(l.Seats)+len(l.Learners) > 0
+}
+
 // Supersedes reports whether a node that has another layout should take l instead.
 func (l Layout) Supersedes(other Layout) bool {
 	return !other.Disowns(l.Origin) && (l.Revision > other.Revision || l.Disowns(other.Origin))
@@ -61,7 +70,9 @@ func (l Layout) Supersedes(other Layout) bool {
 
 // Clone returns a copy that may be changed, but for its nodes.
 func (l Layout) Clone() Layout {
-	c := Layout{l.Origin, l.Revision, slices.Clone(l.Added), slices.Clone(l.Removed), map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}}
+	c := l
+	c.Added, c.Removed = slices.Clone(l.Added), slices.Clone(l.Removed)
+	c.Seats, c.Learners, c.SeatedAt = map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}
 	maps.Copy(c.SeatedAt, l.SeatedAt)
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)

@@ -6,8 +6,10 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
+	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
@@ -35,6 +37,18 @@ func (t *Topology) ValidateSettings() error {
 			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
 	}
 	return nil
+}
+
+// DailyJobs returns the jobs that storage keeps excerpts for, the one with the best claim first.
+// Colocate counts as one that recurs, and has never been Heard.
+func (t *Topology) DailyJobs(now time.Time) []daily.Job {
+	jobs := daily.Served(t.layout.DailyJobs, now)
+	selectors, _ := selector.Parse(t.Colocate...) // the topology is valid
+	if len(selectors) == 0 {
+		return jobs
+	}
+	firstOnTrial := slices.IndexFunc(append(jobs, daily.Job{}), func(j daily.Job) bool { return !j.Recurs })
+	return slices.Insert(jobs, firstOnTrial, daily.Job{Read: daily.Read{Selectors: selectors}, Days: daily.MaxDays, Recurs: true})
 }
 
 func isBadExportAddress(address string) bool {

@@ -85,7 +85,7 @@ type Topology struct {
 	Lookback time.Duration
 	// ShardBy, if set, is the label whose value alone places the series that have it.
 	ShardBy string
-	// Colocate holds selectors, whose series a store keeps in files of their own. It changes only speed.
+	// Colocate holds selectors, whose series get excerpts before any job has asked for them. It changes only speed.
 	Colocate []string
 	// ExportTo holds the addresses below which query servers may write exports.
 	ExportTo []string

@@ -51,7 +51,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 // tick reports whether the cluster has or has had spares. Otherwise there is nothing to do until its layout changes.
 func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	t := s.Placers.Topology.Snapshot()
-	if t.Layout().Revision == 0 && len(t.Spares()) == 0 {
+	if !t.Layout().ChangesNodes() && len(t.Spares()) == 0 {
 		return false
 	}
 	accepted, ok := s.Placer.Accepted()

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
@@ -31,10 +31,8 @@ type parts struct {
 }
 
 // newParts makes a session's parts, and joins them to each other. It opens nothing.
-func newParts(s *session) (p parts, err error) {
-	if p.store, err = newStore(s); err != nil {
-		return parts{}, err
-	}
+func newParts(s *session) (p parts) {
+	p.store = newStore(s)
 	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() {
 		s.checked.Store(new(s.cfg.now()))
 		// The replica has all that the folder may hold. After an override nobody can know what is missing.
@@ -62,23 +60,16 @@ func newParts(s *session) (p parts, err error) {
 		},
 		HasMissedLoss: s.hasMissedLoss,
 	})
-	return p, nil
+	return p
 }
 
-func newStore(s *session) (*datadir.Store, error) {
+func newStore(s *session) *datadir.Store {
 	cfg := &s.cfg
-	selectors, err := selector.Parse(cfg.Nodes.Snapshot().Colocate...)
-	if err != nil {
-		return nil, err
-	}
-	colocate, err := selector.Compile(selectors)
-	if err != nil {
-		return nil, err
-	}
 	return &datadir.Store{
 		Dir: s.dir, Identity: identity(cfg.Nodes.Snapshot(), cfg.Self), OnCorrupt: s.noteDamage,
 		Options: store.Options{
-			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log, Colocate: colocate,
+			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
+			DailyJobs: func() []daily.Job { return cfg.Nodes.Snapshot().DailyJobs(cfg.now()) },
 			OnDurable: s.wakeLoop, Replicated: s.replicated, KeepWarm: true,
 			OnDamage: func(error) {
 				s.damages.Add(1) // the store has logged it
@@ -86,7 +77,7 @@ func newStore(s *session) (*datadir.Store, error) {
 				s.wakeLoop()
 			},
 		},
-	}, nil
+	}
 }
 
 func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) {

@@ -63,10 +63,8 @@ func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 	s = &session{Replica: r, loop: newLoop(ctx, r.cfg.Log)}
 	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, shard: r.cfg.Self.Shard, view: &s.view}
 	s.identities = &identities{name: r.cfg.Self.Name, locate: r.cfg.Locate, peers: s.peers}
-	if s.parts, err = newParts(s); err == nil {
-		err = s.store.Open()
-	}
-	if err != nil {
+	s.parts = newParts(s)
+	if err = s.store.Open(); err != nil {
 		s.end(err)
 		return nil, err
 	}

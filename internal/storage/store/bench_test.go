@@ -31,7 +31,7 @@ var (
 	benchMinutes   = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
 	benchDays      = flag.Int("bench-days", 400, "days in the store of BenchmarkAllTime")
 	benchStep      = flag.Int("step", 1, "minutes between the samples of a shuffled series; BenchmarkAllTime writes one sample in so many")
-	benchColocate  = flag.String("colocate", "", "a selector of the series that a benchmark's store keeps together")
+	benchExcerpts  = flag.String("excerpts", "", "a selector of the series that a benchmark's store keeps excerpts of")
 	benchDeletions = flag.Int("deletions", 250, "deletions that wait in BenchmarkTombstones")
 	benchShape     = flag.String("shape", "grid", "of a benchmark's samples: grid, scraped or floats")
 	benchVersion4  = flag.Bool("version4", false, "log writes as a shard does in an upgrade, so that applying compares them again")
@@ -121,8 +121,8 @@ func newFleet(b *testing.B, count int) *fleet {
 	}
 	check(b, Format(vfs.Default, f.dir, testID))
 	opts := Options{Memory: *benchMemory << 20}
-	if *benchColocate != "" {
-		opts.Colocate = filterFor(*benchColocate)
+	if *benchExcerpts != "" {
+		opts.DailyJobs = expecting(dailyJob(*benchExcerpts, "Europe/Oslo", 14))
 	}
 	f.store = must(Open(f.dir, testID, opts))
 	f.pending.Lead(0, math.MaxInt)

@@ -34,6 +34,8 @@ type contents struct {
 	ProvisionalMends []*provisionalMend `json:",omitempty"`
 	// Breaks counts the times that the store has given up keys, or the writes that were left in its log.
 	Breaks uint64 `json:",omitzero"`
+	// Excerpts are this replica's own. An earlier release ignores them.
+	Excerpts []*excerpt `json:",omitempty"`
 }
 
 // A record is what the manifest says of any file.
@@ -46,7 +48,7 @@ type record struct {
 
 // A handle is an open file, and what the running store knows about it.
 type handle struct {
-	disk, bulk *disk.File   // bulk is nil in a table
+	disk, bulk *disk.File   // only a segment has bulk
 	whole      *disk.File   // for reading all of the extent
 	users      atomic.Int32 // checkpoints
 	damaged    atomic.Bool
@@ -82,14 +84,22 @@ type segmentFile struct {
 	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
 	Provisional uint64 `json:",omitzero"`
 	overrides
+
+	// These are set in a part of an excerpt that stands in for its origin, which no contents hold.
+	excerpt *excerpt
+	origin  *segmentFile
 }
 
 func (f *segmentFile) open() *segment.File {
-	return &segment.File{Info: f.Info, Disk: f.disk, Bulk: f.bulk}
+	opened := &segment.File{Info: f.Info, Disk: f.disk, Bulk: f.bulk}
+	if f.excerpt != nil && f.excerpt.Form == summaries {
+		opened.Origin = f.origin.open()
+	}
+	return opened
 }
 func (f *segmentFile) numbers() numberRange { return numberRange{f.FirstNumber, f.LastNumber} }
 
-// A file is a table or a segment.
+// A file is a table, a segment or a part of an excerpt.
 type file struct {
 	*record
 	suffix string
@@ -100,7 +110,7 @@ type file struct {
 func (f *tableFile) file() file   { return file{&f.record, tableSuffix, f.Extent, 0} }
 func (f *segmentFile) file() file { return file{&f.record, segmentSuffix, f.Extent, f.Moved.Bytes} }
 
-// files yields all files.
+// files yields the tables and the segments.
 func (c *contents) files(yield func(file) bool) {
 	for _, f := range c.Tables {
 		if !yield(f.file()) {
@@ -169,7 +179,7 @@ type checkpoint struct {
 }
 
 func newCheckpoint(c contents) *checkpoint {
-	for f := range c.files {
+	for f := range c.filesAndExcerpts {
 		f.users.Add(1)
 	}
 	pinned := &checkpoint{contents: c}
@@ -181,7 +191,7 @@ func (c *checkpoint) release() {
 	if c.users.Add(-1) > 0 {
 		return
 	}
-	for f := range c.files {
+	for f := range c.filesAndExcerpts {
 		if f.users.Add(-1) == 0 {
 			f.close()
 		}
@@ -223,7 +233,7 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 		return nil, err
 	}
 	var opened []*handle
-	for f := range m.files {
+	for f := range m.filesAndExcerpts {
 		if err := s.openFile(f); err != nil {
 			for _, h := range opened {
 				h.close()
@@ -282,6 +292,7 @@ func (s *Store) replaceCheckpoint(
 	c := old.contents
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
+	c.Excerpts = where(c.Excerpts, c.hasOriginOf)
 	c.settleMends()
 	s.retireTombstones(&c)
 	if err := c.compileTombstones(s.budget); err != nil {
@@ -303,10 +314,10 @@ func (s *Store) replaceCheckpoint(
 	}
 	s.publish(func(v *view) { v.checkpoint, v.frozen = newCheckpoint(c), slices.Clone(v.frozen[len(sealed):]) })
 	kept := make(map[int64]bool)
-	for f := range c.files {
+	for f := range c.filesAndExcerpts {
 		kept[f.Number] = true
 	}
-	for f := range old.files {
+	for f := range old.filesAndExcerpts {
 		if !kept[f.Number] {
 			s.discard(f.disk.Path)
 		}

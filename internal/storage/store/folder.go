@@ -20,6 +20,7 @@ const (
 	lockName      = "LOCK"
 	tableSuffix   = ".table"
 	segmentSuffix = ".samples"
+	excerptSuffix = ".excerpt"
 )
 
 // An Identity says whose disk a store is.
@@ -75,7 +76,7 @@ func (f folder) list() (paths []string, formatted bool, err error) {
 		stem, _, _ := strings.Cut(name, ".")
 		numbered := len(stem) >= 8 && strings.Trim(stem, "0123456789") == ""
 		suffix := name[len(stem):]
-		ours := suffix == tableSuffix || suffix == segmentSuffix || strings.HasSuffix(suffix, table.ScratchSuffix)
+		ours := suffix == tableSuffix || suffix == segmentSuffix || suffix == excerptSuffix || strings.HasSuffix(suffix, table.ScratchSuffix)
 		if numbered && ours {
 			paths = append(paths, f.path(name))
 		}
@@ -138,7 +139,7 @@ func (f folder) wipe() error {
 }
 
 // Format makes an empty store, at index 0. It refuses a folder that holds a store, or files of one.
-// The store's files are MANIFEST, LOCK, RESERVE and NNNNNNNN.{table,samples,scratch}; it leaves others alone.
+// The store's files are MANIFEST, LOCK, RESERVE and NNNNNNNN.{table,samples,excerpt,scratch}; it leaves others alone.
 func Format(fs vfs.FS, dir string, id Identity) error {
 	f := folder{fs, dir}
 	return f.locked(func() error {

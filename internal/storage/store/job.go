@@ -1,6 +1,9 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A job replaces or changes some files.
 type job struct {
@@ -10,6 +13,9 @@ type job struct {
 	cuts     []int64 // where each output but the first starts
 	// frontBytes, if not 0, makes a split take only about so much of its segment.
 	frontBytes int64
+	// These jobs keep no other from any file.
+	order   *excerptOrder
+	dropped []*excerpt
 }
 
 type jobKind string
@@ -25,11 +31,15 @@ const (
 	pack        jobKind = "pack"         // of small days into one segment
 	mergeTables jobKind = "merge tables" // also without the series that were dropped
 	repair      jobKind = "mend"         // of a damaged file; Mend runs it, and not the scheduler
+
+	urgentExcerpt jobKind = "excerpt"
+	laterExcerpt  jobKind = "later excerpt"
+	dropExcerpts  jobKind = "drop excerpts"
 )
 
 // yields reports whether nothing waits for such a job, so that it takes only what writes and scans leave.
 func (k jobKind) yields() bool {
-	return k == lastMerge || k == split || k == pack
+	return k == lastMerge || k == split || k == pack || k == laterExcerpt
 }
 
 func (j job) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
@@ -38,6 +48,9 @@ func (j job) String() string {
 	var numbers []int64
 	for _, f := range j.files() {
 		numbers = append(numbers, f.Number)
+	}
+	if j.order != nil {
+		numbers = append(numbers, j.order.origin.Number)
 	}
 	return fmt.Sprint(j.kind, " ", numbers)
 }
@@ -54,6 +67,12 @@ func (s *Store) run(l *layout, j job) error {
 		return s.inspectSegments(l.contents, l.removals, j.segments)
 	case mergeTables:
 		return s.mergeTables(l.contents, j.tables)
+	case urgentExcerpt, laterExcerpt:
+		return s.writeExcerpt(l.contents, j.order, s.newThrottle(j.kind))
+	case dropExcerpts:
+		return s.commit(nil, nil, func(c *contents) {
+			c.Excerpts = where(c.Excerpts, func(e *excerpt) bool { return !slices.Contains(j.dropped, e) })
+		})
 	default:
 		return s.mergeSegments(l, j)
 	}

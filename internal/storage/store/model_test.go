@@ -21,6 +21,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/model/batch"
+	zones "kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/daily"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -78,9 +81,8 @@ type replica struct {
 	*Store
 	mem    *vfs.MemFS
 	memory int64
-	// colocate are the selectors that it starts with, each twice in turn.
-	colocate []string
-	starts   int
+	// jobs are those that get excerpts.
+	jobs []daily.Job
 	// inexact is the index up to which a replay may meet other conflicts, because
 	// a mend or a purge on a full disk has run ahead of the durable index.
 	inexact uint64
@@ -110,10 +112,7 @@ func (r *replica) setFailures(share float64) {
 func (r *replica) open(t *testing.T) {
 	r.setFailures(0)
 	opts := Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory}
-	if text := r.colocate[r.starts/2%len(r.colocate)]; text != "" {
-		opts.Colocate = filterFor(text)
-	}
-	r.starts++
+	opts.DailyJobs = func() []daily.Job { return r.jobs }
 	r.Store = openStore(t, opts)
 }
 
@@ -140,7 +139,7 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 	for i := range h.replicas {
 		r := &replica{mem: vfs.NewCrashableMem(), rand: rand.New(rand.NewPCG(seed, uint64(2+i)))}
 		r.memory = pick(h, int64(8<<10), 100<<10, 10<<20)
-		r.colocate = [][]string{{""}, {"metric1", `{zone="2"}`, ""}, {"", `{id=~".*[1-4]"}`}}[(int(seed)+i)%3]
+		r.jobs = h.dailyJobs()
 		check(t, Format(r.mem, testDir, testID))
 		r.open(t)
 		h.replicas[i] = r
@@ -178,6 +177,12 @@ func (h *history) run() {
 		case n < 80 && h.failing:
 			r.setFailures(pick(h, 0.02, 0.3, 1))
 			r.failed = true
+		case n < 81:
+			r.jobs = h.dailyJobs()
+			r.ReviewJobs()
+		case n < 83:
+			h.damageExcerpt(r)
+			h.scan(r)
 		default:
 			h.scan(r)
 		}
@@ -344,6 +349,26 @@ func (h *history) selector() string {
 		`{id=~".*7",Area=""}`, `{zz=~".+"}`, "absent")
 }
 
+// dailyJobs returns up to three, whose days begin among the history's samples.
+func (h *history) dailyJobs() (jobs []daily.Job) {
+	for range h.rand.IntN(4) {
+		job := dailyJob(h.selector(), pick(h, "", "Europe/Oslo", "Pacific/Honolulu"), pick(h, 1, daily.MaxDays, 500, 500))
+		job.Start, job.End = pick(h, int64(0), 1-16*minute, 610*minute), pick(h, int64(0), 10*minute)
+		jobs = append(jobs, job)
+	}
+	return jobs
+}
+
+// damageExcerpt flips a bit, which nobody may notice but for the scrub or a scan.
+func (h *history) damageExcerpt(r *replica) {
+	synctest.Wait()
+	if all := r.view.Load().Excerpts; len(all) > 0 {
+		for _, f := range pick(h, all...).files() {
+			flipBit(h.t, r.mem, f.disk.Path, h.rand.Float64())
+		}
+	}
+}
+
 func (h *history) span() (start, end int64) {
 	start, end = pick(h, math.MinInt64, h.time()), pick(h, math.MaxInt64, h.time())
 	return min(start, end), max(start, end)
@@ -469,6 +494,12 @@ func (h *history) scan(r *replica) {
 		req.Through = pick(h, nil, pick(h, h.keys...))
 	}
 	filter := filterFor(h.selector())
+	if len(r.jobs) > 0 && h.rand.IntN(2) == 0 {
+		job, from := pick(h, r.jobs...), epoch+h.rand.Int64N(h.days)*day
+		borders := job.AppendBorders(nil, must(zones.Load(job.Zone, "")), from-day, from+2*day)
+		a, b := pick(h, borders...), pick(h, borders...)
+		filter, req.Start, req.End = must(selector.Compile(job.Selectors)), min(a, b), max(a, b)-1
+	}
 	if max(req.Start, series.MinTime) < h.cutoff && req.Content <= stream.Digests {
 		if _, err := r.Scan(req, filter); err == nil {
 			h.t.Fatal("a scan may start before the cutoff")
@@ -526,6 +557,9 @@ func (h *history) finish() {
 		v := r.view.Load()
 		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
+		}
+		if paths, _, _ := r.list(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
+			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
 		}
 		var samples int64
 		for _, f := range v.Segments {

@@ -61,7 +61,7 @@ func newLossHistory(t *testing.T, seed uint64) *lossHistory {
 	for i := range h.stores {
 		opts := Options{Version3: oneOf(h, nil, nil, never)}
 		if h.IntN(3) == 0 {
-			opts.Colocate = filterFor("metric1")
+			opts.DailyJobs = expecting(dailyJob("metric1", "Europe/Oslo", 500))
 		}
 		h.stores[i] = newStore(t, opts)
 	}

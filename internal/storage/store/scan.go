@@ -80,12 +80,15 @@ func (s *scan) start() error {
 	s.mu.Lock()
 	s.store.scans.Store(s, nil)
 	err := s.open()
+	for isExcerptDamage(s.store.notice(err)) {
+		err = s.open()
+	}
 	s.mu.Unlock()
 	s.unpin()
 	if err != nil {
 		s.Close()
 	}
-	return s.store.notice(err)
+	return err
 }
 
 // open takes the current view, and goes to what follows the last record.
@@ -113,7 +116,8 @@ func (s *scan) open() (err error) {
 		return fault.Expired(s.view.state.Cutoff)
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
-	s.reader = newReaderOf(s.view, s.view.Segments, s.span, readAheadBytes)
+	files := s.standIns()
+	s.reader = newReaderOf(s.view, files.segments(s.span, s.req.Content), s.span, readAheadBytes)
 
 	after := s.req.After
 	if s.record != nil {
@@ -121,7 +125,7 @@ func (s *scan) open() (err error) {
 	}
 	s.census = census{reader: s.reader}
 	s.walk = newWalk(s.reader, &s.req)
-	if err := s.walk.seek(s.tableCursors(), after.Key, s.req.Through); err != nil {
+	if err := s.walk.seek(s.tableCursors(files.tables()), after.Key, s.req.Through); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false
@@ -136,14 +140,14 @@ func (s *scan) open() (err error) {
 	return nil
 }
 
-func (s *scan) tableCursors() []table.Cursor {
+func (s *scan) tableCursors(tables []*tableFile) []table.Cursor {
 	var fresh []*table.Fresh
 	for m := range s.view.memtables {
 		if m.series.Len() > 0 {
 			fresh = append(fresh, m.series)
 		}
 	}
-	if len(fresh)+len(s.view.Tables) == 0 {
+	if len(fresh)+len(tables) == 0 {
 		return nil // and no selection is worth preparing
 	}
 	numbers := s.reader.numbers
@@ -151,7 +155,7 @@ func (s *scan) tableCursors() []table.Cursor {
 		numbers = s.listed
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
-	return tableCursors(s.view.Tables, fresh, numbers, selection)
+	return tableCursors(tables, fresh, numbers, selection)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the
@@ -179,9 +183,14 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 	if s.err == nil {
 		s.err = s.advance()
 	}
+	for s.err != nil && isExcerptDamage(s.store.notice(s.err)) {
+		if s.err = s.open(); s.err == nil {
+			s.err = s.advance()
+		}
+	}
 	if s.err != nil {
 		s.release()
-		return nil, s.store.notice(s.err)
+		return nil, s.err
 	}
 	return s.record, nil
 }

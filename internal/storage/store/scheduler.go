@@ -26,10 +26,11 @@ type scheduler struct {
 	fullSince time.Time // of the last seal, if it found the disk full
 	jobs      int
 	finished  int // jobs so far, any of which may have made room
-	rewriting bool
-	draining  int             // the claims that wait for all jobs to end
-	turns     []queue         // the one that has waited longest comes first
-	failed    map[string]bool // the jobs that wait for the next tick
+	// Only one job of each of these two kinds runs at a time.
+	rewriting, excerpting bool
+	draining              int             // the claims that wait for all jobs to end
+	turns                 []queue         // the one that has waited longest comes first
+	failed                map[string]bool // the jobs that wait for the next tick
 
 	timer    *time.Timer // nil in an idle store
 	calendar calendar
@@ -97,7 +98,8 @@ func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
 			now.finished = q.calendar.due
 		}
 		l := newLayout(&v.contents, now)
-		started := !q.rewriting && q.startRewrite(v.checkpoint, l) || q.startFirst(v.checkpoint, l, l.upkeep, false)
+		started := !q.rewriting && q.startRewrite(v.checkpoint, l) || q.startFirst(v.checkpoint, l, l.upkeep, new(bool)) ||
+			!q.excerpting && q.startExcerpt(v, l)
 		if !started {
 			return
 		}
@@ -107,7 +109,7 @@ func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
 // startRewrite starts a job of the first queue that has one, and sends that queue to the back.
 func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
 	for i, next := range q.turns {
-		if q.startFirst(c, l, l.rewrites(next), true) {
+		if q.startFirst(c, l, l.rewrites(next), &q.rewriting) {
 			q.turns = append(slices.Delete(q.turns, i, i+1), next)
 			return true
 		}
@@ -115,8 +117,13 @@ func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
 	return false
 }
 
-// startFirst starts the first of some jobs that has not just failed, if there is one.
-func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], rewrite bool) bool {
+func (q *scheduler) startExcerpt(v *view, l *layout) bool {
+	plan := planExcerpts(&v.contents, v.subjects, time.Now())
+	return q.startFirst(v.checkpoint, l, l.excerptJobs(plan, q.store.budget.diskMargin()), &q.excerpting)
+}
+
+// startFirst starts the first of some jobs that has not just failed, if there is one. It sets isRunning until that ends.
+func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], isRunning *bool) bool {
 	for j := range jobs {
 		name := j.String()
 		if q.failed[name] || !l.removals.allow(j) || l.mayUncover(j) {
@@ -127,9 +134,7 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], rew
 				f.busy = busy
 			}
 			q.jobs += count
-			if rewrite {
-				q.rewriting = busy
-			}
+			*isRunning = busy
 		}
 		mark(true, 1)
 		q.start(c, name, func() error { return q.store.run(l, j) }, func(err error) {

@@ -52,7 +52,7 @@ func (s *Store) ResumeScrub(progress ScrubProgress) {
 func (s *Store) Suspect(extent tree.Extent, why string) {
 	for f := range s.view.Load().files {
 		if f.extent == extent {
-			s.reportDamage(f.handle, disk.Corrupt(s.filePath(f.Number, f.suffix), "%s", why))
+			s.reportDamage(f, disk.Corrupt(s.filePath(f.Number, f.suffix), "%s", why))
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 
 // next returns the file to go on with.
 func (s *scrub) next(c *contents) (next file, found bool) {
-	for f := range c.files {
+	for f := range c.filesAndExcerpts {
 		if s.File <= f.Number && f.Number <= s.Last && (!found || f.Number < next.Number) {
 			next, found = f, true
 		}
@@ -146,17 +146,24 @@ func (s *Store) notice(err error) error {
 		return nil
 	}
 	if damage, ok := errors.AsType[*disk.CorruptError](err); ok {
-		for f := range s.view.Load().files {
+		for f := range s.view.Load().filesAndExcerpts {
 			if f.disk.Path == damage.Path {
-				s.reportDamage(f.handle, damage)
+				s.reportDamage(f, damage)
 			}
 		}
+	}
+	if isExcerptDamage(err) {
+		s.jobs.update(nil)
 	}
 	return err
 }
 
-func (s *Store) reportDamage(h *handle, err error) {
-	if !h.damaged.Swap(true) {
+func (s *Store) reportDamage(f file, err error) {
+	switch {
+	case f.damaged.Swap(true):
+	case f.suffix == excerptSuffix:
+		s.opts.Log.Warn("an excerpt is damaged, and is made again", "error", err)
+	default:
 		s.announceDamage(err)
 	}
 }

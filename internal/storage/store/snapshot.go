@@ -31,7 +31,9 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := (&manifest{s.id, v.contents}).encode()
+	copied := &manifest{s.id, v.contents}
+	copied.Excerpts = nil // the copy makes its own
+	text, err := copied.encode()
 	if err != nil {
 		v.release()
 		return nil, err

@@ -25,7 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -61,8 +61,8 @@ type Options struct {
 	OnDurable func()
 	OnDamage  func(error)
 	Log       *slog.Logger
-	// Colocate picks the series that are kept in files of their own.
-	Colocate selector.Filter
+	// DailyJobs returns the jobs that get excerpts, the one with the best claim first. Open and ReviewJobs call it.
+	DailyJobs func() []daily.Job
 	// Version3 reports whether all replicas of the shard know that format. Until then the store writes
 	// only what a peer of version 2 can copy. The default is that they do.
 	Version3 func() bool
@@ -136,12 +136,12 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
 	s.cache.generation = c.generationAt(&c.State)
-	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State}
+	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, subjects: s.loadSubjects()}
 	v.gatherTombstones()
 	s.view.Store(v)
-	for f := range c.files {
+	for f := range c.filesAndExcerpts {
 		if f.Suspect || f.sequential().Size != f.extent.Size {
-			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
+			s.reportDamage(f, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}
 	s.reserve.keep(&c.contents) // a copy comes without it
@@ -205,12 +205,14 @@ type Stats struct {
 	MinTime                int64
 	Files, DamagedFiles    int
 	DiskBytes, MemoryBytes int64
+	// ExcerptBytes is on the disk beside DiskBytes.
+	ExcerptBytes int64
 }
 
 // Stats returns the store's present size, without reading the disk.
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
-	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.memtableBytes() + s.indexBytes(v) + s.repeatBytes(v)}
+	stats := Stats{MinTime: math.MaxInt64, MemoryBytes: v.memtableBytes() + s.indexBytes(v) + s.repeatBytes(v), ExcerptBytes: v.excerptBytes()}
 	include := func(times piece.Range) {
 		if times.End >= v.state.Purged {
 			stats.MinTime = min(stats.MinTime, max(times.Start, v.state.Purged))

@@ -18,6 +18,8 @@ type view struct {
 	active *memtable
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
 	state state
+	// subjects are the series that get excerpts.
+	subjects []*subject
 	// tombstones are those on disk and those in memory, but for the backlog.
 	tombstones *tombstoneSet
 	// unsweptSince is when the first removal after the last sweep came, or else when that sweep ended.

@@ -51,6 +51,7 @@ func RunDays(ctx context.Context, jobs []Job) ([]Day, result.Trailer, error) {
 	ended = withoutDaysBeforeData(ended)
 	trailer, err := sumUpDays(ended)
 	jobs[0].reportEnd(ctx, began, trailer, err)
+	jobs[0].reportDaily(ctx, len(jobs), ended[0].Trailer, ended[0].Err)
 	return ended, trailer, err
 }
 

@@ -16,6 +16,7 @@ func RunAndReport(ctx context.Context, job Job) (result.Trailer, error) {
 	began := time.Now()
 	trailer, err := Run(ctx, job)
 	job.reportEnd(ctx, began, trailer, err)
+	job.reportDaily(ctx, 1, trailer, err)
 	return trailer, err
 }
 
@@ -33,6 +34,19 @@ func (j Job) reportEnd(ctx context.Context, began time.Time, trailer result.Trai
 	}
 	if unheard := j.Client.Report(ctx, ended); unheard != nil && err == nil && j.Name != "" {
 		j.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
+	}
+}
+
+// minDailySeries is the size from which an export without a name is worth the cluster's preparing for it.
+const minDailySeries = 1000
+
+// reportDaily tells the cluster of a job that has exported a whole day, so that it has excerpts ready for the next.
+// It does so at the end, since making them would slow this run.
+func (j Job) reportDaily(ctx context.Context, days int, trailer result.Trailer, err error) {
+	length := time.UnixMilli(j.Query.End).Sub(time.UnixMilli(j.Query.Start))
+	isOneDay := j.DateZone != "" && (length-24*time.Hour).Abs() <= 2*time.Hour
+	if err == nil && isOneDay && j.Query.Thin <= 1 && (j.Name != "" || trailer.Series >= minDailySeries) {
+		_ = j.Client.ReportDaily(ctx, j.Query, j.DateZone, days, j.Name) // the next run is then only as slow as this one
 	}
 }
 

@@ -3,7 +3,9 @@ package fetch
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/url"
+	"strconv"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -18,7 +20,17 @@ func (c *Client) Report(ctx context.Context, job result.Job) error {
 	if err != nil {
 		return err
 	}
-	request := Form(result.JobPath, url.Values{"job": {string(text)}})
+	return c.tellAny(ctx, Form(result.JobPath, url.Values{"job": {string(text)}}))
+}
+
+// ReportDaily tells one server that a job has exported so many days of a time zone, of which query is the last.
+func (c *Client) ReportDaily(ctx context.Context, query Query, zone string, days int, name string) error {
+	values := query.values()
+	maps.Copy(values, url.Values{"date_tz": {zone}, "days": {strconv.Itoa(days)}, "name": {name}})
+	return c.tellAny(ctx, Form(result.DailyPath, values))
+}
+
+func (c *Client) tellAny(ctx context.Context, request Request) (err error) {
 	for i := range c.config.Servers {
 		if err = c.tell(ctx, c.newAttempts(i).server(), request); err == nil {
 			break

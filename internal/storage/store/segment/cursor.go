@@ -21,8 +21,9 @@ type Cursor struct {
 	file          *File
 	pages, chunks tree.Reader
 	pool          *Pool
-	rewinds       uint64 // those of the pool that it has followed
-	*buffers             // nil while the pool has given them to another
+	origin        *Cursor // of the file's Origin, once that is needed
+	rewinds       uint64  // those of the pool that it has followed
+	*buffers              // nil while the pool has given them to another
 
 	// The cursor is on a page, past the last one, or nowhere.
 	onPage, past bool
@@ -198,6 +199,9 @@ func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 
 // Samples implements piece.Layer.
 func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
+	if c.file.Origin != nil {
+		return c.samplesFromOrigin(codec)
+	}
 	codec.Buffer, err = c.AppendEncoded(codec.Buffer[:0], codec)
 	if err != nil {
 		return s, err

@@ -58,6 +58,9 @@ type File struct {
 	// The kernel reads ahead on Bulk alone. If it did so on Disk, it would take
 	// scattered reads for sequential ones, and fetch most of the segment.
 	Disk, Bulk *disk.File
+	// Origin is set if the file has no chunks. Each of its fragments is then a part of one of the Origin's.
+	// Its cursors give Samples, but nothing encoded.
+	Origin *File
 }
 
 // A bound is a key of the directory: a series' key, a zero byte, and a time whose bytes order as times
