@@ -26,6 +26,8 @@ const (
 	Background
 	// Calls holds calls between nodes. They free what the other pools hold, so they never wait.
 	Calls
+	// Answers holds the sockets of writers that wait only for their answers.
+	Answers
 
 	// Elastic only buys speed, as large windows and caches do. It gets nothing while a claim waits
 	// anywhere, and its holders must then shrink: see Ledger.Crowded.
@@ -55,6 +57,7 @@ var (
 		Saving:      {14, 8, 60},
 		Background:  {0, 3, 65},
 		Calls:       {3, 4, 75},
+		Answers:     {0, 0, 15},
 		Elastic:     {0, 0, 25},
 	}
 	storageShares = [pools]share{

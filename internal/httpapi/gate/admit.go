@@ -57,13 +57,19 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	}
 	if lane == Brief {
 		if !g.staysOpen(lane, c) {
-			w.Header().Set("Connection", "close")
+			c.answerLast(lane, w)
 		}
 		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
 		next.ServeHTTP(w, r)
 		return nil
 	}
 
+	if lane == Write {
+		defer g.writers.Add(-1)
+		if g.writers.Add(1) > int64(cap(g.turnstile)) {
+			g.turnstile.pass()
+		}
+	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
 	leave, err := g.admit(lane, c, headCost(r))
@@ -81,13 +87,14 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		leave, err, r = g.vacateSmallRead, nil, r.WithContext(ctx)
 	}
 	if err != nil {
+		c.answerLast(lane, w)
 		return err
 	}
 	defer leave()
 	g.cfg.Displace(kernelBytes)
 	defer g.cfg.Displace(-kernelBytes)
 	if !g.staysOpen(lane, c) {
-		w.Header().Set("Connection", "close")
+		c.answerLast(lane, w)
 	}
 	c.releaseLargeHead()
 	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {

@@ -21,6 +21,7 @@ const grace = 50 * time.Millisecond
 type conn struct {
 	*net.TCPConn
 	gate     *Gate
+	closing  sync.Once
 	batching *socket.Batching // between it and TLS, if there is any
 
 	// These belong to the goroutine that serves the connection.
@@ -39,6 +40,9 @@ type conn struct {
 	since    time.Time // when the client could have sent it
 	deadline time.Time // for reads, as net/http set it
 	queue    sendQueue
+	// answer gathers what is written while keepsAnswer is set. Close passes it to the gate's heldAnswers.
+	answer      []byte
+	keepsAnswer bool
 
 	owesBody  bool          // the server has not seen the end of the request's body
 	backlog   time.Duration // how long the first request waited to be accepted
@@ -103,6 +107,7 @@ func (c *conn) releaseSlot() {
 	if c.hasSlot {
 		c.hasSlot = false
 		<-c.gate.slots
+		c.gate.answers.sendDue()
 	}
 }
 
@@ -197,8 +202,43 @@ func (c *conn) Write(p []byte) (int, error) {
 		c.since = time.Now() // this is the server's part of a handshake
 	}
 	c.pace(len(p))
+	if c.keepsAnswer && !c.owesBody && len(c.answer)+len(p) <= maxHeldAnswer {
+		c.answer = append(c.answer, p...)
+		c.mu.Unlock()
+		return len(p), nil
+	}
+	kept := c.answer
+	c.answer, c.keepsAnswer = nil, false
 	c.mu.Unlock()
+	if len(kept) > 0 {
+		if _, err := c.TCPConn.Write(kept); err != nil {
+			return 0, err
+		}
+	}
 	return c.TCPConn.Write(p)
+}
+
+// answerLast makes w the connection's last answer.
+func (c *conn) answerLast(lane Lane, w http.ResponseWriter) {
+	w.Header().Set("Connection", "close")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keepsAnswer = lane == Write
+}
+
+func (c *conn) Close() (err error) {
+	c.closing.Do(func() {
+		c.mu.Lock()
+		answer := c.answer
+		c.answer, c.keepsAnswer = nil, false
+		c.mu.Unlock()
+		if len(answer) > 0 {
+			c.gate.answers.add(c.TCPConn, answer)
+		} else {
+			err = c.TCPConn.Close()
+		}
+	})
+	return err
 }
 
 // answerUnasked leaves an answer for the request that never came. It is a 503, which

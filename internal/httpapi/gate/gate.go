@@ -75,6 +75,9 @@ type Gate struct {
 	closed     context.Context
 	close      context.CancelFunc
 	siege      siege
+	turnstile  turnstile
+	answers    heldAnswers
+	writers    atomic.Int64 // requests in the Write lane
 	overflow   atomic.Int64 // connections that the ledger pays for
 
 	mu         sync.Mutex
@@ -97,6 +100,7 @@ func New(listener net.Listener, cfg Config) *Gate {
 	g.largeHeads = make(chan struct{}, max(1, cfg.Bytes/16/largeHeadBytes))
 	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/(fastQueueBytes+socket.BatchBytes)))
 	g.siege.checks, g.siege.newcomers = time.NewTicker(siegePatience/2), map[*conn]time.Time{}
+	g.answers.gate, g.turnstile = g, newTurnstile()
 	g.closed, g.close = context.WithCancel(context.Background())
 	return g
 }
@@ -142,6 +146,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	g.siege.admit(c)
+	g.answers.noteArrival()
 	if g.cfg.TLS != nil {
 		c.batching = &socket.Batching{Conn: c}
 		return tls.Server(c.batching, g.cfg.TLS), nil
@@ -152,6 +157,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 // Close stops accepting. Open connections stay.
 func (g *Gate) Close() error {
 	g.close()
+	g.answers.sendDue()
 	return g.Listener.Close()
 }
 

@@ -45,6 +45,9 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 		case "/read", "/write":
 			f.running.Add(1)
 			<-released
+		case "/save":
+			f.running.Add(1)
+			time.Sleep(20 * time.Millisecond)
 		case "/twice": // is refused outside any queue, unless it comes with its place
 			if f.ledger.Identify(r.Context()); f.ledger.TicketOf(r.Context()).Extra == 0 {
 				f.ledger.TicketOf(r.Context()).Extra = 1
@@ -64,7 +67,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			}
 		}
 	})
-	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/link": Link}
+	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/save": Write, "/link": Link}
 	server := f.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := f.Enter(lanes[r.URL.Path], w, r, routes); err != nil {
 			w.Header().Set("Connection", "close")
