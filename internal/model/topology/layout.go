@@ -52,6 +52,8 @@ type Layout struct {
 type Learner struct {
 	Node string
 	Seat int
+	// Source is the voter whose store it should copy.
+	Source string `json:",omitempty"`
 }
 
 // Disowns reports whether a map is not the one under which replicas have moved. Nodes that have been retired and

@@ -75,8 +75,11 @@ func (s Scene) Plan() Plan {
 		}
 	}
 	spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
-	incoming := map[string]int{}
-	for shard := range learners {
+	incoming, outgoing := map[string]int{}, map[string]int{}
+	for shard, l := range learners {
+		if source := t.Node(l.Source); source != nil {
+			outgoing[source.Host()]++
+		}
 		if learner := t.Learner(shard); learner != nil {
 			incoming[learner.Host()]++
 		}
@@ -86,12 +89,17 @@ func (s Scene) Plan() Plan {
 		if _, isMoving := learners[leaver.Shard]; isMoving || plan[leaver.Shard].Node != "" || room <= 0 {
 			continue
 		}
+		source := slices.MinFunc(peersOf(t, leaver), func(a, b *topology.Node) int { return outgoing[a.Host()] - outgoing[b.Host()] })
+		if outgoing[source.Host()] > 0 && !t.IsLocal() { // two at once would both end when the second of two in turn does
+			continue
+		}
 		// One that has been copying this seat cannot empty its disk until the seat is filled.
 		spare := Successor(t, leaver, s.holding(leaver.Seat(), spares), incoming)
 		if spare = cmp.Or(spare, Successor(t, leaver, s.holding(topology.NoSeat, spares), incoming)); spare != nil {
-			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica}
+			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica, Source: source.Name}
 			spares = slices.DeleteFunc(spares, spare.Is)
 			incoming[spare.Host()]++
+			outgoing[source.Host()]++
 			room--
 		}
 	}
@@ -179,11 +187,15 @@ func (s Scene) countMachines() int {
 	return len(hosts)
 }
 
+func peersOf(t *topology.Topology, replica *topology.Node) []*topology.Node {
+	replicas := t.Replicas(replica.Shard)
+	return slices.DeleteFunc(replicas[:], replica.Is)
+}
+
 // Successor returns the best of some spares for a replica's seat, or nil if none will do. It shares no machine with the
 // shard's other replicas, and no rack if that can be. incoming counts the copies that each machine is receiving.
 func Successor(t *topology.Topology, leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
-	replicas, isLocal := t.Replicas(leaver.Shard), t.IsLocal()
-	peers := slices.DeleteFunc(replicas[:], leaver.Is)
+	peers, isLocal := peersOf(t, leaver), t.IsLocal()
 	count := func(shares func(peer *topology.Node) bool) int {
 		return len(peers) - len(slices.DeleteFunc(slices.Clone(peers), shares))
 	}

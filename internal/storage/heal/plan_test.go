@@ -124,6 +124,14 @@ func TestPlans(t *testing.T) {
 			f.lose(due, "storage-9-c")
 			_ = f.give(Drain([]string{"storage-0-a", "storage-1-b", "storage-2-b", "storage-3-b"}))
 		}, "spare-1 for storage-1-b, spare-4 for storage-2-b, spare-2 for storage-9-c"},
+		"a machine lends one copy at a time": {func(f *fleet) {
+			for i, n := range f.file.Nodes {
+				if n.Role == topology.Storage && !n.IsSpare() && n.Shard < 3 {
+					n.Address = fmt.Sprintf("db%d:%d", n.Replica, 9400+i)
+				}
+			}
+			f.lose(due, "storage-0-b", "storage-1-b", "storage-2-b")
+		}, "spare-1 for storage-0-b, spare-4 for storage-1-b"},
 		"a copy goes on":      {func(f *fleet) { f.lose(due, "storage-3-b"); f.learn("spare-1", "storage-3-b") }, ""},
 		"the replica is back": {func(f *fleet) { f.learn("spare-1", "storage-3-b") }, "cancel 3"},
 		"the learner is gone": {func(f *fleet) {

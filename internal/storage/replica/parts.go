@@ -114,6 +114,7 @@ func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Le
 		BatchBytes: s.cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: s.cfg.random,
 		Guard:      func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.refill, attempt) },
 		Replicated: s.replicated, HasLost: s.hasHadLoss,
+		IsUrgent: func() bool { return !s.view.Load().peersSuffice },
 		OnCopied: func(dir string) error { return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History.ID) },
 		OnReplaced: func(err error) {
 			if err == nil { // an empty store has no name yet

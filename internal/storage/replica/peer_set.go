@@ -57,6 +57,9 @@ func nameOf(nodes *topology.Holder, id raft.NodeID) string {
 
 func (p *peerSet) Sources() []int {
 	sources := p.view.Load().sources
+	if sources[1] != raft.None && p.Name(sources[1]) == p.nodes.Snapshot().Layout().Learners[p.shard].Source {
+		slices.Reverse(sources[:])
+	}
 	return slices.DeleteFunc(sources[:], func(slot int) bool { return slot == raft.None })
 }
 

@@ -98,6 +98,8 @@ type Replica struct {
 	cfg  Config
 	dir  datadir.Dir
 	self int
+	// machineNodes counts the storage nodes of its machine.
+	machineNodes int
 
 	// session is the latest one. It may have ended.
 	session atomic.Pointer[session]
@@ -132,7 +134,8 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, self: cfg.Self.Replica, done: make(chan error, 1), opened: time.Now(),
-		dir: datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
+		machineNodes: len(cfg.Nodes.Snapshot().StorageOn(cfg.Self.Host())),
+		dir:          datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/refill"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -47,7 +48,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	result := &scan{Source: opened}
+	result := &scan{Source: opened, lender: s.lender, machineNodes: r.machineNodes}
 	if standing := s.standing(v, lastEdit, applied); standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
@@ -105,9 +106,15 @@ func (s *session) awaitApplied(ctx context.Context, index uint64) (*store.Store,
 	return source, nil
 }
 
+// largeScanBytes is the least that a scan must read for copies to yield to it.
+const largeScanBytes = 64 << 10
+
 type scan struct {
 	stream.Source
 	edit stream.Record // until it is sent
+	// The lender hears of each largeScanBytes, as if all the machine's nodes had read as much, which they do for a large query.
+	lender                *refill.Lender
+	machineNodes, unnoted int
 }
 
 func (s *scan) Next() (stream.Record, error) {
@@ -118,6 +125,10 @@ func (s *scan) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
 	if err != nil {
 		return nil, unavailable(err)
+	}
+	if s.unnoted += len(record); s.unnoted >= largeScanBytes {
+		s.lender.NoteScanned(s.unnoted * s.machineNodes)
+		s.unnoted = 0
 	}
 	return record, nil
 }

@@ -19,6 +19,8 @@ type view struct {
 	voters  [raft.Size]raft.NodeID
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
+	// peersSuffice says that both peers answer and have recovered, so that the shard can do without this replica.
+	peersSuffice bool
 	// peerCommit is the highest commit index that a peer has been known to have.
 	peerCommit uint64
 	// confirmed is the last index that two voters know to be committed.
@@ -89,7 +91,7 @@ func (s *session) publish() {
 	}
 	v.lost[s.self], v.neverUsed = v.Lost, v.Lost && v.Last.Index == 0 && s.store.Load().Applied() == 0
 	sources, answering := v.sources[:0], 0
-	v.blocked, v.alone = v.obstacle != raft.NoObstacle, v.leader == s.self
+	v.blocked, v.alone, v.peersSuffice = v.obstacle != raft.NoObstacle, v.leader == s.self, true
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.occupants[peer] = s.node.Occupant(peer)
@@ -99,6 +101,7 @@ func (s *session) publish() {
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}
+		v.peersSuffice = v.peersSuffice && reachable && status.Role != raft.Recovering
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)

@@ -3,9 +3,12 @@ package refill
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"io"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
@@ -19,6 +22,8 @@ const (
 	snapshotTimeout = 30 * time.Second
 	// sizeBytes precede the data in each reply, and hold the size of the whole snapshot.
 	sizeBytes = 8
+	// aheadBatches are fetched ahead of the disk. On a full node, that is what the copy writes between two syncs.
+	aheadBatches = 2
 )
 
 // A request asks for part of a snapshot. One for its start makes a new one, which must reach Needed.
@@ -28,73 +33,161 @@ type request struct {
 	Sound, Suspect bool
 	Damaged        tree.Extent `json:",omitzero"`
 	// Whole refuses a snapshot that lacks what an override gave up. The asker is about to delete a store that may have it.
-	Whole  bool `json:",omitzero"`
+	Whole bool `json:",omitzero"`
+	// Urgent says that the shard waits for the copy, so that it yields to nothing.
+	Urgent bool `json:",omitzero"`
 	Offset int64
 	Bytes  int
 }
 
-// A download reads a peer's snapshot.
+// A part is the reply to a request.
+type part struct {
+	asked int
+	// done is closed once the rest is set.
+	done chan struct{}
+	data []byte
+	err  error
+}
+
+// A download reads a peer's snapshot. It fetches ahead of its reader, so that both disks and the link work at once.
 type download struct {
-	ctx     context.Context
-	peers   peer.Set
-	source  int
-	onFetch func(bytes int, now Progress)
-	request request // whose Offset is that of unread
-	size    int64
-	unread  []byte
+	ctx      context.Context
+	peers    peer.Set
+	source   int
+	isUrgent func() bool
+	onFetch  func(bytes int, now Progress)
+	request  request // whose Offset is that of unread
+	window   *window
+	size     int64
+	unread   []byte
+	// ahead has the parts after unread, in order, until stop. It is nil if none have been asked for.
+	ahead    chan *part
+	room     *semaphore.Weighted // for their bytes
+	cancel   context.CancelFunc
+	fetching sync.WaitGroup
 	// rate is that from the first reply, which may have waited for a flush, to the last.
 	rate  rate
 	first time.Time
 }
 
+// open has the source make a snapshot.
+func (d *download) open() (err error) {
+	req := d.request
+	req.Bytes = d.window.partBytes(false)
+	if d.unread, d.size, err = d.fetch(d.ctx, req); err != nil {
+		return err
+	}
+	d.first = time.Now()
+	d.onFetch(len(d.unread), Progress{d.source, int64(len(d.unread)), d.size})
+	return nil
+}
+
+// stop ends the calls that are in flight, and drops what has come ahead.
+func (d *download) stop() {
+	if d.ahead != nil {
+		d.cancel()
+		d.fetching.Wait()
+		d.ahead = nil
+	}
+}
+
 // from is a store.SnapshotReader.
 func (d *download) from(offset int64) io.Reader {
-	if skip := offset - d.request.Offset; 0 <= skip && skip < int64(len(d.unread)) {
+	if skip := offset - d.request.Offset; 0 <= skip && skip <= int64(len(d.unread)) {
 		d.unread = d.unread[skip:]
 	} else {
 		d.unread = nil
+		d.stop()
 	}
 	d.request.Offset = offset
 	return d
 }
 
-func (d *download) Read(p []byte) (int, error) {
-	if len(d.unread) == 0 {
-		if d.request.Offset > 0 && d.request.Offset >= d.size {
-			return 0, io.EOF
-		}
-		if err := d.fetch(); err != nil {
-			return 0, err
-		}
+func (d *download) Read(p []byte) (n int, err error) {
+	switch {
+	case len(d.unread) > 0:
+	case d.request.Offset == 0:
+		err = d.open()
+	case d.request.Offset >= d.size:
+		err = io.EOF
+	default:
+		err = d.takePart()
 	}
-	n := copy(p, d.unread)
+	n = copy(p, d.unread)
 	d.from(d.request.Offset + int64(n))
-	return n, nil
+	return n, err
 }
 
-func (d *download) fetch() error {
-	encoded, err := json.Marshal(d.request)
-	if err != nil {
-		return err
+func (d *download) takePart() error {
+	if d.ahead == nil {
+		d.fetchAhead()
 	}
-	ctx, cancel := context.WithTimeout(d.ctx, snapshotTimeout)
-	defer cancel()
-	reply, err := d.peers.Call(ctx, d.source, wire.Snapshot, encoded)
-	for fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, retryPause) {
-		reply, err = d.peers.Call(ctx, d.source, wire.Snapshot, encoded)
+	p, ok := <-d.ahead
+	if !ok {
+		return d.ctx.Err()
 	}
-	if err != nil {
-		return err
+	if <-p.done; p.err != nil {
+		d.stop()
+		return p.err
 	}
-	if len(reply) <= sizeBytes {
-		return fault.New(fault.Internal, "%s sent an empty part of a snapshot", d.peers.Name(d.source))
+	d.room.Release(int64(p.asked))
+	if len(p.data) < p.asked { // the source has less memory, and the next part would leave a gap
+		d.stop()
+		d.window.limit(len(p.data))
 	}
-	d.size, d.unread = int64(binary.LittleEndian.Uint64(reply)), reply[sizeBytes:]
-	if d.first.IsZero() {
-		d.first = time.Now()
-	} else {
-		d.rate = rate{d.rate.bytes + int64(len(d.unread)), time.Since(d.first)}
-	}
-	d.onFetch(len(d.unread), Progress{d.source, d.request.Offset + int64(len(d.unread)), d.size})
+	d.unread, d.rate = p.data, rate{d.rate.bytes + int64(len(p.data)), time.Since(d.first)}
+	d.onFetch(len(p.data), Progress{d.source, d.request.Offset + int64(len(p.data)), d.size})
 	return nil
+}
+
+// fetchAhead begins to ask for the rest of the snapshot.
+func (d *download) fetchAhead() {
+	ctx, cancel := context.WithCancel(d.ctx)
+	req, size, bytes := d.request, d.size, aheadBatches*d.request.Bytes
+	ahead, room := make(chan *part, bytes/leastPartBytes+aheadBatches*callsInFlight), semaphore.NewWeighted(int64(bytes))
+	d.ahead, d.room, d.cancel = ahead, room, cancel
+	d.fetching.Go(func() {
+		defer close(ahead)
+		var calls errgroup.Group
+		calls.SetLimit(callsInFlight)
+		defer calls.Wait() //nolint:errcheck // each part has its error
+		for req := req; req.Offset < size; req.Offset += int64(req.Bytes) {
+			req.Urgent = d.isUrgent()
+			req.Bytes = int(min(int64(d.window.partBytes(req.Urgent)), size-req.Offset))
+			if room.Acquire(ctx, int64(req.Bytes)) != nil {
+				return
+			}
+			p := &part{asked: req.Bytes, done: make(chan struct{})}
+			calls.Go(func() error {
+				defer close(p.done)
+				began := time.Now()
+				if p.data, _, p.err = d.fetch(ctx, req); p.err == nil {
+					d.window.observe(time.Since(began))
+				}
+				return nil
+			})
+			select {
+			case ahead <- p:
+			case <-ctx.Done():
+			}
+		}
+	})
+}
+
+// fetch returns some or all of the bytes that are asked for, and the size of the snapshot.
+func (d *download) fetch(ctx context.Context, req request) (data []byte, size int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	for {
+		reply, err := peer.Ask(ctx, d.peers, d.source, wire.Snapshot, req, snapshotTimeout)
+		switch {
+		case fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, retryPause):
+		case err != nil:
+			return nil, 0, err
+		case len(reply) <= sizeBytes || len(reply) > sizeBytes+req.Bytes:
+			return nil, 0, fault.New(fault.Internal, "%s sent a part of a snapshot with the wrong size", d.peers.Name(d.source))
+		default:
+			return reply[sizeBytes:], int64(binary.LittleEndian.Uint64(reply)), nil
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -28,6 +29,8 @@ type Lender struct {
 	// Scrub has the store checked soon.
 	Scrub func()
 
+	yielder yielder
+
 	mu     sync.Mutex
 	lent   [raft.Size]loan
 	closed bool
@@ -39,6 +42,9 @@ type loan struct {
 	used time.Time
 }
 
+// NoteScanned says that large scans have read so many bytes on this machine. Copies yield to those.
+func (l *Lender) NoteScanned(bytes int) { l.yielder.scanned.Add(int64(bytes)) }
+
 // Answer answers wire.Snapshot for the peer in a slot.
 func (l *Lender) Answer(ctx context.Context, from int, encoded []byte) ([]byte, error) {
 	var req request
@@ -46,6 +52,9 @@ func (l *Lender) Answer(ctx context.Context, from int, encoded []byte) ([]byte, 
 		return nil, fault.New(fault.BadRequest, "malformed request for a snapshot")
 	}
 	req.Bytes = min(req.Bytes, l.BatchBytes)
+	if !req.Urgent && !timing.Sleep(ctx, l.yielder.restBefore(time.Now(), req.Bytes)) {
+		return nil, ctx.Err()
+	}
 	memory, err := l.Ledger.Await(ctx, flow.Background, int64(req.Bytes))
 	if err != nil {
 		return nil, err

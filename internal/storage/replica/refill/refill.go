@@ -37,13 +37,15 @@ type Config struct {
 	Peers  peer.Set
 	Ledger *flow.Ledger
 	Log    *slog.Logger
-	// BatchBytes is how much is asked for at once. Fetched counts what has come.
+	// BatchBytes is the most that is asked for at once. Fetched counts what has come.
 	BatchBytes int
 	Fetched    *atomic.Int64
 	Random     func() uint64
 
 	// Guard runs an attempt with one peer, and may cancel it.
 	Guard func(attempt func(context.Context) error) error
+	// IsUrgent reports whether the shard waits for the copy. Any goroutine may call it.
+	IsUrgent func() bool
 	// Replicated returns the last entry that two other replicas are known to have.
 	Replicated func() uint64
 	// HasLost reports whether the shard has ever given up data, which a store that was set aside may still hold.
@@ -126,7 +128,7 @@ func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
 	if err := r.cfg.Peers.Check(source); err != nil {
 		return err
 	}
-	memory, err := r.cfg.Ledger.Await(ctx, flow.Background, int64(r.cfg.BatchBytes))
+	memory, err := r.cfg.Ledger.Await(ctx, flow.Background, int64(aheadBatches*r.cfg.BatchBytes))
 	if err != nil {
 		return err
 	}
@@ -138,12 +140,14 @@ func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
 			return err
 		}
 	}
-	from := &download{ctx: ctx, peers: r.cfg.Peers, source: source, onFetch: r.noteFetch, request: request{
+	from := &download{ctx: ctx, peers: r.cfg.Peers, source: source, isUrgent: r.cfg.IsUrgent, onFetch: r.noteFetch, request: request{
 		ID: r.cfg.Random(), Needed: needed, Bytes: r.cfg.BatchBytes,
 		Sound: r.cfg.Store.Load().Stats().Series > 0, Suspect: r.damaged[source].Size > 0, Damaged: r.damaged[source],
 	}}
 	r.damaged[source] = tree.Extent{}
-	if err := from.fetch(); err != nil {
+	from.window = newWindow(r.cfg.BatchBytes)
+	defer from.stop()
+	if err := from.open(); err != nil {
 		return err
 	}
 	if !resumes {
@@ -194,6 +198,7 @@ func (r *Refiller) makeRoom(from *download) error {
 	if len(setAside) == 0 && r.cfg.Replicated() < r.cfg.Store.Load().Applied() {
 		return errors.New("the old store stays, since one peer lacks some of it") // and the other's disk may go bad
 	}
+	from.stop()
 	from.request.Whole, from.unread = len(setAside) > 0, nil // a store that is new or behind knows of no override of damage
 	if err := r.copy.Verify(from.from); err != nil {
 		return err

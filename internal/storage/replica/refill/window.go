@@ -1,0 +1,59 @@
+package refill
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	callsInFlight = 4
+	// leastPartBytes keeps a copy going behind a queue that others have built.
+	leastPartBytes, firstPartBytes = 8 << 10, 32 << 10
+	// allowedQueue is how much a copy may add to a round trip, besides half of the quickest.
+	allowedQueue = 2 * time.Millisecond
+)
+
+// A window sizes the parts of a copy, so that they fill the path but not its queues, in which writes would wait.
+// Like LEDBAT, it grows while a call takes little longer than the quickest has. Any goroutine may use it.
+// journal/copies-that-yield.md has the alternatives.
+type window struct {
+	mu          sync.Mutex
+	bytes, most int
+	quickest    time.Duration
+	// growth is by what share of itself a part grows. That is a large one until a queue has shown.
+	growth int
+}
+
+// newWindow returns one that keeps at most a batch in flight.
+func newWindow(batchBytes int) *window {
+	most := max(batchBytes/callsInFlight, min(batchBytes, leastPartBytes))
+	return &window{bytes: min(firstPartBytes, most), most: most, quickest: snapshotTimeout, growth: 2}
+}
+
+func (w *window) partBytes(isUrgent bool) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if isUrgent {
+		return w.most
+	}
+	return w.bytes
+}
+
+// observe takes the time of a call.
+func (w *window) observe(took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.quickest = min(w.quickest, took); took < w.quickest*3/2+allowedQueue {
+		w.bytes += w.bytes / w.growth
+	} else {
+		w.bytes, w.growth = w.bytes-w.bytes/16, 8
+	}
+	w.bytes = min(max(w.bytes, leastPartBytes), w.most)
+}
+
+// limit keeps all later parts to so many bytes.
+func (w *window) limit(bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.bytes, w.most = min(w.bytes, bytes), bytes
+}
