@@ -51,6 +51,17 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 	return names
 }
 
+// HasThreeMachines reports whether no fourth could keep the map. That then cannot outlast two faults in turn.
+func HasThreeMachines(t *topology.Topology) bool {
+	s, machines := newSpread(t, nil), map[string]bool{}
+	return !slices.ContainsFunc(t.Nodes, func(n *topology.Node) bool {
+		if n.Role == topology.Storage || n.Role == topology.Root {
+			machines[s.machine(n)] = true
+		}
+		return len(machines) > topology.Replicas
+	})
+}
+
 // neighbours returns all nodes on the machines of those that are named.
 func neighbours(t *topology.Topology, names []string) (all []string) {
 	s, machines := newSpread(t, nil), map[string]bool{}

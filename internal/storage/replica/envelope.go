@@ -178,7 +178,7 @@ func (c *codec) replicas(fields ...*int) {
 func (c *codec) roster(r *raft.Roster) {
 	c.numbers(&r.Term, &r.Index)
 	c.replicas(&r.Seat)
-	c.flags(&r.Full)
+	c.flags(&r.Full, &r.Fixed)
 	for seat := range r.Nodes {
 		codeNumber(c, &r.Nodes[seat], math.MaxUint64)
 	}

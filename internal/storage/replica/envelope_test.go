@@ -13,7 +13,7 @@ import (
 func fullEnvelope(t testing.TB) envelope {
 	var e envelope
 	roster := func(index uint64) raft.Roster {
-		return raft.Roster{Term: 2, Index: index, Seat: 1, Full: true, Nodes: [...]raft.NodeID{1, math.MaxUint64, 3}}
+		return raft.Roster{Term: 2, Index: index, Seat: 1, Full: true, Fixed: true, Nodes: [...]raft.NodeID{1, math.MaxUint64, 3}}
 	}
 	e.Header = raft.Header{
 		Kind: raft.Fetch, From: 2, OK: true, Guest: true, Prev: raft.Position{Term: 3, Index: 40}, Trimmed: true,

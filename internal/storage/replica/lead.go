@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -56,6 +57,7 @@ func (s *session) act(do *leadership.Actions) {
 		s.node.Campaign()
 	}
 	if do.Fence != raft.None {
+		s.node.FixPairs(placer.HasThreeMachines(s.cfg.Nodes.Snapshot()))
 		s.node.Fence(do.Fence)
 	}
 	if do.HandOver != raft.None {

@@ -50,7 +50,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a seed's old disk asks no map": {"raft/recovery.go",
 			" && !r.asked && (isCold", " && false && (isCold"},
 		"a stream names no voters": {"scan.go",
-			"if v.Version < raft.NamesNodes {", "if true {", " || v.excluded == r.self && v.Version >= raft.NamesNodes", ""},
+			"if v.Version < raft.NamesNodes {", "if true {", " || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes", ""},
 		"terms do not leap": {"raft/recovery.go",
 			"next = leap(n.state.Term, n.incarnation)", ""},
 		"a writer forgets what was saved": {"../../write/route.go",

@@ -51,7 +51,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	v := s.view.Load()
 	survey.IsGuest, survey.Nodes, survey.Last = v.isGuest, v.occupants, v.Last
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
-	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && v.Roster.Term > 0
+	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway

@@ -28,7 +28,7 @@ const (
 func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	v := s.view.Load()
-	if !v.readable || s.ctx.Err() != nil || v.excluded == r.self && v.Version >= raft.NamesNodes {
+	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
 	if req.MinEdit > v.Commit.Index {
@@ -62,7 +62,7 @@ func (s *session) standing(v *view, lastEdit, applied uint64) stream.Standing {
 		return standing
 	}
 	standing.Shard, standing.History = s.cfg.Self.Shard, uint64(v.History.ID)
-	for seat, voter := range v.voters {
+	for seat, voter := range v.readSet {
 		standing.Voters[seat], standing.Incarnations[seat] = uint64(voter), s.identities.known[seat].Load()
 	}
 	standing.Incarnations[s.self] = v.Incarnation

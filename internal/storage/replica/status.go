@@ -207,7 +207,7 @@ func (r *Replica) explain(v *view) string {
 		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
 	case v.mayStandIn:
 		return fmt.Sprintf("waits for %s, or to take its place, %s; if that has none for good, see `sluice override`", absent, needsMap)
-	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0:
+	case v.obstacle == raft.PartnerAway && v.Roster.Term > 0 && !v.Roster.Fixed && !v.LastRoster.Fixed:
 		return fmt.Sprintf("writes wait for %s, or until %s has caught up and takes its place, %s", absent, r.name(v, v.excluded), needsMap)
 	case v.obstacle == raft.PartnerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",

@@ -15,8 +15,8 @@ type view struct {
 	// occupants holds the node that is called for each seat, and this one in its own.
 	occupants [raft.Size]raft.NodeID
 	// isGuest says that the shard is known to have another node in this replica's seat.
-	isGuest bool
-	voters  [raft.Size]raft.NodeID
+	isGuest         bool
+	voters, readSet [raft.Size]raft.NodeID
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peersSuffice says that both peers answer and have recovered, so that the shard can do without this replica.
@@ -81,7 +81,8 @@ func (s *session) publish() {
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.room.isFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
-		voters: s.node.Voters(), confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
+		voters: s.node.Voters(), readSet: s.node.ReadSet(),
+		confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
 		salvages: s.node.State().Salvages, reseed: s.liaison.reseed,
 	}
 	v.occupants[s.self], v.isGuest = v.Node, s.node.IsGuest()
@@ -97,7 +98,7 @@ func (s *session) publish() {
 		v.occupants[peer] = s.node.Occupant(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
 		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0 && status.Ahead == 0
-		v.mayStandIn = v.mayStandIn || reachable && status.Vouches == s.self && status.Roster.Term > 0
+		v.mayStandIn = v.mayStandIn || reachable && status.Vouches == s.self && !status.Roster.IsFixed()
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}

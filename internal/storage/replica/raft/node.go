@@ -39,6 +39,7 @@ type Node struct {
 	thawsRecovered bool
 	// standIn is the learner with which a frozen seed is to make a pair.
 	standIn    NodeID
+	fixesPairs bool
 	mayUpgrade bool
 }
 

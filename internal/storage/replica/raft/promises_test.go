@@ -227,7 +227,7 @@ func (s *shard) open(r *replica) (_ stream, ok bool) {
 		return stream{}, false
 	}
 	state := &r.disk.state
-	opened := stream{r, s.lineOf(state.History.ID), r.node.Committed(), state.Version, r.node.Voters(), s.confirmed}
+	opened := stream{r, s.lineOf(state.History.ID), r.node.Committed(), state.Version, r.node.ReadSet(), s.confirmed}
 	return opened, opened.names(r) || state.Version < raft.NamesNodes
 }
 

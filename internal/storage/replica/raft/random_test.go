@@ -98,6 +98,8 @@ type walk struct {
 	late  []func()
 	// patience is after how many rushes, on average, a pair reseeds.
 	patience int
+	// fixesPairs says that most pairs are fixed, as on three machines.
+	fixesPairs bool
 	// past holds all the disks at earlier times.
 	past [][maxNodes]disk
 	// bad marks the nodes whose disks may have forgotten a promise.
@@ -127,7 +129,7 @@ func newWalk(seed uint64) *walk {
 		w.addNode(w.IntN(raft.Size))
 	}
 	w.placers.IsOpen, w.batch, w.flaky, w.forgetful = !isOld, 1<<w.IntN(5), pick(w, 3, 10, 25, 50), !w.oneIn(4)
-	w.patience = pick(w, 1, 4, 20, 1000)
+	w.patience, w.fixesPairs = pick(w, 1, 4, 20, 1000), seed%5 == 0
 	if *steps {
 		w.onStep = newTracer(w.shard)
 	}
@@ -376,6 +378,7 @@ func (w *walk) write(*replica) {
 func (w *walk) fence(*replica) {
 	w.onLeaders("fences", func(r *replica) {
 		if seat := w.peerOf(r); !w.meet(r, w.replica(r.node.Occupant(seat))) || w.oneIn(4) {
+			r.node.FixPairs(w.fixesPairs && !w.oneIn(4))
 			r.node.Fence(seat)
 		}
 		r.node.MakeWay()
@@ -569,11 +572,12 @@ func (w *walk) override(*replica) {
 	w.deliver(false, func() { w.recordOverride(r) })
 }
 
-// stopAllBut stops the nodes that take no part in an override. One may go on.
+// stopAllBut stops the nodes that take no part in an override. One may go on, but not on three machines.
+// There it would have a quorum of the map too, with one old disk.
 func (w *walk) stopAllBut(members []*replica) {
 	survivor := pick(w, w.replicas...)
 	for _, r := range w.replicas {
-		if r != survivor && !slices.Contains(members, r) {
+		if (r != survivor || w.fixesPairs) && !slices.Contains(members, r) {
 			w.crash(r, false)
 		}
 	}

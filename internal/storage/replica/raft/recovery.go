@@ -127,10 +127,10 @@ func (n *Node) plan() {
 func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 	r := &n.recovery
 	committed, last := n.outlook()
+	if reply, ok := n.voucher(); ok {
+		return []Status{reply}, NoObstacle
+	}
 	if n.state.Version < NamesNodes {
-		if reply, ok := n.voucher(); ok {
-			return []Status{reply}, NoObstacle
-		}
 		committed, last = Roster{}, Roster{}
 	}
 	best, end, ahead := n.log.last, n.log.last.Index, n.Status().Ahead
@@ -219,4 +219,17 @@ func (n *Node) Obstacle() Obstacle {
 		}
 	}
 	return NoObstacle
+}
+
+// voucher returns the reply from which a replica may recover alone, if there is one.
+// Its sender is one of a fixed pair, and has recovered itself.
+func (n *Node) voucher() (_ Status, ok bool) {
+	for _, peer := range Peers(n.self) {
+		reply := n.recovery.replies[peer]
+		isFixed := n.state.Version < NamesNodes || reply.Roster.Fixed && reply.Roster == n.newest
+		if n.recovery.heard[peer] && isFixed && reply.Vouches != None && !n.hasBadDisk(peer, reply) {
+			return reply, true
+		}
+	}
+	return Status{}, false
 }

@@ -18,6 +18,9 @@ import (
 //
 // A pair lets a shard survive a restart while one machine is away. When A restarts, its disk may have lost an entry
 // that it committed with C, so A must hear from C. But if C was out, B has taken part in everything.
+//
+// That holds only if A has not let C stand in for B, which A must ask the map. Three machines cannot keep a map that
+// allows both, so their pairs are fixed: nobody stands in. One of such a pair then speaks for the shard all alone.
 
 // A NodeID names a node. It is never 0.
 type NodeID uint64
@@ -30,6 +33,8 @@ type Roster struct {
 	// Seat is the one that the entry has taken out, or with Full has filled. It is None if no seat has changed so.
 	Seat int  `json:"Replica"`
 	Full bool `json:"Lifts"`
+	// Fixed says that nobody may stand in for one of this pair.
+	Fixed bool `json:",omitzero"`
 	// Nodes is zero until version 5 has named them. They are the Founders until then.
 	Nodes [Size]NodeID `json:",omitzero"`
 }
@@ -47,6 +52,12 @@ func (r Roster) Out() int {
 
 func (r Roster) isNamed() bool { return r.Nodes != [Size]NodeID{} }
 
+// IsFixed reports whether r is a pair for which nobody may stand in. Every pair of version 4 is.
+func (r Roster) IsFixed() bool { return r.Out() != None && (r.Fixed || !r.isNamed()) }
+
+// The second byte of a roster's data.
+const fullFlag, fixedFlag = 1, 2
+
 // entry returns the one that makes r the roster.
 func (r Roster) entry() Entry {
 	e := Entry{Position: r.Position(), Kind: Fence, Replica: r.Seat}
@@ -54,7 +65,9 @@ func (r Roster) entry() Entry {
 	case r.isNamed():
 		e.Kind, e.Replica, e.Data = Seats, 0, []byte{byte(r.Seat - None), 0}
 		if r.Full {
-			e.Data[1] = 1
+			e.Data[1] = fullFlag
+		} else if r.Fixed {
+			e.Data[1] = fixedFlag
 		}
 		for _, node := range r.Nodes {
 			e.Data = binary.LittleEndian.AppendUint64(e.Data, uint64(node))
@@ -79,7 +92,7 @@ func (e Entry) Roster() (Roster, error) {
 		if len(e.Data) != 2+8*Size {
 			return Roster{}, errBadRoster
 		}
-		r.Seat, r.Full = int(e.Data[0])+None, e.Data[1] == 1
+		r.Seat, r.Full, r.Fixed = int(e.Data[0])+None, e.Data[1] == fullFlag, e.Data[1] == fixedFlag
 		for seat := range r.Nodes {
 			r.Nodes[seat] = NodeID(binary.LittleEndian.Uint64(e.Data[2+8*seat:]))
 		}
@@ -138,6 +151,18 @@ func (s *seating) Voters() [Size]NodeID {
 	return voters
 }
 
+// hasFixedPair reports whether such a pair is in force, or may be.
+func (s *seating) hasFixedPair() bool { return s.lastRoster().IsFixed() || s.Roster().IsFixed() }
+
+// ReadSet returns the nodes of which any two show every confirmed entry, if each is in the other's set.
+// Nothing is committed without both of a fixed pair, so either may be read beside the node that is out.
+func (s *seating) ReadSet() [Size]NodeID {
+	if nodes := s.nodesOf(s.lastRoster()); s.hasFixedPair() && nodes[s.self] == s.id {
+		return nodes
+	}
+	return s.Voters()
+}
+
 // pairedOut returns the seat that is out, if the last roster is a committed pair, and otherwise None.
 func (s *seating) pairedOut() int {
 	if last := s.lastRoster(); last.Index <= s.commit {
@@ -169,12 +194,15 @@ func (n *Node) change(seat int, full bool, nodes [Size]NodeID) bool {
 	}
 	r := Roster{Seat: seat, Full: full}
 	if n.state.Version >= NamesNodes {
-		r.Nodes = nodes
+		r.Nodes, r.Fixed = nodes, n.fixesPairs && !full
 	}
 	n.append(r.entry())
 	n.reseat()
 	return true
 }
+
+// FixPairs says whether the pairs that this replica makes from now on are fixed.
+func (n *Node) FixPairs(fixes bool) { n.fixesPairs = fixes }
 
 // Fence makes a leader take a peer out, if the third replica is there to commit that.
 // The caller decides when a peer is away.

@@ -13,7 +13,7 @@ func (n *Node) StandIn() int {
 	if n.role == Recovering || seat == None || seat == n.self || n.Needed() > 0 {
 		return None
 	}
-	if !n.Roster().isNamed() { // the partner may still vouch for a pair, as version 4 does
+	if !n.Roster().isNamed() || n.hasFixedPair() { // a replica may recover from the partner alone
 		return None
 	}
 	s, heard := n.candidate(seat)

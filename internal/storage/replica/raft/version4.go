@@ -98,15 +98,3 @@ func (n *Node) agreeOnVersion(heard uint64) {
 		}
 	}
 }
-
-// voucher returns the reply from which a replica may recover alone before version 5, if there is one.
-// Its sender is one of a pair, and has recovered itself.
-func (n *Node) voucher() (_ Status, ok bool) {
-	for _, peer := range Peers(n.self) {
-		reply := n.recovery.replies[peer]
-		if n.recovery.heard[peer] && reply.Vouches != None && !n.hasBadDisk(peer, reply) {
-			return reply, true
-		}
-	}
-	return Status{}, false
-}

@@ -24,7 +24,7 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 	}
 	defer log.Close()
 	base := raft.Base{Position: raft.Position{Term: n, Index: n}, Roster: raft.Roster{
-		Term: n, Index: n, Seat: raft.None, Nodes: [...]raft.NodeID{math.MaxUint64, math.MaxUint64, math.MaxUint64},
+		Term: n, Index: n, Seat: raft.None, Fixed: true, Nodes: [...]raft.NodeID{math.MaxUint64, math.MaxUint64, math.MaxUint64},
 	}}
 	far := place{math.MaxUint32, math.MaxUint32}
 	largest := state{
