@@ -106,8 +106,11 @@ func (s *session) awaitApplied(ctx context.Context, index uint64) (*store.Store,
 	return source, nil
 }
 
-// largeScanBytes is the least that a scan must read for copies to yield to it.
-const largeScanBytes = 64 << 10
+const (
+	// largeScanBytes is the least that a scan must read for copies to yield to it.
+	largeScanBytes   = 64 << 10
+	usualSampleBytes = 2
+)
 
 type scan struct {
 	stream.Source
@@ -125,6 +128,9 @@ func (s *scan) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
 	if err != nil {
 		return nil, unavailable(err)
+	}
+	if record.Kind() == stream.Digest { // its reader would take the data from here, were there no copy
+		s.unnoted += record.Summary().Count * usualSampleBytes
 	}
 	if s.unnoted += len(record); s.unnoted >= largeScanBytes {
 		s.lender.NoteScanned(s.unnoted * s.machineNodes)
