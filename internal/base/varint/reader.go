@@ -12,6 +12,11 @@ func (r *Reader) Fail() { r.Rest, r.Failed = nil, true }
 
 // Uvarint returns the next unsigned number.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.Rest) > 0 && r.Rest[0] < 0x80 { // most are, and the next field then need not wait for this one's size
+		x := r.Rest[0]
+		r.Rest = r.Rest[1:]
+		return uint64(x)
+	}
 	x, size := Read(r.Rest)
 	if size <= 0 {
 		r.Fail()

@@ -3,6 +3,8 @@ package stream
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -93,16 +95,25 @@ func appendHead(dst []byte, kind Kind, previous, h *head, bodyBytes int) []byte 
 		dst = binary.AppendUvarint(dst, uint64(same))
 		key, old = key[same:], old[same:]
 		n := fieldLen(key)
-		dst = append(dst, key[:n]...)
+		if n <= word && len(key) >= word {
+			dst = le.AppendUint64(dst, le.Uint64(key))[:len(dst)+n]
+		} else {
+			dst = append(dst, key[:n]...)
+		}
 		key, old = key[n:], old[fieldLen(old):]
 	}
 	return dst
 }
 
+// Keys differ in a few bytes here and there. A loop over those, or a call, would cost more than the work, so they go by the word.
+const word = 8
+
 func commonPrefix(a, b []byte) (n int) {
 	limit := min(len(a), len(b))
-	for n+8 <= limit && le.Uint64(a[n:]) == le.Uint64(b[n:]) {
-		n += 8
+	for ; n+word <= limit; n += word {
+		if differs := le.Uint64(a[n:n+word]) ^ le.Uint64(b[n:n+word]); differs != 0 {
+			return n + bits.TrailingZeros64(differs)/8
+		}
 	}
 	for n < limit && a[n] == b[n] {
 		n++
@@ -112,12 +123,20 @@ func commonPrefix(a, b []byte) (n int) {
 
 // fieldLen returns how many bytes of b there are up to and with its first zero, or in all if it has none.
 func fieldLen(b []byte) int {
-	for i, c := range b { // few bytes, for which bytes.IndexByte is slower
-		if c == 0 {
-			return i + 1
+	if len(b) >= word {
+		if n := throughZero(le.Uint64(b)); n <= word {
+			return n
 		}
 	}
+	if i := bytes.IndexByte(b, 0); i >= 0 {
+		return i + 1
+	}
 	return len(b)
+}
+
+// throughZero is fieldLen for a word, but returns more than its size if it has no zero.
+func throughZero(w uint64) int {
+	return bits.TrailingZeros64((w-0x0101010101010101)&^w&0x8080808080808080)/8 + 1
 }
 
 // Unpack fills dst with the records that Pack has packed, and reports whether they have exactly its size.
@@ -134,8 +153,7 @@ func Unpack(dst, packed []byte) bool {
 type unpacker struct {
 	varint.Reader
 	out      []byte
-	previous head
-	key      series.Key
+	previous head // its key is a copy, which is edited into the next
 }
 
 func (u *unpacker) record() {
@@ -150,7 +168,7 @@ func (u *unpacker) record() {
 	}
 	u.Rest, u.out = rest, append(u.out, record...)
 	if record = u.out[len(u.out)-len(record):]; record.hasSummary() {
-		u.previous = head{record.Key(), record.Summary()}
+		u.previous = head{append(u.previous.key[:0], record.Key()...), record.Summary()}
 	}
 }
 
@@ -178,30 +196,39 @@ func (u *unpacker) piece() {
 	if u.Failed {
 		return
 	}
-	start, kind := len(u.out), Piece
+	kind := Piece
 	if mark&isDigest != 0 {
 		kind = Digest
 	}
-	u.out = appendRecord(u.out, kind, u.key, summary, body)
-	u.previous = head{Record(u.out[start:]).Key(), summary}
+	u.out, u.previous.summary = appendRecord(u.out, kind, u.previous.key, summary, body), summary
 }
 
+// readKey edits the previous key into the next.
 func (u *unpacker) readKey(size int) {
-	key, old := u.key[:0], []byte(u.previous.key)
-	for len(key) < size && !u.Failed {
+	key, at := u.previous.key, 0
+	for at < size && !u.Failed {
 		same := u.Uvarint()
-		if same > uint64(len(old)) {
+		if same > uint64(len(key)-at) {
 			u.Fail()
 			return
 		}
-		key, old = append(key, old[:same]...), old[same:]
-		if len(key) < size {
-			key = append(key, u.Bytes(uint64(fieldLen(u.Rest)))...)
-			old = old[fieldLen(old):]
+		if at += int(same); at >= size {
+			break
 		}
+		if len(u.Rest) >= word && len(key)-at >= word {
+			fresh, old := le.Uint64(u.Rest), le.Uint64(key[at:])
+			if n := throughZero(fresh); n <= word && n == throughZero(old) {
+				kept := ^uint64(0) << (8 * n)
+				le.PutUint64(key[at:], fresh&^kept|old&kept)
+				u.Rest, at = u.Rest[n:], at+n
+				continue
+			}
+		}
+		field := u.Bytes(uint64(fieldLen(u.Rest)))
+		key = slices.Replace(key, at, at+fieldLen(key[at:]), field...)
+		at += len(field)
 	}
-	u.key = key
-	if len(key) != size {
+	if u.previous.key = key[:at]; at != size {
 		u.Fail()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -101,8 +102,10 @@ func AppendEdit(dst []byte, index uint64) Record {
 func instant(t int64) chunk.Summary { return chunk.Summary{MinTime: t, MaxTime: t} }
 
 func appendRecord(dst []byte, kind Kind, key series.Key, s chunk.Summary, body []byte) Record {
-	var header [HeaderBytes]byte
-	header[atKind] = byte(kind)
+	// The header is made in place. A copy of it would wait for these narrow stores.
+	dst = slices.Grow(dst, HeaderBytes+len(key)+len(body))[:len(dst)+HeaderBytes]
+	header := (*[HeaderBytes]byte)(dst[len(dst)-HeaderBytes:])
+	header[atKind], header[atContested] = byte(kind), 0
 	if s.Contested {
 		header[atContested] = 1
 	}
@@ -113,7 +116,7 @@ func appendRecord(dst []byte, kind Kind, key series.Key, s chunk.Summary, body [
 	le.PutUint64(header[atMaxTime:], uint64(s.MaxTime))
 	le.PutUint64(header[atSum:], s.Sum)
 	le.PutUint64(header[atNaNSum:], s.NaNSum)
-	return append(append(append(dst, header[:]...), key...), body...)
+	return append(append(dst, key...), body...)
 }
 
 var errMalformed = errors.New("malformed record")
