@@ -3,8 +3,10 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
+	"math/bits"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -28,6 +30,10 @@ import (
 // Once a has come out, its input shows e. That plays only the losers on its own path. It
 // loses to c and stays there, and c goes up and loses to b, which comes out next.
 //
+// Keys are long and much alike, so each loser has a code for where it first differs from the key that beat it.
+// All losers on the last winner's path lost to that winner, and its successor gets a code against it too. Two
+// such codes are in the order of their keys, unless they are equal. So most matches compare two integers.
+//
 // A record comes out only when every input has shown one that is not before it.
 // So the position of any record is a safe place to resume all inputs, and a
 // failed input stops the merge before anything later can pass.
@@ -35,7 +41,7 @@ type Tree struct {
 	inputs []stream.Source
 	heads  []head
 	// losers[0] is the overall winner. Input i is the leaf len(inputs)+i.
-	losers []int
+	losers []player
 	loaded int // inputs that have shown their first record
 	// lastName lets a name that several inputs hold come out once.
 	lastName series.Key
@@ -43,15 +49,20 @@ type Tree struct {
 	missing *fault.Error
 }
 
+// A player is an input, with the code of its head.
+type player struct {
+	code  code
+	input int
+}
+
 // A head is an input's next record, or no record at its end.
 type head struct {
 	record stream.Record
 	first  series.Cursor
-	// prefix has the first prefixLen bytes of the key, which settle nearly every match. The keys
-	// themselves lie in as many frames as there are inputs, so each would miss the cache and the TLB.
-	prefix    [128]byte
-	prefixLen int
-	kind      stream.Kind
+	// prefix settles nearly every match that the codes leave open. The keys themselves
+	// lie in as many frames as there are inputs, so each would miss the cache and the TLB.
+	prefix prefix
+	kind   stream.Kind
 	// burst[taken:] are the records after this one that the input has already yielded.
 	burst      []stream.Record
 	taken      int
@@ -89,7 +100,7 @@ func (t *Tree) Next() (stream.Record, error) {
 		if gap, err := t.advance(); gap != nil || err != nil {
 			return gap, err
 		}
-		record, kind := t.heads[t.losers[0]].record, t.heads[t.losers[0]].kind
+		record, kind := t.heads[t.losers[0].input].record, t.heads[t.losers[0].input].kind
 		if record == nil {
 			return nil, io.EOF
 		}
@@ -108,23 +119,60 @@ func (t *Tree) advance() (gap stream.Record, err error) {
 	if t.losers == nil {
 		return t.start()
 	}
-	winner := t.losers[0]
-	if t.heads[winner].record == nil {
+	winner := player{ended, t.losers[0].input}
+	h := &t.heads[winner.input]
+	if h.record == nil {
 		return nil, nil
 	}
-	if gap, err := t.load(winner); gap != nil || err != nil {
+	last := h.prefix
+	if gap, err := t.load(winner.input); gap != nil || err != nil {
 		return gap, err
 	}
-	for node := (len(t.inputs) + winner) / 2; node > 0; node /= 2 {
-		if other := t.losers[node]; t.before(other, winner) {
-			if node < finalists {
-				t.heads[winner].prefetch()
-			}
-			t.losers[node], winner = winner, other
+	goesBack := false // as progress may, and then the codes on its path say nothing
+	if h.record != nil {
+		i := differ(&last, &h.prefix, 0)
+		winner.code = h.prefix.codeAt(i)
+		goesBack = winner.code < last.codeAt(i)
+	}
+	for node := (len(t.inputs) + winner.input) / 2; node > 0; node /= 2 {
+		switch other := &t.losers[node]; {
+		case goesBack:
+			winner, *other = t.match(winner, *other, 0)
+		case other.code == winner.code:
+			winner, *other = t.match(winner, *other, winner.code.known())
+		default:
+			winner, *other = inOrder(winner, *other)
+		}
+		if node < finalists {
+			t.heads[t.losers[node].input].prefetch()
 		}
 	}
 	t.losers[0] = winner
 	return nil, nil
+}
+
+// inOrder has no branch, since the processor could not predict it.
+func inOrder(a, b player) (lesser, greater player) {
+	_, borrow := bits.Sub64(uint64(b.code), uint64(a.code), 0)
+	codes, inputs := (a.code^b.code)&-code(borrow), (a.input^b.input)&-int(borrow)
+	return player{a.code ^ codes, a.input ^ inputs}, player{b.code ^ codes, b.input ^ inputs}
+}
+
+// match compares two heads that agree in so many digits, and gives the loser its code against the winner.
+func (t *Tree) match(a, b player, known int) (winner, loser player) {
+	x, y := &t.heads[a.input], &t.heads[b.input]
+	switch {
+	case y.record == nil:
+		return a, player{ended, b.input}
+	case x.record == nil:
+		return b, player{ended, a.input}
+	}
+	i := differ(&x.prefix, &y.prefix, known)
+	ofA, ofB := x.prefix.codeAt(i), y.prefix.codeAt(i)
+	if ofB < ofA || ofB == ofA && y.before(x) {
+		return b, player{ofA, a.input}
+	}
+	return a, player{ofB, b.input}
 }
 
 // start loads every input. It goes on past a missing shard, to name them all in one error.
@@ -141,7 +189,7 @@ func (t *Tree) start() (gap stream.Record, err error) {
 	if t.missing != nil {
 		return nil, t.missing
 	}
-	t.losers = make([]int, len(t.inputs))
+	t.losers = make([]player, len(t.inputs))
 	t.losers[0] = t.play(1)
 	return nil, nil
 }
@@ -156,15 +204,11 @@ func (t *Tree) noteMissing(err *fault.Error) {
 }
 
 // play fills in the matches below node and returns their winner.
-func (t *Tree) play(node int) int {
+func (t *Tree) play(node int) (winner player) {
 	if node >= len(t.inputs) {
-		return node - len(t.inputs)
+		return player{input: node - len(t.inputs)}
 	}
-	winner, loser := t.play(2*node), t.play(2*node+1)
-	if t.before(loser, winner) {
-		winner, loser = loser, winner
-	}
-	t.losers[node] = loser
+	winner, t.losers[node] = t.match(t.play(2*node), t.play(2*node+1), 0)
 	return winner
 }
 
@@ -194,7 +238,7 @@ func (t *Tree) load(input int) (gap stream.Record, err error) {
 
 func (h *head) set(record stream.Record) {
 	h.record, h.first, h.kind, h.prefetched = record, record.First(), record.Kind(), false
-	h.prefixLen = copy(h.prefix[:], h.first.Key)
+	clear(h.prefix[copy(h.prefix[:], h.first.Key):])
 }
 
 // prefetch starts loading what is read when h's record comes out.
@@ -209,19 +253,9 @@ func (h *head) prefetch() {
 	}
 }
 
-func (t *Tree) before(i, j int) bool {
-	a, b := &t.heads[i], &t.heads[j]
-	if a.record == nil || b.record == nil {
-		return b.record == nil
-	}
-	if order := bytes.Compare(a.prefix[:a.prefixLen], b.prefix[:b.prefixLen]); order != 0 {
-		return order < 0
-	}
-	if order := a.first.Compare(b.first); order != 0 {
-		return order < 0
-	}
-	// Progress covers the name with its key, so it must not pass that name.
-	return a.kind < b.kind
+// before orders heads with equal prefixes. Progress covers the name with its key, so it must not pass that name.
+func (h *head) before(other *head) bool {
+	return cmp.Or(h.first.Compare(other.first), cmp.Compare(h.kind, other.kind)) < 0
 }
 
 // Close closes every input.

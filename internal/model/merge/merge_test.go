@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,5 +96,43 @@ func TestMergingAllocatesNothing(t *testing.T) {
 	tree := merge.New(sources...)
 	if allocations := testing.AllocsPerRun(1000, func() { _, _ = tree.Next() }); allocations > 0 {
 		t.Errorf("%v allocations a record", allocations)
+	}
+}
+
+// The keys differ at any depth, also beyond what the codes cover, and some are prefixes of others.
+// Progress may lie anywhere behind its input's last record.
+func TestRandomKeysComeOutSorted(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		keys := []string{strings.Repeat("m", 1+r.IntN(150))}
+		for range r.IntN(200) {
+			from := keys[r.IntN(len(keys))]
+			at := r.IntN(len(from))
+			keys = append(keys, from[:at]+string("\x00mz"[r.IntN(3)])+from[at+r.IntN(2)*(len(from)-at):])
+		}
+		slices.Sort(keys)
+		scripts := make([]script, 2+r.IntN(20))
+		for i, key := range keys {
+			s := &scripts[r.IntN(len(scripts))]
+			if *s = append(*s, key); r.IntN(8) == 0 {
+				*s = append(*s, "<"+keys[r.IntN(i+1)])
+			}
+		}
+		var (
+			sources []stream.Source
+			got     []string
+		)
+		for i := range scripts {
+			sources = append(sources, &scripts[i])
+		}
+		tree := merge.New(sources...)
+		for record, err := tree.Next(); err == nil; record, err = tree.Next() {
+			if record.Kind() == stream.Piece {
+				got = append(got, string(record.Key()))
+			}
+		}
+		if !slices.Equal(got, keys) {
+			t.Fatalf("got %q\nwant %q", got, keys)
+		}
 	}
 }
