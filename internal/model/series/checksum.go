@@ -53,23 +53,31 @@ func Bits(v float64) uint64 {
 // of each name and value followed by 0xFF.
 func (k Key) Hash() uint64 {
 	var scratch [256]byte
-	text := scratch[:0]
-	if bytes.IndexByte(k, escape) >= 0 || k.IsNoLabels() {
+	if len(k) < wordBytes || len(k) > len(scratch) || bytes.IndexByte(k, escape) >= 0 {
+		text := scratch[:0]
 		for name, value := range k.All() {
 			text = append(append(append(append(text, name...), 0xFF), value...), 0xFF)
 		}
 		return xxhash.Sum64(text)
 	}
-	// The root and the client hash every key of an export on one goroutine, so the
-	// terminators, which are the zero bytes, are replaced eight bytes at a time.
-	const word, lowBits = 8, 0x7F7F7F7F7F7F7F7F
-	text = append(append(text, k...), make([]byte, word-1)...)
-	for rest := text; len(rest) >= word; rest = rest[word:] {
-		w := binary.LittleEndian.Uint64(rest)
-		zeros := ^((w&lowBits + lowBits) | w | lowBits) >> 7 // 1 in each byte that is 0
-		binary.LittleEndian.PutUint64(rest, w|zeros*0xFF)
+	// Every key of an export is hashed several times, so the terminators are replaced a word at a time.
+	replace := func(at int) {
+		w := binary.LittleEndian.Uint64(k[at : at+wordBytes])
+		binary.LittleEndian.PutUint64(scratch[at:at+wordBytes], w|zeroBytes(w)>>7*0xFF)
 	}
-	return xxhash.Sum64(text[:len(k)])
+	replace(len(k) - wordBytes)
+	for at := 0; at+wordBytes <= len(k); at += wordBytes {
+		replace(at)
+	}
+	return xxhash.Sum64(scratch[:len(k)])
+}
+
+const wordBytes = 8
+
+// zeroBytes returns the high bit of each byte of w that is zero.
+func zeroBytes(w uint64) uint64 {
+	const lowBits = 0x7F7F7F7F7F7F7F7F
+	return ^((w&lowBits + lowBits) | w | lowBits)
 }
 
 // Totals are the counts and the checksum of a run of whole series.
