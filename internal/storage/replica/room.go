@@ -77,11 +77,22 @@ func (r *room) takes(e *envelope) bool {
 	switch {
 	case !commands:
 		return r.log.Fits(bytes) // the log keeps its last bytes for these
-	case !r.isLacking() || !slices.ContainsFunc(e.Entries, hasSamples):
+	case !slices.ContainsFunc(e.Entries, hasSamples):
 		return fits
+	case !r.isLacking():
+		return fits && !r.awaitsSeal(e.Commit.Index, bytes)
 	default:
 		return !e.spare && r.log.LeavesRoomForDeletions(bytes)
 	}
+}
+
+// awaitsSeal reports whether so many more bytes of samples must wait, since the store is behind the
+// commit index and short of memory. That ends with the seal, or when the disk counts as full.
+func (r *room) awaitsSeal(commit uint64, bytes int) bool {
+	target := r.store.Load()
+	applied, last := target.Applied(), r.node.Status().Last.Index
+	return applied < min(commit, last) && !r.isLacking() &&
+		target.NeedsSeal(r.log.BytesThrough(last)-r.log.BytesThrough(applied)+int64(bytes))
 }
 
 // isSpare reports whether a leader can do without a full follower's copy of the entries in a message.

@@ -239,8 +239,10 @@ func (s *session) startRound() {
 	if r.shared && bytes < fullBytes && !s.due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {
 		return
 	}
+	if s.room.check(); s.room.awaitsSeal(status.Commit.Index, bytes) && s.applier.Failure() == nil {
+		return
+	}
 	r.shared, r.began = count > 1, s.now
-	s.room.check()
 
 	for taken := 0; taken < s.cfg.limits.batchBytes; {
 		room := s.cfg.limits.batchBytes - taken

@@ -8,8 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/prometheus/model/labels"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestDisksThatFillUnderFullMemtablesStillServeReadsAndDeletions(t *testing.T) {
@@ -23,16 +22,15 @@ func TestDisksThatFillUnderFullMemtablesStillServeReadsAndDeletions(t *testing.T
 }
 
 func TestDisksThatFillFarAheadOfTheirStoresStillServeReadsAndDeletions(t *testing.T) {
-	knownbug.Expect(t, "never read on full disks", func(t *testing.T) {
-		inShard(t, options{memory: 64 << 10}, func(s *shard) {
-			s.fillAheadOfTheSeals(500, 10)
-			s.requireReadsAndDeletions()
-		})
+	inShard(t, options{memory: 64 << 10}, func(s *shard) {
+		s.fillAheadOfTheSeals(500, 10)
+		s.requireReadsAndDeletions()
 	})
 }
 
 // fillAheadOfTheSeals saves x, and then writes of so many samples, until so many of those wait on both followers
-// for a seal to make room in the memtables. Then another program takes all free space on the three disks.
+// for a seal to make room in the memtables, or the shard confirms no more.
+// Then another program takes all free space on the three disks.
 func (s *shard) fillAheadOfTheSeals(samples int, waiting uint64) {
 	s.save(x.with(1))
 	_, first, second := s.leader()
@@ -56,7 +54,12 @@ func (s *shard) fillAheadOfTheSeals(samples int, waiting uint64) {
 		for at++; len(filler.Times) < samples; at++ {
 			filler.Times, filler.Values = append(filler.Times, at), append(filler.Values, random.Float64())
 		}
-		s.save(filler)
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{filler}); err != nil {
+			if min(behind(first), behind(second)) == 0 {
+				s.t.Fatalf("a follower has applied all, and a write gets %v", err)
+			}
+			break
+		}
 	}
 	for _, m := range s.machines {
 		m.leaveFree(0)

@@ -22,6 +22,20 @@ func (s *Store) Full() bool {
 	return true
 }
 
+// memoryPerLogByte is about what commands take in a memtable, at most.
+const memoryPerLogByte = 4
+
+// NeedsSeal reports whether commands of so many bytes could be applied only after the seal that is under way.
+// If the disk filled before that had ended, they would hold up all reads.
+func (s *Store) NeedsSeal(logBytes int64) bool {
+	v := s.view.Load()
+	if len(v.frozen) == 0 {
+		return false
+	}
+	_, total := s.memtableLimits(v)
+	return v.memtableBytes()+memoryPerLogByte*logBytes > total || !v.maySealMore()
+}
+
 // mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.
 // If another program takes the room that was kept for a seal, the commands under way would otherwise hold up all
 // reads, and the deletion that frees the disk. No more follow, and the merges, whose memory they take, have stopped.
