@@ -39,6 +39,37 @@ func TestModel(t *testing.T) { runHistories(t, false) }
 // TestModelOnFailingDisks does the same while writes, syncs and renames fail at random.
 func TestModelOnFailingDisks(t *testing.T) { runHistories(t, true) }
 
+// TestModelOfVerdicts has few series and times, and many edits, so that most verdicts meet another entry.
+func TestModelOfVerdicts(t *testing.T) {
+	for seed := 0; seed < 2**seeds && !t.Failed(); seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHistory(t, uint64(seed), false)
+			h.keys, h.days, h.longest, h.sizes = h.keys[:min(len(h.keys), pick(h, 2, 6))], 1, 70, []int{1, 2, 6}
+			h.isCrowded = true
+			for range 200 {
+				r := pick(h, h.replicas[:]...)
+				switch n := h.rand.IntN(100); {
+				case n < 76:
+					h.write(r, n < 6)
+				case n < 82:
+					h.delete()
+				case n < 85:
+					h.moveCutoff()
+				case n < 88:
+					h.sweep(r)
+				case n < 92:
+					check(t, r.Flush(t.Context()))
+				case n < 95:
+					h.changeLeader()
+				default:
+					h.scan(r)
+				}
+			}
+			h.finish()
+		})
+	}
+}
+
 func runHistories(t *testing.T, failing bool) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -49,14 +80,17 @@ func runHistories(t *testing.T, failing bool) {
 }
 
 type history struct {
-	t        *testing.T
-	rand     *rand.Rand
-	failing  bool
-	keys     []series.Key
-	days     int64
-	longest  int // the most samples in a write
-	replicas [2]*replica
-	laggard  *Store // applies only as much as a mend needs
+	t       *testing.T
+	rand    *rand.Rand
+	failing bool
+	keys    []series.Key
+	days    int64
+	longest int   // the most samples in a write
+	sizes   []int // of writes, in series
+	// isCrowded keeps to a few minutes, and lets the log go on while isComparing.
+	isCrowded, isComparing bool
+	replicas               [2]*replica
+	laggard                *Store // applies only as much as a mend needs
 
 	log     []entry // the entry with index i+1
 	delayed []entry // prepared, and not yet in the log
@@ -119,7 +153,7 @@ func (r *replica) open(t *testing.T) {
 func newHistory(t *testing.T, seed uint64, failing bool) *history {
 	h := &history{
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), failing: failing,
-		model: model{}, cutoff: series.MinTime, purged: series.MinTime,
+		sizes: []int{1, 5, 90}, model: model{}, cutoff: series.MinTime, purged: series.MinTime,
 	}
 	h.days, h.longest = pick(h, int64(1), 3, 80), pick(h, 70, 70, 2000)
 	h.unjudged = pick(h, 0, 0, 0, 10, 100)
@@ -301,6 +335,9 @@ func (h *history) time() int64 {
 	if h.rand.IntN(60) == 0 {
 		return pick(h, series.MinTime, -1, 0, epoch+50_000*day, series.MaxTime-20*day)
 	}
+	if h.isCrowded {
+		return epoch + h.rand.Int64N(12)*minute
+	}
 	return epoch + h.rand.Int64N(h.days)*day + pick(h, 0, 600*minute, day-30*minute) + h.rand.Int64N(40)*minute
 }
 
@@ -308,7 +345,7 @@ func (h *history) time() int64 {
 func (h *history) write(r *replica, replace bool) {
 	var items []write
 	now := h.time()
-	for range pick(h, 1, 5, 90) {
+	for range pick(h, h.sizes...) {
 		value := pick(h, 1, 1, 230.57, math.Pi, math.Copysign(0, -1), math.Float64frombits(series.StaleNaN))
 		samples := evenly(pick(h, now, now, h.time()), minute, 1, 0)
 		samples.Values[0] = value
@@ -331,6 +368,9 @@ func (h *history) write(r *replica, replace bool) {
 	} else {
 		reads := h.rand.IntN(20)
 		reading := pick(h, toTheEnd(), toTheEnd(), nil, &Reading{GoesOn: func() bool { reads--; return reads > 0 }})
+		if h.isCrowded && !h.isComparing && h.rand.IntN(2) == 0 {
+			reading = &Reading{GoesOn: func() bool { h.interrupt(r); return true }}
+		}
 		if e.verdict = must(judge(r.Store, &h.pending, items, replace, reading)); reading != nil {
 			check(h.t, reading.Failure)
 		}
@@ -342,6 +382,23 @@ func (h *history) write(r *replica, replace bool) {
 		h.delayed = slices.Delete(h.delayed, i, i+1)
 		h.append(next)
 	}
+}
+
+// interrupt changes a store between two reads of a comparison.
+func (h *history) interrupt(r *replica) {
+	h.isComparing = true
+	for range h.rand.IntN(3) {
+		h.catchUp(h.peer(r))
+		switch n := h.rand.IntN(12); n {
+		case 0:
+			h.delete()
+		case 1:
+			check(h.t, r.Flush(context.Background()))
+		default:
+			h.write(r, n == 2)
+		}
+	}
+	h.isComparing = false
 }
 
 func (h *history) selector() string {

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 func TestPrepareAsksOnlyForTheKeysThatItLacks(t *testing.T) {
@@ -94,8 +95,6 @@ func FuzzPrepare(f *testing.F) {
 	})
 }
 
-// A lookup waits until the end of its command. Meanwhile its series' tail is folded, which
-// must not let a later item with the same time pass for new.
 func TestAnItemNeverOvertakesAnEarlierOne(t *testing.T) {
 	s, m := newStore(t, Options{}), model{}
 	save(t, s, numbered(1), evenly(1000, 1, 1, 0))
@@ -110,6 +109,17 @@ func TestAnItemNeverOvertakesAnEarlierOne(t *testing.T) {
 	items = append(items, write{numbered(0), evenly(900, 1, 1, 2)})
 	want := []batch.Refusal{{Item: 63, Reason: batch.Conflict, Count: 1, Time: 900}}
 	if got := must(put(s, items...)).Refusals; !reflect.DeepEqual(got, want) {
+		t.Errorf("the refusals are %+v", got)
+	}
+}
+
+func TestAnItemNeverOvertakesADeferredOne(t *testing.T) {
+	s := newStore(t, Options{})
+	save(t, s, numbered(0), evenly(0, 1, 2, 0))
+	flush(t, s)
+	items := []write{{numbered(0), evenly(0, 1, 4, 0)}, {numbered(0), evenly(3, 1, 1, 9)}, {numbered(0), evenly(4, 1, 1, 9)}}
+	want := []batch.Refusal{{Item: 0, Reason: batch.Deferred, Count: 2}}
+	if got := must(judge(s, new(verdict.Pending), items, false, nil)).Refusals; !slices.Equal(got, want) {
 		t.Errorf("the refusals are %+v", got)
 	}
 }
@@ -194,6 +204,76 @@ func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
 		t.Errorf("%d samples read %d pages", count*days, pages)
 	}
 	holds(t, s, m)
+}
+
+func TestARepeatOfASealedSampleTakesOneReadAndNoRoom(t *testing.T) {
+	t.Parallel()
+	const count = 6000
+	for name, hindrance := range map[string]string{"plain": "", "beside a tombstone": "absent"} {
+		t.Run(name, func(t *testing.T) {
+			metered, m := &meteredDisk{FS: vfs.NewMem()}, model{}
+			s := newStore(t, Options{FS: metered})
+			for i := range int64(3) {
+				saveMinute(t, s, m, 0, count, epoch+i*minute)
+			}
+			flush(t, s)
+			defer s.jobs.unclaim(must(s.jobs.claimAll(t.Context())), true)
+			if hindrance != "" {
+				must(apply(s, deletion(s, hindrance, epoch, epoch+day)))
+				check(t, s.Flush(t.Context()))
+			}
+			limit, _ := s.memtableLimits(s.view.Load())
+			saveMinute(t, s, m, 0, count, epoch)
+			metered.pages.Store(0)
+			saveMinute(t, s, m, 0, count, epoch+minute)
+			v := s.view.Load()
+			if reads := metered.pages.Load(); reads != count || hindrance != "" && len(v.Tombstones) == 0 {
+				t.Errorf("%d repeats took %d reads, beside %d tombstones", count, reads, len(v.Tombstones))
+			}
+			if now, _ := s.memtableLimits(v); now != limit || v.active.samples.Len() > 0 || v.active.replayCost > count/100 {
+				t.Errorf("repeats have brought the seal forward: a limit of %d for %d, and a cost of %d", now, limit, v.active.replayCost)
+			}
+		})
+	}
+}
+
+func TestApplyingAVerdictReadsNoFile(t *testing.T) {
+	metered := &meteredDisk{FS: vfs.NewMem()}
+	s := newStore(t, Options{FS: metered})
+	save(t, s, numbered(0), evenly(epoch, minute, 30, 1))
+	flush(t, s)
+	items := []write{{numbered(0), evenly(epoch, minute/2, 60, 1)}, {numbered(1), evenly(epoch, 1, 1, 1)}}
+	v := must(judge(s, new(verdict.Pending), items, false, toTheEnd()))
+	check(t, s.Close())
+	s = openStore(t, Options{FS: metered})
+	metered.pages.Store(0)
+	must(apply(s, v.Command(true)))
+	if pages, added := metered.pages.Load(), s.view.Load().active.days.total; pages > 0 || added != 31 {
+		t.Errorf("it has read %d pages, and added %d samples", pages, added)
+	}
+}
+
+// Chunks of equal values at even steps take a few bytes, and thousands with gaps.
+func TestAVerdictThatGrowsStaysWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	s, random := newStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
+	whole := evenly(epoch, 50_000, chunk.MaxSamples, 0)
+	clear(whole.Values)
+	var some chunk.Samples
+	for _, t := range whole.Times {
+		if random.IntN(2) == 0 {
+			some.Append(t, 0)
+		}
+	}
+	var items []write
+	for i := range 4000 {
+		save(t, s, numbered(i), some)
+		items = append(items, write{numbered(i), whole})
+	}
+	v := must(judge(s, new(verdict.Pending), items, false, nil))
+	if v.Deferred == 0 || v.Deferred == v.Items || v.Size() > MaxCommandBytes {
+		t.Errorf("%d of %d items are deferred, and the command has %d bytes", v.Deferred, v.Items, v.Size())
+	}
 }
 
 type recordSource []stream.Record

@@ -61,7 +61,7 @@ func (l *lateLine) carry(caller net.Conn, name, address string) {
 	for buffer := make([]byte, 64<<10); err == nil; {
 		var n int
 		n, err = caller.Read(buffer)
-		if bytes.Contains(buffer[:n], wire.WriteRequest{Kind: wire.Samples}.Append([]byte(wire.Write))[:len(wire.Write)+5]) {
+		if bytes.Contains(buffer[:n], wire.WriteRequest{Kind: wire.Samples, Comparison: wire.InMemory}.Append([]byte(wire.Write))[:len(wire.Write)+5]) {
 			if l.written.Store(name); l.late.Load() {
 				cross()
 				defer l.end()
