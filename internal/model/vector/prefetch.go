@@ -1,7 +1,12 @@
 package vector
 
+import "unsafe"
+
 // maxPrefetch is about as much as a core can have on its way. Beyond it, the processor sees the pattern by itself.
 const maxPrefetch = 2 << 10
 
 // Prefetch starts loading the beginning of b into the cache, and does not wait for it.
 func Prefetch(b []byte) { prefetch(b[:min(len(b), maxPrefetch)]) }
+
+// PrefetchAt is Prefetch for the first cache line of a value.
+func PrefetchAt[T any](p *T) { prefetch((*[1]byte)(unsafe.Pointer(p))[:]) }

@@ -34,6 +34,8 @@ type doubt struct {
 	index int
 	item  command.Item
 	start int64
+	// isSealed says that the memtables have none of its samples.
+	isSealed bool
 }
 
 var comparisons = sync.Pool{New: func() any { return new(comparison) }}
@@ -111,6 +113,9 @@ func (c *comparison) warm(items []command.Item) {
 			times = allTimes
 		}
 	}
+	if c.sealed.times.Overlaps(times) {
+		c.sealed.index.newest.warm(numbers)
+	}
 	c.near = c.near[:0]
 	for _, m := range c.memtables {
 		if h := m.samples; !c.replaces && h.Times.Overlaps(times) {
@@ -155,7 +160,7 @@ func (c *comparison) compareItem(index int, item *command.Item) error {
 		}
 	}
 	if needsKey || !c.replaces && c.sealed.mayHold(item.Number, open.Span()) {
-		c.doubts = append(c.doubts, doubt{index, *item, span.Start})
+		c.doubts = append(c.doubts, doubt{index, *item, span.Start, !mayBeUnsealed || !needsKey && item.Value != nil})
 	} else {
 		c.sheet.Settle()
 	}

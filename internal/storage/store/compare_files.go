@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -28,6 +27,8 @@ type Reading struct {
 	givenUp *incomparable
 }
 
+func (r *Reading) noteProgress() { r.GoesOn() }
+
 // A fileComparison is the part of a comparison that may wait for a disk. It holds no lock meanwhile.
 type fileComparison struct {
 	*comparison
@@ -39,6 +40,7 @@ type fileComparison struct {
 	pool       *segment.Pool
 	cursors    map[*segmentFile]*segment.Cursor
 	located    segment.Located
+	core       coreShare
 
 	// These are of the open case.
 	matched    []*tombstone
@@ -67,8 +69,11 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 			prefetched = min(i+prefetchItems, len(doubts))
 			c.prefetch(doubts[i:prefetched])
 		}
-		if i%prefetchItems == prefetchItems-1 {
-			runtime.Gosched() // live writes may need the core
+		if i%prefetchItems == 0 || isCold {
+			c.core.renew(c.store.spareCores, !isCold && len(doubts)-i > warmItems)
+		}
+		if i%warmItems == 0 {
+			c.warmLocators(doubts[i:min(i+warmItems, len(doubts))])
 		}
 		if err := c.settle(&doubts[i]); err != nil {
 			return err
@@ -79,11 +84,12 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 
 func (c *fileComparison) begin(of *comparison, reading *Reading) {
 	c.comparison, c.reading, c.keys = of, reading, keyFinder{view: of.view}
-	c.tombstones, c.deleted = of.view.tombstones.pick(func(*tombstone) bool { return true }), of.view.tombstones.timesAfter(0)
+	c.tombstones, c.deleted = of.view.tombstones.pickAll(), of.view.tombstones.timesAfter(0)
 	c.pool, c.cursors = segment.NewPool(ReadingBytes/2), make(map[*segmentFile]*segment.Cursor)
 }
 
 func (c *fileComparison) end() {
+	c.core.renew(c.store.spareCores, false)
 	c.pool.Close()
 	c.located.Release()
 	*c = fileComparison{located: c.located}
@@ -96,11 +102,11 @@ func (c *fileComparison) settle(d *doubt) error {
 		return err
 	}
 	if givenUp := c.reading.givenUp; givenUp == nil {
-		err = c.store.notice(c.compareCase(open))
+		err = c.store.notice(c.compareCase(open, d.isSealed))
 	} else {
 		open.CompareEach(func() bool {
 			span := open.Span()
-			failure := c.store.notice(c.compareCase(open))
+			failure := c.store.notice(c.compareCase(open, d.isSealed))
 			if errors.Is(failure, ErrCorrupt) {
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
@@ -120,11 +126,14 @@ func (c *fileComparison) settle(d *doubt) error {
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.
-func (c *fileComparison) compareCase(open *verdict.Case) error {
+func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool) error {
 	if err := c.matchTombstones(open); err != nil {
 		return err
 	}
 	for _, m := range c.memtables {
+		if isSealed {
+			break
+		}
 		m.mu.RLock()
 		err := open.CompareHead(m.samples, open.Number, c.deletedAfter(m.began))
 		if m.mu.RUnlock(); err != nil {
@@ -144,7 +153,7 @@ func (c *fileComparison) compareCase(open *verdict.Case) error {
 			return err
 		}
 		if c.reading.givenUp == nil {
-			c.store.noteRead(c.view, f, open.Number, span, open.Span() == span, c.reading.GoesOn)
+			c.store.noteRead(c.view, f, open.Number, span, open.Span() == span, c.reading.noteProgress)
 		}
 	}
 	return nil
@@ -172,6 +181,11 @@ func (c *fileComparison) matchTombstones(open *verdict.Case) error {
 	spared := c.view.tombstones.sparedIn(c.view, c.store.budget.spared())
 	if spared.has(open.Number) {
 		return nil
+	}
+	if c.reading.givenUp == nil {
+		c.store.buildAfter(&spared.lookups, int64(len(spared.words)), func() error {
+			return c.store.surveySpared(c.view, c.reading.noteProgress)
+		})
 	}
 	key, err := c.keys.keyOf(open.Number)
 	if err != nil || key == nil {
@@ -220,6 +234,25 @@ func (c *fileComparison) focusCursor(f *segmentFile, number uint64) (*segment.Cu
 	cursor.Rewind()
 	cursor.Focus(key, number)
 	return cursor, nil
+}
+
+const warmItems = 32
+
+// warmLocators starts loading what the indexes have on some items into the processor's cache.
+func (c *fileComparison) warmLocators(doubts []doubt) {
+	numbers := c.numbers[:len(doubts)]
+	for i := range doubts {
+		numbers[i] = doubts[i].item.Number
+	}
+	c.sealed.index.mu.RLock()
+	defer c.sealed.index.mu.RUnlock()
+	c.sealed.index.newest.warm(numbers)
+	at := piece.Range{Start: doubts[0].start, End: doubts[0].start}
+	for _, f := range c.sealed.segmentsNear(at) {
+		if l := f.locator.Load(); l != nil && f.Times.Overlaps(at) {
+			l.Warm(numbers)
+		}
+	}
 }
 
 // prefetch asks the disk for the first thing that each of some items will wait for. It leaves errors to their own reads.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // newestTimes bounds, for each series, the time of its newest sealed sample. A sample that is
@@ -36,6 +38,13 @@ func (n *newestTimes) grow(next uint64, maxBytes int64) {
 }
 
 func (n *newestTimes) at(number uint64) *uint32 { return &n.seconds[number&uint64(len(n.seconds)-1)] }
+
+// warm starts loading the bounds of some series into the processor's cache.
+func (n *newestTimes) warm(numbers []uint64) {
+	for i := 0; i < len(numbers) && len(n.seconds) > 0; i++ {
+		vector.PrefetchAt(n.at(numbers[i]))
+	}
+}
 
 func (n *newestTimes) raise(number uint64, t int64) {
 	n.shared = n.shared || number >= uint64(len(n.seconds))

@@ -33,7 +33,12 @@ func (s *Store) NeedsSeal(logBytes int64) bool {
 		return false
 	}
 	_, total := s.memtableLimits(v)
-	return v.memtableBytes()+memoryPerLogByte*logBytes > total || !v.maySealMore()
+	if v.memtableBytes()+memoryPerLogByte*logBytes <= total && v.maySealMore() {
+		return false
+	}
+	s.jobs.mu.Lock()
+	defer s.jobs.mu.Unlock()
+	return s.jobs.sealErr == nil // a store that has failed says so by other means
 }
 
 // mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.

@@ -75,28 +75,35 @@ func (x *sealedIndex) scan(f *segmentFile, onProgress func(), visit func(number 
 	}
 }
 
+// buildAfter counts a read, and builds an index once there have been enough. If that fails, comparisons go on without it.
+func (s *Store) buildAfter(reads *atomic.Int64, enough int64, build func() error) {
+	if reads.Add(1) >= enough+8 && s.sealed.isBuilding.CompareAndSwap(false, true) {
+		_ = s.notice(build())
+		reads.Store(0)
+		s.sealed.isBuilding.Store(false)
+	}
+}
+
 // noteRead follows a comparison with a segment of v, and indexes that if it has become worthwhile.
-// If the index cannot be read, comparisons go on without it.
-func (s *Store) noteRead(v *view, f *segmentFile, number uint64, span piece.Range, inVain bool, onProgress func() bool) {
+func (s *Store) noteRead(v *view, f *segmentFile, number uint64, span piece.Range, inVain bool, onProgress func()) {
+	if f.damaged.Load() {
+		return
+	}
 	x := &s.sealed
 	build := func(reads *atomic.Int64, fragmentsPerRead int64, index func(*view, *segmentFile, func()) error) {
-		if reads.Add(1) >= f.Fragments/fragmentsPerRead+8 && !f.damaged.Load() && x.isBuilding.CompareAndSwap(false, true) {
-			_ = s.notice(index(v, f, func() { onProgress() }))
-			reads.Store(0)
-			x.isBuilding.Store(false)
-		}
+		s.buildAfter(reads, f.Fragments/fragmentsPerRead, func() error { return index(v, f, onProgress) })
 	}
-	isNewest := false
-	if inVain && !f.covered.Load() {
+	isNewest, isListed := false, true
+	if inVain {
 		x.mu.RLock()
-		isNewest = x.newest.before(number, span.Start)
+		isNewest, isListed = !f.covered.Load() && x.newest.before(number, span.Start), x.presence.lists(f)
 		x.mu.RUnlock()
 	}
 	switch {
 	case isNewest: // as live samples are after a start
 		build(&f.uncovered, 1024, s.coverSegment)
 		return
-	case inVain:
+	case !isListed:
 		build(&f.unlisted, 64, s.listSegment)
 	}
 	if f.locator.Load() == nil {

@@ -93,6 +93,7 @@ type Store struct {
 	cache             numberCache
 	warmer            warmer
 	sealed            sealedIndex
+	spareCores        spareCores
 	scans             sync.Map // the open ones, as keys
 
 	// Locks are taken in this order: applying or scrubbing, committing, jobs.mu, mu.
@@ -115,7 +116,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 		hasher:   series.NewHasher(id.Cluster),
 		applying: disk.NewGate(), scrubbing: disk.NewGate(), committing: disk.NewGate(),
 	}
-	s.reserve = newReserve(s.folder)
+	s.reserve, s.spareCores = newReserve(s.folder), newSpareCores()
 	_, formatted, err := s.list()
 	if err != nil {
 		return nil, err

@@ -112,6 +112,10 @@ func (s *tombstoneSet) pick(keep func(*tombstone) bool) *tombstoneFinder {
 	return f
 }
 
+func (s *tombstoneSet) pickAll() *tombstoneFinder {
+	return s.pick(func(*tombstone) bool { return true })
+}
+
 // A tombstoneFinder matches one reader's series with some tombstones of a set. A nil one has none.
 type tombstoneFinder struct {
 	set    *tombstoneSet

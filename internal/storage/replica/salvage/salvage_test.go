@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -141,11 +142,18 @@ func (s *shard) write(samples values, replace bool) {
 	var (
 		encoder batch.Encoder
 		items   []byte
+		last    string
+		start   int
+		run     chunk.Samples
 	)
-	for _, p := range slices.SortedFunc(maps.Keys(samples), func(a, b point) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) }) {
+	for _, p := range slices.SortedFunc(maps.Keys(samples), func(a, b point) int { return cmp.Or(cmp.Compare(a.meter, b.meter), cmp.Compare(a.time, b.time)) }) {
 		key := must(series.KeyFromMap(map[string]string{"__name__": p.meter}))
-		one := chunk.Samples{Times: []int64{p.time}, Values: []float64{samples[p]}}
-		items = encoder.Append(items, series.NewHasher(id.Cluster).ID(key), key, one)
+		if p.meter != last { // a series' samples in a row share a run
+			start, run = len(items), chunk.Samples{}
+		}
+		last = p.meter
+		run.Append(p.time, samples[p])
+		items = encoder.Append(items[:start], series.NewHasher(id.Cluster).ID(key), key, run)
 	}
 	cmd, _, err := s.leader.Prepare(items, replace)
 	s.append(must(cmd, err))

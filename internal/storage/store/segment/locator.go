@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -144,6 +145,15 @@ func (l *Locator) find(number uint64, t int64) (_ tree.Block, through int64, fou
 		through = l.ends[first]
 	}
 	return l.chunks[first].block(), through, true
+}
+
+// Warm starts loading the places of some series into the processor's cache.
+func (l *Locator) Warm(numbers []uint64) {
+	for _, number := range numbers {
+		if first, end := l.chunksOf(number - l.file.FirstNumber); first < end {
+			vector.PrefetchAt(&l.chunks[first])
+		}
+	}
 }
 
 // Prefetch asks for the chunk that may hold a series' time t.

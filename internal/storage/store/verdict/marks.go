@@ -24,10 +24,26 @@ var idleSlots [bits.UintSize]sync.Pool
 
 func (c *claim) key() uint64 { return (c.id.Lo+uint64(c.day))*0x9E3779B97F4A7C15 | 1 }
 
+func (m *marks) home(key uint64) uint64 {
+	i, _ := bits.Mul64(key, uint64(len(*m.slots)))
+	return i
+}
+
+// warm loads the slots of some claims into the processor's cache. The loop has no
+// branch, so its misses overlap. The sum keeps the compiler from removing the loads.
+//
+//go:noinline
+func (m *marks) warm(claims []claim) (sum uint64) {
+	for i := 0; i < len(claims) && m.slots != nil; i++ {
+		sum += (*m.slots)[m.home(claims[i].key())].key
+	}
+	return sum
+}
+
 // probe returns the slot of a key, or the free one that it would take.
 func (m *marks) probe(key uint64) *mark {
 	slots := *m.slots
-	for i, _ := bits.Mul64(key, uint64(len(slots))); ; i = (i + 1) & uint64(len(slots)-1) {
+	for i := m.home(key); ; i = (i + 1) & uint64(len(slots)-1) {
 		if s := &slots[i]; s.key == key || s.key == 0 {
 			return s
 		}

@@ -176,6 +176,13 @@ type recheck struct {
 func (r *recheck) findSuspects(claims []claim) {
 	r.own.marks.reserve(len(claims))
 	for i := range claims {
+		if i%GroupItems == 0 {
+			group := claims[i:min(i+GroupItems, len(claims))]
+			r.own.marks.warm(group)
+			for _, s := range r.others {
+				s.marks.warm(group)
+			}
+		}
 		overlaps := r.own.marks.add(&claims[i])
 		for _, s := range r.others {
 			overlaps = overlaps || s.marks.overlap(&claims[i])
