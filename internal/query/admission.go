@@ -34,8 +34,8 @@ const (
 	smallTime   = time.Second
 	// A query of up to fewShards costs little more than its sample would.
 	fewShards = 8
-	// One sample or small run at a time is allowed for each bytesPerBriefRun of Small memory.
-	bytesPerBriefRun = 8 << 20
+	// One sample or small run at a time is allowed for each bytesPerBriefRun that the Small pool owns.
+	bytesPerBriefRun = 3 << 20
 
 	// startsPerMachine is how many streams may be starting at once on the storage nodes of one machine.
 	startsPerMachine = 8192
@@ -48,7 +48,10 @@ const (
 
 // admission holds the limits for which clients' queries queue, beside the ledger.
 type admission struct {
-	selectors flow.Quota
+	selectors *flow.Ledger // a quota of the storage nodes' memory
+	answering *flow.Ledger // a quota of shards; see awaitCores
+	trials    *semaphore.Weighted
+	onTrial   sync.Map // a set of trialKey
 	briefRuns *semaphore.Weighted
 	tableTurn *semaphore.Weighted // see takeTurn
 	// A start wakes every node. Where one machine runs hundreds of them, many starts at once would keep
@@ -67,7 +70,9 @@ func newAdmission(cfg Config) admission {
 	starts := max(1, startsPerMachine/most)
 	return admission{
 		selectors:         cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'"),
-		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Limit(flow.Small)/bytesPerBriefRun)),
+		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Own(flow.Small)/bytesPerBriefRun)),
+		answering:         cfg.Ledger.NewQuota(maxAnswering*int64(cfg.Topology.Snapshot().Shards), "the cluster's"),
+		trials:            semaphore.NewWeighted(maxTrials),
 		tableTurn:         semaphore.NewWeighted(1),
 		bulkStarts:        semaphore.NewWeighted(starts),
 		interactiveStarts: semaphore.NewWeighted(3 * starts),
@@ -76,41 +81,55 @@ func newAdmission(cfg Config) admission {
 
 // admit returns the query's delivery once it has memory.
 func (r *Result) admit() (*delivery, error) {
-	e := r.engine
-	ctx, leave := context.WithTimeout(r.ctx, queueTime)
-	defer leave()
+	if small, err := r.awaitCores(); small != nil || err != nil {
+		return small, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, queueTime)
+	defer cancel()
 	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
 	}
-	need := e.floor(r.req) + clientFloor + r.who.Overhead
-	if floor, err := e.cfg.Ledger.Try(ctx, flow.Large, need); err == nil {
-		return r.deliver(r.req, floor, clientFloor), nil
+	need := r.engine.floor(r.req) + clientFloor + r.who.Overhead
+	floor, small, err := awaitOrRun(ctx, r.engine.cfg.Ledger, need, r.runIfSmall)
+	if floor == nil {
+		return small, err
 	}
+	return r.deliver(r.req, floor, clientFloor), nil
+}
 
-	// The query queues during its small run, or later ones would take whatever was freed meanwhile.
-	var (
-		queued  sync.WaitGroup
-		floor   *flow.Reservation
-		refusal error
-		small   *delivery
-	)
-	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Large, need) })
-	if r.isInteractive() {
-		small = r.runBriefly(r.req, smallBytes)
+func (r *Result) runIfSmall(ctx context.Context) *delivery {
+	if !r.isInteractive() {
+		return nil
 	}
-	if small != nil {
+	return r.runBriefly(ctx, r.req, smallBytes)
+}
+
+// awaitOrRun reserves in a ledger's Large pool. If it has to wait, it tries runSmall, and returns that delivery if
+// there is one. The query queues meanwhile, or later ones would take whatever was freed.
+func awaitOrRun(
+	ctx context.Context, ledger *flow.Ledger, need int64, runSmall func(context.Context) *delivery,
+) (reserved *flow.Reservation, small *delivery, err error) {
+	if reserved, err = ledger.Try(ctx, flow.Large, need); err == nil {
+		return reserved, nil, nil
+	}
+	trial, endTrial := context.WithCancel(ctx)
+	defer endTrial()
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	var queued sync.WaitGroup
+	queued.Go(func() {
+		if reserved, err = ledger.Await(ctx, flow.Large, need); err == nil {
+			endTrial()
+		}
+	})
+	if small = runSmall(trial); small != nil {
 		leave()
 	}
-	queued.Wait()
-	switch {
-	case small != nil:
-		floor.Release()
-		return small, nil
-	case refusal != nil:
-		return nil, refusal
-	default:
-		return r.deliver(r.req, floor, clientFloor), nil
+	if queued.Wait(); small != nil {
+		reserved.Release()
+		return nil, small, nil
 	}
+	return reserved, nil, err
 }
 
 // retryBriefly gives a query that a lower tier has refused a second run, in which those tiers use Small memory too.
@@ -140,7 +159,7 @@ func (r *Result) runBrieflyBelow() *delivery {
 	if !r.sample(req) {
 		return nil
 	}
-	d := r.runBriefly(req, smallBytes)
+	d := r.runBriefly(r.ctx, req, smallBytes)
 	if d == nil || !errors.Is(d.outcome, io.EOF) && !fault.Is(d.outcome, fault.BadRequest) {
 		d.close()
 		return nil
@@ -157,17 +176,17 @@ func (r *Result) sample(req job) bool {
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
 	req.Lineage, req.Place = []uint64{r.engine.newStreamID()}, 0
 	req.plan, _ = compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
-	d := r.runBriefly(req, sampleBytes)
+	d := r.runBriefly(r.ctx, req, sampleBytes)
 	d.close()
 	return d != nil
 }
 
 // runBriefly runs req on Small memory. It returns the delivery if it has ended
 // within smallTime and within a window of the given size, and otherwise nil.
-func (r *Result) runBriefly(req job, window int) *delivery {
+func (r *Result) runBriefly(ctx context.Context, req job, window int) *delivery {
 	e := r.engine
 	req.readAhead = 0
-	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
+	ctx, cancel := context.WithTimeout(ctx, smallTime)
 	defer cancel()
 	if e.briefRuns.Acquire(ctx, 1) != nil {
 		return nil
@@ -208,11 +227,12 @@ func (r *Result) awaitStart(ctx context.Context, req job) (started func(), err e
 // to compile them. They refuse at once and in no order, so the queue must be here.
 func (r *Result) awaitSelectors(ctx context.Context) error {
 	ledger, quota := r.engine.cfg.Ledger, r.engine.selectors
+	limit := quota.Limit(flow.Large)
 	patterns, cost := selector.Patterns(r.req.Selectors), selector.Cost(r.req.Selectors)
-	if quota.Limit() == 0 || len(patterns) == 0 {
+	if limit == 0 || len(patterns) == 0 {
 		return nil
 	}
-	if cost < quota.Limit() {
+	if cost < limit {
 		measuring, err := ledger.Reserve(flow.Small, cost)
 		if err != nil {
 			measuring, err = ledger.Await(ctx, flow.Small, cost)
@@ -227,10 +247,10 @@ func (r *Result) awaitSelectors(ctx context.Context) error {
 		}
 		cost += grown.Bytes
 	}
-	if cost <= quota.Limit()/cheapSelectors {
+	if cost <= limit/cheapSelectors {
 		return nil
 	}
-	share, err := quota.Await(ctx, cost)
+	share, err := quota.Await(ctx, flow.Large, min(cost, limit))
 	context.AfterFunc(r.ctx, share.Release)
 	return err
 }

@@ -41,7 +41,7 @@ func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 			t.Errorf("a cheap query waited %v: %v", waited, err)
 		}
 		time.Sleep(time.Minute)
-		if _, err := e.selectors.Await(t.Context(), 512<<10); err != nil {
+		if _, err := e.selectors.Await(t.Context(), flow.Large, 512<<10); err != nil {
 			t.Errorf("the quota is not all free at the end: %v", err)
 		}
 	})

@@ -35,7 +35,9 @@ type delivery struct {
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
-	sent       int           // frames; belongs to Send
+	freeCores  func()
+	sentBytes  int // belongs to Send
+	sent       int // frames; belongs to Send
 
 	mu       sync.Mutex
 	account  *flow.Account // the window's and the handler's
@@ -50,7 +52,7 @@ type delivery struct {
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
 func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
-	d.overrides = r.who.Overrides
+	d.overrides, d.freeCores = r.who.Overrides, r.freeCores
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -165,6 +167,9 @@ func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	d.sent++
 	if d.sent == 2 { // by now every node below has begun
 		d.started()
+	}
+	if d.sentBytes += len(frame.Bytes); d.sentBytes > answerBytes {
+		d.freeCores()
 	}
 	d.credit.Sent(frame)
 	// Credit has paid for what the frame holds, not for what it could have held.

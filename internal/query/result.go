@@ -23,6 +23,8 @@ type Client struct {
 	Job string
 	// Overhead is the memory that the caller holds for the query, which is reserved with it.
 	Overhead int64
+	// IsImpatient says that the client waits for the whole result, and gives up within a minute or so, as a dashboard does.
+	IsImpatient bool
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
 	// Overrides, if set, gathers those that concern the result, each before the first frame that it concerns.
@@ -49,6 +51,7 @@ type Result struct {
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
 	replacing     sync.Mutex               // held while Next may replace the delivery
+	freeCores     func()                   // undoes awaitCores; it may be called again
 	retried       bool
 	gaps          *gapMemory
 }
@@ -70,7 +73,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 		req.Selectors = who.Plan.Selectors
 	}
 	req.Shards = ShardsOf(t, req)
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now(), freeCores: func() {}}
 	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
 	if !who.Task {
 		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()
@@ -139,6 +142,7 @@ func (r *Result) Close() {
 	r.delivery.Load().close()
 	r.replacing.Unlock()
 	r.gaps.close()
+	r.freeCores()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)

@@ -166,20 +166,9 @@ func (l *Ledger) Crowded() <-chan struct{} { return l.crowded.Load().(chan struc
 // IsCrowded reports whether a claim waits. It takes no lock.
 func (l *Ledger) IsCrowded() bool { return IsClosed(l.Crowded()) }
 
-// A Quota limits a use of memory on other nodes. It queues queries as the ledger does, and reserves nothing there.
-type Quota struct{ ledger *Ledger }
-
-// NewQuota returns a quota for l's clients. Its refusals advise to raise owner's memory.
-func (l *Ledger) NewQuota(bytes int64, owner string) Quota {
-	q := newLedger(bytes, [pools]share{Large: {limit: 100}})
+// NewQuota returns a ledger of something that l's clients use on other nodes, such as owner's memory. It has only Large.
+func (l *Ledger) NewQuota(size int64, owner string) *Ledger {
+	q := newLedger(size, [pools]share{Large: {limit: 100}})
 	q.queueLength, q.owner = l.queueLength, owner
-	return Quota{q}
-}
-
-// Limit returns the quota's size.
-func (q Quota) Limit() int64 { return q.ledger.Limit(Large) }
-
-// Await is like Ledger.Await. A claim for more than the whole quota gets all of it.
-func (q Quota) Await(ctx context.Context, bytes int64) (*Reservation, error) {
-	return q.ledger.Await(ctx, Large, min(bytes, q.Limit()))
+	return q
 }

@@ -2,7 +2,11 @@ package treesim
 
 import (
 	"context"
+	"errors"
+	"io"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -271,6 +275,57 @@ func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
 		c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Large)*2/3)
 		if _, err := c.read(c.t.Context(), sumOf(12), nil); !fault.Is(err, fault.MemoryBudget) || !fault.From(err).NeverFits() {
 			c.t.Errorf("it is told to retry: %v", err)
+		}
+	})
+}
+
+// The storage nodes share one core, on which a query takes a tenth of a second. Clients give up after 30 s.
+func TestTwiceTheQueriesThatItCanAnswerLeaveAClusterItsCapacity(t *testing.T) {
+	const series, perSecond, seconds = 10, 10, 100
+	s := plain(series, 1, 1, 1)
+	s.ledger = flow.Capacity(2 << 30)
+	var mu sync.Mutex
+	var idleAt time.Time
+	var records int
+	var each time.Duration
+	s.work = func(string) time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		records++
+		idleAt = time.Now().Add(max(0, time.Until(idleAt)) + each)
+		return time.Until(idleAt)
+	}
+	inBubble(t, s, func(c *cluster) {
+		c.mustRead(promQL("sum(m)"), nil)
+		each = time.Second / perSecond / time.Duration(records)
+		var clients sync.WaitGroup
+		var answered atomic.Int64
+		defer clients.Wait()
+		all, stop := context.WithCancel(c.t.Context())
+		defer stop()
+		for i := range 2 * perSecond * seconds {
+			if i == perSecond*seconds {
+				answered.Store(0)
+			}
+			clients.Go(func() {
+				ctx, cancel := context.WithTimeout(all, 30*time.Second)
+				defer cancel()
+				result, err := c.process("root-0").engine.Open(ctx, promQL("sum(m)"), query.Client{IsImpatient: true})
+				if err != nil {
+					return
+				}
+				defer result.Close()
+				for err == nil {
+					_, err = result.Next(ctx)
+				}
+				if errors.Is(err, io.EOF) {
+					answered.Add(1)
+				}
+			})
+			time.Sleep(time.Second / perSecond / 2)
+		}
+		if percent := 100 * answered.Load() / (perSecond * seconds / 2); percent < 90 || percent > 105 {
+			c.t.Errorf("it answers %d%% of its capacity", percent)
 		}
 	})
 }

@@ -149,6 +149,8 @@ var mutations = map[string]mutation{
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
 	"a leaf keeps no places": {"query/guests.go", "case j.Place == 0:", "case true:",
 		here, "TestAClientThatALeafRefusedKeepsItsPlace", "a later client"},
+	"all queries run at once": {"query/answering.go", "!r.who.IsImpatient", "true",
+		here, "TestTwiceTheQueriesThatItCanAnswerLeaveAClusterItsCapacity", "of its capacity"},
 	"no query gets its tables": {"query/evaluate.go", " && !r.takeTurn()", "",
 		here, "TestOneOfManyQueriesGetsItsTables", "other queries hold"},
 	"a long query counts as new": {"query/refill.go", " || in.late", "",

@@ -69,7 +69,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 		return err
 	}
 	answer.begin(req, plan)
-	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan}
+	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
 	source, err := s.open(ctx, req, who)
 	if err != nil {

@@ -1,0 +1,72 @@
+package query
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// Memory admits hundreds of queries. Beyond the cluster's capacity, each then gets so little of the cores that its
+// client gives up first, and none is answered. So only a few of the queries that somebody waits for run at once.
+const (
+	// maxAnswering is for queries of all shards. Others count by their part of the shards.
+	maxAnswering = 40
+	// answerWait leaves two thirds of Grafana's timeout to run in.
+	answerWait = 10 * time.Second
+	// A query stops counting after answerTime or answerBytes, since its reader may be what holds it up.
+	answerTime, answerBytes = 30 * time.Second, 1 << 20
+	// maxTrials is how many of those that wait are tried as small ones at once. The work on the others is lost.
+	maxTrials = 2
+)
+
+// awaitCores waits until the query may be among those that are being answered. A small one
+// may end meanwhile, and its delivery is returned.
+func (r *Result) awaitCores() (*delivery, error) {
+	if !r.who.IsImpatient {
+		return nil, nil
+	}
+	e, shards := r.engine, int64(len(r.req.Shards))
+	ctx, cancel := context.WithTimeout(r.ctx, answerWait)
+	defer cancel()
+	share, small, err := awaitOrRun(ctx, e.answering, shards, r.tryAsSmall)
+	if err != nil {
+		return nil, fault.New(fault.MemoryBudget,
+			"the cluster gets more queries than it can answer, and this server runs %d at once; retry later, or add machines", maxAnswering)
+	}
+	release := sync.OnceFunc(share.Release)
+	timer := time.AfterFunc(answerTime, release)
+	r.freeCores = func() { timer.Stop(); release() }
+	return small, nil
+}
+
+// tryAsSmall returns the delivery of a waiting query that ends in its trial. Dashboards repeat their queries, so
+// an expression has one trial at a time, and after a failure none for a while. That leaves the trials to the others.
+func (r *Result) tryAsSmall(ctx context.Context) (small *delivery) {
+	e, key := r.engine, trialKey{maphash.String(trialSeed, r.req.Query), r.req.End - r.req.Start}
+	if _, isTaken := e.onTrial.LoadOrStore(key, nil); isTaken {
+		return nil
+	}
+	var pause time.Duration
+	defer func() { time.AfterFunc(pause, func() { e.onTrial.Delete(key) }) }()
+	waiting, cancel := context.WithTimeout(ctx, smallTime)
+	defer cancel()
+	if e.trials.Acquire(waiting, 1) != nil {
+		return nil
+	}
+	defer e.trials.Release(1)
+	if small = r.runIfSmall(ctx); small == nil && ctx.Err() == nil {
+		pause = answerWait
+	}
+	return small
+}
+
+// A trialKey stands for an expression, and the length of its range.
+type trialKey struct {
+	expression uint64
+	span       int64
+}
+
+var trialSeed = maphash.MakeSeed()
