@@ -201,7 +201,7 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 
 // maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
 // crash. The unit is a live sample, which takes about 50 ns.
-const maxReplayCost = 56 << 20
+const maxReplayCost = 112 << 20
 
 // makeRoom freezes the active memtable if it is full, and waits until the memtables fit their memory.
 func (s *Store) makeRoom(ctx context.Context) error {
@@ -211,7 +211,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 		s.sealed.forgetPresence()
 	}
 	limit, total := s.memtableLimits(v)
-	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost ||
+	full := m.bytes.Load() > limit || m.replayCost+m.samples.Moved()/samplesPerCost > maxReplayCost ||
 		m.series.Len() >= table.MaxFresh || m.samples.Crowded()
 	if full {
 		if err := s.jobs.awaitSeals(ctx, (*view).maySealMore); err != nil {

@@ -13,9 +13,9 @@ import (
 
 // What steps add to a memtable's replayCost, in live samples.
 const (
-	keyCost        = 40
-	runCost        = 10
-	samplesPerCost = 8  // in a run
+	keyCost        = 80
+	runCost        = 20
+	samplesPerCost = 4  // in a run, or moved for a late one
 	bytesPerCost   = 16 // to read the log
 )
 
@@ -27,7 +27,6 @@ type writer struct {
 	active  *memtable
 	index   uint64
 	replace bool
-	item    int
 	result  Result
 	// dropped is set for ApplyComparable, which reads nothing but what each sample needs.
 	dropped *incomparable
@@ -37,8 +36,7 @@ type writer struct {
 
 type writerScratch struct {
 	commands command.Reader
-	items    [head.WarmSeries]command.Item
-	numbers  [head.WarmSeries]uint64
+	items    [head.MaxSamples]command.Item
 	ids      []series.ID
 	runs     batch.Decoder
 	head     head.Scratch
@@ -133,39 +131,40 @@ func (w *writer) addSeries(id series.ID, key series.Key) (number uint64) {
 // addItems runs with the active memtable locked. Scans get a turn now and then, unless this is
 // a replacement, which they must see whole or not at all.
 func (w *writer) addItems() error {
-	for {
+	for groups := 1; ; groups++ {
 		items, err := w.commands.Read(w.items[:])
 		if err != nil || len(items) == 0 {
 			return err
 		}
-		for i := range items {
-			w.numbers[i] = items[i].Number
+		if marked := w.store.machine.state.Marked; marked.Bitmap != nil {
+			for i := range items {
+				marked.Remove(items[i].Number)
+			}
 		}
-		w.active.samples.Warm(w.numbers[:len(items)], false)
-		for i := range items {
-			if err := w.addItem(&items[i]); err != nil {
+		for len(items) > 0 {
+			if items, err = w.addFirst(items); err != nil {
 				return err
 			}
-			w.item++
 		}
-		if !w.replace && w.item%1024 == 0 {
+		if !w.replace && groups%4 == 0 {
 			w.active.mu.Unlock()
 			w.active.mu.Lock() // waiting readers go first
 		}
 	}
 }
 
-func (w *writer) addItem(item *command.Item) error {
-	state := &w.store.machine.state
-	if state.Marked.Bitmap != nil {
-		state.Marked.Remove(item.Number)
+// addFirst adds a run, or else all single samples up to the next run or other day.
+func (w *writer) addFirst(items []command.Item) (rest []command.Item, _ error) {
+	if items[0].Value == nil {
+		return items[1:], w.addRunItem(items[0].Number, items[0].Run)
 	}
-	if item.Value == nil {
-		return w.addRunItem(item.Number, item.Run)
+	day, n := chunk.WindowStart(items[0].Time), 1
+	for n < len(items) && items[n].Value != nil && uint64(items[n].Time-day) < uint64(chunk.Window) {
+		n++
 	}
-	w.active.replayCost++
-	w.count(item.Time, 1)
-	return w.active.samples.Add(item.Number, item.Time, item.Value, &w.head)
+	w.active.replayCost += int64(n)
+	w.count(day, n)
+	return items[n:], w.active.samples.AddSamples(items[:n], &w.head)
 }
 
 func (w *writer) addRunItem(number uint64, run batch.Run) error {

@@ -37,7 +37,7 @@ type Head struct {
 // New returns an empty head, which makes room for so many series at its first write.
 func New(expect int) *Head {
 	none := piece.Range{Start: math.MaxInt64, End: math.MinInt64}
-	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect}
+	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect, lines: arena{expect: expect}}
 }
 
 // Len returns the number of series.
@@ -50,6 +50,9 @@ func (h *Head) Bytes() int64 {
 
 // Crowded reports whether a series has so many fragments that adding another has become slow.
 func (h *Head) Crowded() bool { return h.mostFragments >= 16<<10 }
+
+// Moved counts the samples that were moved to make room for late ones.
+func (h *Head) Moved() int64 { return h.lines.moved }
 
 // Add adds a sample, whose value is encoded by package value. It replaces one of the same time.
 func (h *Head) Add(number uint64, t int64, encoded []byte, scratch *Scratch) error {

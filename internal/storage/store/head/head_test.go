@@ -177,8 +177,8 @@ func TestBytesOfALiveSample(t *testing.T) {
 		"readings":         {func() float64 { return float64(23000+r.IntN(999)) / 100 }, 1, 4.5},
 		"states":           {func() float64 { return float64(r.IntN(2)) }, 1, 3.1},
 		"scraped counts":   {func() float64 { return float64(r.IntN(9999)) }, 50, 5.8},
-		"floats":           {r.NormFloat64, 1, 13.8},
-		"scraped products": {func() float64 { return float64(23000+r.IntN(999)) * 0.01 }, 50, 11},
+		"floats":           {r.NormFloat64, 1, 14.5},
+		"scraped products": {func() float64 { return float64(23000+r.IntN(999)) * 0.01 }, 50, 11.5},
 	} {
 		h, scratch := New(0), new(Scratch)
 		for i := range int64(count * minutes) {

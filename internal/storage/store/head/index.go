@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"unsafe"
 
+	"kestrelgrid.example/sluice/internal/base/huge"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -72,7 +73,7 @@ func (x *index) reserve(more int) {
 		return
 	}
 	old := x.buckets
-	x.buckets = make([]bucket, 1<<bits.Len(uint(needed)))
+	x.buckets = huge.Make[bucket](1 << bits.Len(uint(needed)))
 	for _, b := range old {
 		if b.key != 0 {
 			*x.probe(b.key) = b

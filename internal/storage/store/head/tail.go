@@ -36,6 +36,7 @@ func (a *arena) add(tail *uint32, t int64, v value.Scaled, w *Scratch) {
 			w.moved = append(w.moved, sample{time, value.Scaled{Integer: integers[i], Places: l.places}})
 		}
 	}
+	a.moved += int64(len(w.moved))
 	placed := false
 	for _, s := range slices.Backward(w.moved) {
 		if !placed && s.time >= t {
