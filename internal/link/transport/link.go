@@ -108,11 +108,14 @@ func (l *link) serve(plain net.Conn, first bool) {
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure)) }()
-	r := newReader(&countingReader{conn: conn, link: l}, isSecure)
+	counter := &countingReader{conn: conn, link: l}
+	r := newReader(counter, isSecure)
 	for {
 		h, err := r.header()
 		if err == nil {
+			counter.beginMessage(h)
 			err = l.dispatch(h, r)
+			counter.endMessage()
 		}
 		if err != nil {
 			l.fail(err)
@@ -130,8 +133,8 @@ type countingReader struct {
 	conn  net.Conn
 	link  *link
 	bytes int
-	// receipted is when it last sent a receipt.
-	receipted time.Time
+	// receiptDue is when the call that it is reading has earned a receipt, or zero.
+	receiptDue time.Time
 }
 
 func (c *countingReader) Read(b []byte) (int, error) {

@@ -42,3 +42,23 @@ func TestALongCallBringsReceiptsWhileItIsRead(t *testing.T) {
 		time.Sleep(time.Second) // for the last read
 	})
 }
+
+func TestCallsThatAreReadAtOnceBringNoReceipts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		topo := small()
+		parent, child := newTestNetwork(t, topo, "root-0"), newTestNetwork(t, topo, "storage-0-a")
+		near, far := net.Pipe()
+		parent.cfg.Dial = func(context.Context, *topology.Node) (net.Conn, error) { return near, nil }
+		go child.Accept(far)
+		child.Handle("take", func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
+		for range 3 {
+			_, err := parent.Call(t.Context(), child.cfg.Self, "take", make([]byte, 100<<10))
+			if at := parent.LastReceipt(child.cfg.Self); err != nil || !at.IsZero() {
+				t.Errorf("a receipt at %v, and the error %v", at, err)
+			}
+			time.Sleep(time.Second)
+		}
+		parent.Close()
+		child.Close()
+	})
+}
