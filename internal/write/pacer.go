@@ -14,6 +14,8 @@ const (
 	busyPeriods = 4
 	// A leader waits a lingerShare-th of the period for the calls of other servers.
 	lingerShare = 6
+	// slotShards have one slot. A core that wakes for a single call spends most of its time on cache misses.
+	slotShards = 16
 )
 
 // A pacer says when a queue that is not full may send.
@@ -47,7 +49,7 @@ func (p *pacer) next(shard int) (delay, linger time.Duration) {
 	if !p.count(now) {
 		return 0, 0
 	}
-	slot := p.period * time.Duration(shard) / time.Duration(p.shards)
+	slot := p.period * time.Duration(shard-shard%slotShards) / time.Duration(p.shards)
 	sinceSlot := (time.Duration(now.UnixNano()) - slot) % p.period
 	return p.period - sinceSlot, p.period / lingerShare
 }
