@@ -8,15 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
-const (
-	segmentSuffix = ".log"
-	// maxLatestBytes is more than a round of a full shard's live writes.
-	maxLatestBytes = 256 << 10
-)
+const segmentSuffix = ".log"
 
 // A segment is one file of records.
 type segment struct {
@@ -25,8 +20,6 @@ type segment struct {
 	file   vfs.File
 	// The records end at end, the file at size, and the space allocated for it at allocated.
 	end, size, allocated int64
-	// latest holds the records that end at end, if they are few enough. The peers and the store need them next.
-	latest []byte
 
 	// These are for its index. landmarks are the offsets of the records that begin a term, or are no commands.
 	landmarks []uint32
@@ -37,31 +30,23 @@ type segment struct {
 func (s *segment) place() place { return place{s.number, uint32(s.end)} }
 
 func (s *segment) append(records []byte, padBytes int64) error {
-	end, written := s.end+int64(len(records)), records
+	end := s.end + int64(len(records))
 	if end > s.size && int64(len(records)) < padBytes/4 && end+padBytes <= s.allocated {
-		padded := flow.NewBuffer(len(records) + int(padBytes))
-		defer padded.Release()
-		written = append(append(padded.Bytes, records...), make([]byte, padBytes)...)
+		records = append(records, make([]byte, padBytes)...)
 	}
-	size := s.end + int64(len(written))
-	if _, err := s.file.WriteAt(written, s.end); err != nil {
+	size := s.end + int64(len(records))
+	if _, err := s.file.WriteAt(records, s.end); err != nil {
 		return disk.WriteError(err)
 	}
 	if err := s.file.SyncData(); err != nil {
 		return disk.WriteError(err)
 	}
-	s.end, s.size, s.latest = end, max(s.size, size), nil
-	if len(records) <= maxLatestBytes {
-		s.latest = records
-	}
+	s.end, s.size = end, max(s.size, size)
 	return nil
 }
 
 // read returns the bytes from start to end. With disk.ErrCorrupt it returns those that could be read.
 func (s *segment) read(start, end int64) ([]byte, error) {
-	if first := s.end - int64(len(s.latest)); first <= start && start < end && end <= s.end {
-		return s.latest[start-first : end-first], nil
-	}
 	data := make([]byte, end-start)
 	n, err := s.file.ReadAt(data, start)
 	if n == len(data) {
@@ -124,7 +109,6 @@ func (l *Log) Roll() error {
 	if err != nil {
 		return err
 	}
-	l.tail().latest = nil
 	l.segments = append(l.segments, s)
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -78,10 +77,7 @@ func (l *Log) SetHold(h Hold) error {
 func (l *Log) StoreEra() uint64 { return l.state.StoreEra }
 
 // Probe writes to the disk and syncs, and so returns only if the device takes writes.
-func (l *Log) Probe() error {
-	l.tail().latest = nil // the log is idle
-	return l.saveState(l.state, l.commit)
-}
+func (l *Log) Probe() error { return l.saveState(l.state, l.commit) }
 
 func (l *Log) saveState(next state, commit raft.Position) error {
 	encoded, err := json.Marshal(next)
@@ -104,10 +100,7 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 // writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
 func (l *Log) writeState() error {
 	version := max(oldestVersion, l.state.Raft.Version)
-	buffer := flow.NewBuffer(maxStateBytes)
-	defer buffer.Release()
-	file, size := buffer.Bytes, smallSlotBytes
-	clear(file[:maxStateBytes])
+	file, size := make([]byte, 0, maxStateBytes), smallSlotBytes
 	if version >= raft.NamesNodes || len(l.encoded) > size-slotHeaderBytes-disk.ChecksumBytes {
 		file, size = appendSlot(file, size, NewestVersion, raft.Position{}, nil), slotBytes
 	}

@@ -133,7 +133,7 @@ func (l *Log) append(entries []raft.Entry, previous uint64) error {
 }
 
 // Entries returns the entries from first through last, or as many as fit in maxBytes, but at least one.
-// The caller may keep them, but not change them. It stops before a damaged entry, and fails with a DamageError if that is the first.
+// They are the caller's to keep. It stops before a damaged entry, and fails with a DamageError if that is the first.
 func (l *Log) Entries(first, last uint64, maxBytes int) ([]raft.Entry, error) {
 	base := l.state.Raft.Base.Index
 	var entries []raft.Entry
