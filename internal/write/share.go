@@ -69,7 +69,7 @@ func (c *call) noteLoad(load time.Duration, bytes int) {
 
 // checkBacklog returns an error if a new request would wait too long. It needs the intake lock.
 func (q *queue) checkBacklog() error {
-	if q.bytes <= q.bytesIn(maxBacklog) { // every request asks every queue, so this comes before the clock
+	if q.bytes <= q.bytesIn(maxBacklog) {
 		return nil
 	}
 	// A queue that has only just worked off its backlog needs no patience to know that it is overloaded again.
@@ -108,5 +108,5 @@ func (q *queue) isBehind(wait time.Duration) bool {
 func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
 
 func (q *queue) overloaded() error {
-	return q.failure("it is overloaded: writes arrive faster than it can compare them with the saved samples")
+	return q.failure("it is overloaded: writes arrive faster than it can save them")
 }

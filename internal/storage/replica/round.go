@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -82,7 +83,8 @@ func (r result) reply() wire.WriteReply {
 type queue struct {
 	turns turns
 	// pending has the entries that a verdict may have missed.
-	pending verdict.Pending
+	pending     verdict.Pending
+	isSpareUsed [2]atomic.Bool // see reserve
 
 	mu      sync.Mutex
 	waiting []*proposal

@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
-	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // relayTimeout is longer than any query server waits for a write.
@@ -129,11 +128,11 @@ func (s *session) saveInTurn(ctx context.Context, from writer, req wire.WriteReq
 
 // save takes a request through the log.
 func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
-	memory, err := s.cfg.Ledger.Reserve(flow.Calls, commandBytes(&req))
+	release, err := s.queue.reserve(s.cfg.Ledger, &req)
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
-	defer memory.Release()
+	defer release()
 	var startBy time.Time
 	if req.Linger > 0 {
 		startBy = time.Now().Add(req.Linger)
@@ -163,13 +162,28 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 	}
 }
 
-// commandBytes returns the memory that it takes to make a request's command.
-func commandBytes(req *wire.WriteRequest) int64 {
-	bytes := verdict.BytesPerBatchByte * int64(len(req.Payload))
-	if req.Kind == wire.Samples && req.Comparison != wire.InMemory {
-		bytes += store.ReadingBytes
+// reserve pays for a request's command and its comparison. One that reads files uses another pool, so that it leaves room
+// for live writes. While scans hold all else, one call for each pool uses what the store keeps for comparing old entries.
+func (q *queue) reserve(ledger *flow.Ledger, req *wire.WriteRequest) (release func(), _ error) {
+	bytes := int64(len(req.Payload))
+	command, err := ledger.Reserve(flow.Calls, bytes)
+	if err != nil || req.Kind != wire.Samples && req.Kind != wire.Replace {
+		return command.Release, err
 	}
-	return bytes
+	pool, spare, readsFiles := flow.Calls, &q.isSpareUsed[0], req.Kind == wire.Samples && req.Comparison != wire.InMemory
+	if readsFiles {
+		pool, spare = flow.Background, &q.isSpareUsed[1]
+	}
+	comparison, err := ledger.Reserve(pool, store.ComparisonBytes(bytes, readsFiles))
+	switch {
+	case err == nil:
+		return func() { command.Release(); comparison.Release() }, nil
+	case spare.CompareAndSwap(false, true):
+		return func() { command.Release(); spare.Store(false) }, nil
+	default:
+		command.Release()
+		return nil, err
+	}
 }
 
 // attempt makes the command of a proposal, and proposes it. After isStale, the reply has only the position to await.

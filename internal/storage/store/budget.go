@@ -9,7 +9,7 @@ func (b budget) job() int64 { return min(int64(b)/20, 16<<20) }
 // buffer is the size of each buffer of a file being written. A seal writes a few files at once.
 func (b budget) buffer() int { return int(min(max(b.job()/16, 4<<10), 256<<10)) }
 
-// reading is for the cursors of the jobs and of Apply, which grow with the length of keys.
+// reading is for the cursors of the jobs and of one comparison, which grow with the length of keys.
 func (b budget) reading() int64 { return min(int64(b)/6, (1+maxJobs)*ScanBytes) }
 
 // command is what one command may add to the memtables beyond their limit, or an index holds twice while it grows.

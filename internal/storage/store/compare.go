@@ -17,9 +17,10 @@ type comparison struct {
 	view  *view
 	sheet *verdict.Sheet
 	// replaces says that only the cutoff can refuse a sample.
-	replaces  bool
-	memtables []*memtable // the newest first
-	sealed    sealedFilter
+	replaces   bool
+	readsFiles bool
+	memtables  []*memtable // the newest first
+	sealed     sealedFilter
 	// deletedUnsealed bounds the times of the deletions that hide samples of a memtable. It takes a key to apply one.
 	deletedUnsealed piece.Range
 
@@ -33,7 +34,7 @@ type comparison struct {
 type doubt struct {
 	index int
 	item  command.Item
-	start int64
+	span  piece.Range
 	// isSealed says that the memtables have none of its samples.
 	isSealed bool
 }
@@ -45,7 +46,7 @@ func (s *Store) compare(view *view, v *verdict.Verdict, w verdict.Write, reading
 	c := comparisons.Get().(*comparison)
 	defer c.recycle()
 	c.store, c.view, c.replaces = s, view, command.KindOf(w.Command) == command.Replace
-	c.memtables = slices.AppendSeq(c.memtables, view.memtables)
+	c.readsFiles, c.memtables = reading != nil, slices.AppendSeq(c.memtables, view.memtables)
 	c.deletedUnsealed = view.tombstones.timesAfter(c.memtables[0].began)
 	slices.Reverse(c.memtables)
 	c.sealed = sealedFilter{index: &s.sealed, segments: view.Segments, times: timesOf(view.Segments), near: c.sealed.near}
@@ -159,10 +160,13 @@ func (c *comparison) compareItem(index int, item *command.Item) error {
 			}
 		}
 	}
-	if needsKey || !c.replaces && c.sealed.mayHold(item.Number, open.Span()) {
-		c.doubts = append(c.doubts, doubt{index, *item, span.Start, !mayBeUnsealed || !needsKey && item.Value != nil})
-	} else {
+	switch {
+	case !needsKey && (c.replaces || !c.sealed.mayHold(item.Number, open.Span())):
 		c.sheet.Settle()
+	case c.readsFiles:
+		c.doubts = append(c.doubts, doubt{index, *item, span, !mayBeUnsealed || !needsKey && item.Value != nil})
+	default:
+		c.sheet.Defer(index)
 	}
 	return nil
 }

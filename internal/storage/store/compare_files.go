@@ -12,8 +12,17 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
-// ReadingBytes is what a comparison holds to read files.
-const ReadingBytes = 512 << 10
+// readingBytes is what a comparison holds to read files.
+const readingBytes = 512 << 10
+
+// ComparisonBytes returns about the most that Judge and its verdict hold, for a batch of a size.
+func ComparisonBytes(batchBytes int64, readsFiles bool) int64 {
+	const forVerdict, forDoubts = 5, 3 // times the 32 bytes of a live item
+	if readsFiles {
+		return (forVerdict+forDoubts)*batchBytes + readingBytes
+	}
+	return forVerdict * batchBytes
+}
 
 // A Reading lets a comparison read files. The items that need them, and are not compared, are deferred.
 type Reading struct {
@@ -43,9 +52,10 @@ type fileComparison struct {
 	core       coreShare
 
 	// These are of the open case.
-	matched    []*tombstone
-	hidden     []piece.Range
-	candidates []*segmentFile
+	matched []*tombstone
+	hidden  []piece.Range
+
+	candidates [warmItems][]*segmentFile // of a group of items
 }
 
 // prefetchItems bounds what the page cache of the smallest node has to hold for a prefetch.
@@ -53,19 +63,17 @@ const prefetchItems = 256
 
 func (c *fileComparison) run(of *comparison, reading *Reading) error {
 	doubts := of.doubts
-	if reading != nil {
-		c.begin(of, reading)
-		defer c.end()
-	}
+	c.begin(of, reading)
+	defer c.end()
 	isCold, prefetched := false, 0
 	for i := range doubts {
-		if reading == nil || i > 0 && !reading.GoesOn() {
+		if i > 0 && !reading.GoesOn() {
 			for _, d := range doubts[i:] {
 				of.sheet.Defer(d.index)
 			}
 			return nil
 		}
-		if isCold = isCold || c.located.Cold() || c.pool.Cold(); isCold && i >= prefetched {
+		if isCold = isCold || c.located.Cold() || c.pool.Cold(); isCold && i >= prefetched && i%warmItems == 0 {
 			prefetched = min(i+prefetchItems, len(doubts))
 			c.prefetch(doubts[i:prefetched])
 		}
@@ -73,9 +81,9 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 			c.core.renew(c.store.spareCores, !isCold && len(doubts)-i > warmItems)
 		}
 		if i%warmItems == 0 {
-			c.warmLocators(doubts[i:min(i+warmItems, len(doubts))])
+			c.findCandidates(doubts[i:min(i+warmItems, len(doubts))])
 		}
-		if err := c.settle(&doubts[i]); err != nil {
+		if err := c.settle(&doubts[i], c.candidates[i%warmItems]); err != nil {
 			return err
 		}
 	}
@@ -85,7 +93,7 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 func (c *fileComparison) begin(of *comparison, reading *Reading) {
 	c.comparison, c.reading, c.keys = of, reading, keyFinder{view: of.view}
 	c.tombstones, c.deleted = of.view.tombstones.pickAll(), of.view.tombstones.timesAfter(0)
-	c.pool, c.cursors = segment.NewPool(ReadingBytes/2), make(map[*segmentFile]*segment.Cursor)
+	c.pool, c.cursors = segment.NewPool(readingBytes/2), make(map[*segmentFile]*segment.Cursor)
 }
 
 func (c *fileComparison) end() {
@@ -96,17 +104,17 @@ func (c *fileComparison) end() {
 }
 
 // settle compares an item, or defers it if a file cannot be read.
-func (c *fileComparison) settle(d *doubt) error {
+func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 	open, err := c.sheet.Open(d.index, &d.item)
 	if err != nil {
 		return err
 	}
 	if givenUp := c.reading.givenUp; givenUp == nil {
-		err = c.store.notice(c.compareCase(open, d.isSealed))
+		err = c.store.notice(c.compareCase(open, d.isSealed, segments))
 	} else {
 		open.CompareEach(func() bool {
 			span := open.Span()
-			failure := c.store.notice(c.compareCase(open, d.isSealed))
+			failure := c.store.notice(c.compareCase(open, d.isSealed, segments))
 			if errors.Is(failure, ErrCorrupt) {
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
@@ -126,7 +134,7 @@ func (c *fileComparison) settle(d *doubt) error {
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.
-func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool) error {
+func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments []*segmentFile) error {
 	if err := c.matchTombstones(open); err != nil {
 		return err
 	}
@@ -140,7 +148,7 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool) error {
 			return err
 		}
 	}
-	for _, f := range slices.Backward(c.findCandidates(open.Number, open.Span())) {
+	for _, f := range slices.Backward(segments) {
 		span := open.Span()
 		if !f.Times.Overlaps(span) {
 			continue
@@ -157,19 +165,6 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool) error {
 		}
 	}
 	return nil
-}
-
-// findCandidates returns the segments that may hold a series in span, the oldest first.
-func (c *fileComparison) findCandidates(number uint64, span piece.Range) []*segmentFile {
-	c.sealed.index.mu.RLock()
-	defer c.sealed.index.mu.RUnlock()
-	c.candidates = c.candidates[:0]
-	for _, f := range c.sealed.segmentsNear(span) {
-		if c.sealed.index.mayHold(f, number, span) {
-			c.candidates = append(c.candidates, f)
-		}
-	}
-	return c.candidates
 }
 
 // matchTombstones sets c.matched. That takes the series' key, unless an earlier comparison has found that none picks it.
@@ -236,10 +231,11 @@ func (c *fileComparison) focusCursor(f *segmentFile, number uint64) (*segment.Cu
 	return cursor, nil
 }
 
-const warmItems = 32
+const warmItems = 16
 
-// warmLocators starts loading what the indexes have on some items into the processor's cache.
-func (c *fileComparison) warmLocators(doubts []doubt) {
+// findCandidates sets c.candidates to the segments that may hold each of some items, the oldest first.
+// Taking many at once overlaps their cache misses, and spares the cores a fight for the lock.
+func (c *fileComparison) findCandidates(doubts []doubt) {
 	numbers := c.numbers[:len(doubts)]
 	for i := range doubts {
 		numbers[i] = doubts[i].item.Number
@@ -247,9 +243,16 @@ func (c *fileComparison) warmLocators(doubts []doubt) {
 	c.sealed.index.mu.RLock()
 	defer c.sealed.index.mu.RUnlock()
 	c.sealed.index.newest.warm(numbers)
-	at := piece.Range{Start: doubts[0].start, End: doubts[0].start}
-	for _, f := range c.sealed.segmentsNear(at) {
-		if l := f.locator.Load(); l != nil && f.Times.Overlaps(at) {
+	for i, d := range doubts {
+		c.candidates[i] = c.candidates[i][:0]
+		for _, f := range c.sealed.segmentsNear(d.span) {
+			if c.sealed.index.mayHold(f, d.item.Number, d.span) {
+				c.candidates[i] = append(c.candidates[i], f)
+			}
+		}
+	}
+	for _, f := range c.candidates[0] {
+		if l := f.locator.Load(); l != nil {
 			l.Warm(numbers)
 		}
 	}
@@ -257,15 +260,18 @@ func (c *fileComparison) warmLocators(doubts []doubt) {
 
 // prefetch asks the disk for the first thing that each of some items will wait for. It leaves errors to their own reads.
 func (c *fileComparison) prefetch(doubts []doubt) {
-	for _, d := range doubts {
-		for _, f := range c.findCandidates(d.item.Number, piece.Range{Start: d.start, End: d.start}) {
+	for i, d := range doubts {
+		if i%warmItems == 0 {
+			c.findCandidates(doubts[i:min(i+warmItems, len(doubts))])
+		}
+		for _, f := range c.candidates[i%warmItems] {
 			p := tree.Prefetcher{File: f.disk}
 			if l := f.useLocator(); l != nil {
-				l.Prefetch(&p, d.item.Number, d.start)
+				l.Prefetch(&p, d.item.Number, d.span.Start)
 			} else if !c.reading.GoesOn() {
 				return
 			} else if cursor, _ := c.focusCursor(f, d.item.Number); cursor != nil {
-				_ = cursor.PrefetchPage(&p, d.start)
+				_ = cursor.PrefetchPage(&p, d.span.Start)
 			}
 			p.Flush()
 		}

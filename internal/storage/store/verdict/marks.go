@@ -3,6 +3,8 @@ package verdict
 import (
 	"math/bits"
 	"sync"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // marks bound the times that items have claimed, for each series and day. They may report an overlap that is none,
@@ -29,15 +31,11 @@ func (m *marks) home(key uint64) uint64 {
 	return i
 }
 
-// warm loads the slots of some claims into the processor's cache. The loop has no
-// branch, so its misses overlap. The sum keeps the compiler from removing the loads.
-//
-//go:noinline
-func (m *marks) warm(claims []claim) (sum uint64) {
+// warm starts loading the slots of some claims into the processor's cache.
+func (m *marks) warm(claims []claim) {
 	for i := 0; i < len(claims) && m.slots != nil; i++ {
-		sum += (*m.slots)[m.home(claims[i].key())].key
+		vector.PrefetchAt(&(*m.slots)[m.home(claims[i].key())])
 	}
-	return sum
 }
 
 // probe returns the slot of a key, or the free one that it would take.

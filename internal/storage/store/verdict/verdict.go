@@ -27,9 +27,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-// BytesPerBatchByte bounds the memory of a verdict.
-const BytesPerBatchByte = 3
-
 // A Verdict is a write or a replacement, less the samples that must not be added.
 type Verdict struct {
 	// Refusals are in the order of the batch's items. They include those that are batch.Deferred.
