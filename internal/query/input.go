@@ -19,6 +19,7 @@ import (
 // It goes on from another node only after a whole frame, so all that it holds is from one node.
 type input struct {
 	run      *run
+	role     role
 	rest     stream.Request // asks for what follows the frames consumed so far
 	keyBytes int            // required for the cursor in rest
 	limits   flow.WindowLimits
@@ -59,7 +60,7 @@ const (
 // openInput asks the best node of route for req, ahead of the first read. If all nodes fail, it tries for as long as patience.
 func (r *run) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
 	req.After = req.After.Clone()
-	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
+	in := &input{run: r, role: role, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
 	if role == lookupRole {
 		in.limits.Floor = digestFloor // the run's floor has no more to spare
 	}

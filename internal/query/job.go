@@ -48,6 +48,8 @@ type job struct {
 	readAhead int
 	// taskBytes is what the task that this job belongs to holds on the same server, for as long as it runs.
 	taskBytes int64
+	// ending is the client's Ending, if that applies.
+	ending func()
 }
 
 // readingAhead returns j with the largest such windows whose floor is within free, if there are any.

@@ -16,15 +16,16 @@ import (
 // A run is one stream being served: its inputs share one goroutine and one account.
 type run struct {
 	*Engine
-	ctx     context.Context
-	req     job
-	out     feed.Outlet
-	pump    *feed.Pump
-	account *flow.Account
-	timer   *time.Timer
-	began   time.Time
-	env     *promql.Env // set if the run computes
-	inputs  int         // that divide the account's share
+	ctx        context.Context
+	req        job
+	out        feed.Outlet
+	pump       *feed.Pump
+	account    *flow.Account
+	timer      *time.Timer
+	began      time.Time
+	env        *promql.Env // set if the run computes
+	inputs     int         // that divide the account's share
+	lastFrames int         // that its data inputs have begun
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
 	rollCall rollCall

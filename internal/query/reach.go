@@ -52,6 +52,9 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) jo
 	if who.Plan != nil {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}
+	if j.Tier == 1 {
+		j.ending = who.Ending
+	}
 	return e.readingAhead(j, (e.cfg.Ledger.Free(flow.Large)-who.Overhead)*5/6) // the rest is for other queries
 }
 

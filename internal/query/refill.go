@@ -159,6 +159,11 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 		in.hangUp()
 		return nil
 	}
+	if r := in.run; r.req.ending != nil && in.role == dataRole && a.stream.IsDrained() {
+		if r.lastFrames++; r.lastFrames == r.inputs/2+1 {
+			r.req.ending()
+		}
+	}
 	in.unread = frame.Bytes
 	a.window.Begin(cap(frame.Bytes))
 	return in.follow() // drops the loser of a race

@@ -37,6 +37,9 @@ type Client struct {
 	Task bool
 	// TaskID, if set, is the random id by which another server can end the query's streams, with AbandonTask.
 	TaskID string
+	// Ending, if set, is called once most shards have nothing more to send but the frame that is being merged.
+	// It is called only if this server reads the storage nodes itself, and computes nothing.
+	Ending func()
 }
 
 // A Result is a client's query, from its admission to its end.

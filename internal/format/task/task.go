@@ -137,6 +137,8 @@ type Written struct {
 // A Status is zero for a task that has not begun, or has ended.
 type Status struct {
 	Written
+	// Ending says that the task has received nearly all of its range.
+	Ending bool `json:"ending,omitempty"`
 	// Unsigned lists all parts that want a signature, so a Status may be lost.
 	Unsigned []s3.Digest `json:"unsigned,omitempty"`
 }

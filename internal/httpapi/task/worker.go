@@ -132,8 +132,8 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
 		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, Overrides: new(stream.OverrideSet),
 	}
-	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (worker.Source, error) {
-		who.Overhead = taskBytes + form.Bytes()
+	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64, ending func()) (worker.Source, error) {
+		who.Overhead, who.Ending = taskBytes+form.Bytes(), ending
 		defer form.Release()
 		return s.Open(ctx, req, who)
 	})

@@ -19,7 +19,7 @@ const (
 	// rangesPerTask lets fast workers do more than slow ones, and bounds the work that a failure loses.
 	// More would cost the storage nodes, which each open a scan for each range.
 	rangesPerTask = 4
-	// slicesPerRange is the mean of the weights in taper.
+	// slicesPerRange is the mean of the ranges' weights.
 	slicesPerRange = 4
 	// rangeSeriesDays is the least that is worth a range, and so a file, of its own: a few row groups.
 	rangeSeriesDays = 2000
@@ -48,17 +48,18 @@ func (j Job) Divide(ctx context.Context) (result.Survey, error) {
 // take them round by round, so they end at about the same time, also when one has had to begin again. Each round is
 // spread over all keys, since some metrics keep the links busy, and others the cores. between holds the slices' borders.
 func taper(between []series.Key, ranges int) (borders []series.Key) {
-	weight := func(i int) int { return [rangesPerTask]int{6, 5, 3, 2}[roundOf(i)] }
 	total, before := 0, 0
 	for i := range ranges {
-		total += weight(i)
+		total += weightOf(i)
 	}
 	for i := range ranges - 1 {
-		before += weight(i)
+		before += weightOf(i)
 		borders = append(borders, between[max(before*(len(between)+1)/total, 1)-1])
 	}
 	return slices.CompactFunc(borders, func(a, b series.Key) bool { return bytes.Equal(a, b) })
 }
+
+func weightOf(index int) int { return [rangesPerTask]int{6, 5, 3, 2}[roundOf(index)] }
 
 func roundOf(index int) int { return index % rangesPerTask }
 

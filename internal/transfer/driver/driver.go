@@ -49,6 +49,7 @@ func (j Job) Run(ctx context.Context, ranges []Range, output Output) error {
 		schedule: newSchedule(j.Workers, inTurn(ranges), j.tasksAtOnce(), j.Client.RetryFor()),
 		events:   make(chan func() error), cancels: make(map[*attempt]context.CancelFunc),
 	}
+	d.schedule.overlaps = j.Tasks == 0
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -181,11 +182,7 @@ func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
 		if err == nil {
 			poll, err = signAll(ctx, poll.ID, sign, status.Unsigned)
 			d.send(ctx, func() error {
-				a := work.attempt
-				a.heard = time.Now()
-				if status.Samples > a.written.Samples {
-					a.written = status.Written
-				}
+				work.attempt.hear(status, time.Now())
 				return err
 			})
 		}

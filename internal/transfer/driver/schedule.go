@@ -18,6 +18,8 @@ const (
 	silentAfter = 1500 * time.Millisecond
 	// raceAfter is the least age of an attempt that counts as slow.
 	raceAfter = time.Second
+	// paceWindow is the time over which an attempt's present rate is taken. It is longer than a task waits for its first frames.
+	paceWindow = 2 * time.Second
 
 	// A worker rests after a failure, and for twice as long after each further one.
 	firstRest, longestRest = 100 * time.Millisecond, 2 * time.Second
@@ -35,6 +37,8 @@ const (
 // Both come before the lanes that have not begun. The first attempt to end well wins.
 type schedule struct {
 	tasks int // at once
+	// overlaps lets a machine begin its next task while the last one ends, beyond that number.
+	overlaps bool
 	// patience is how long a worker may keep failing before it is no longer asked.
 	patience time.Duration
 	workers  []*workerState
@@ -76,15 +80,50 @@ type attempt struct {
 	worker       *workerState
 	began, heard time.Time
 	written      task.Written
+	// marks are its reports of the last paceWindow, and one before those.
+	marks []mark
+	// ending says that it has received nearly all of its range. It is relieved once its place has gone to a successor.
+	ending, relieved bool
+	predecessor      *attempt
 	// givenUp, if not nil, lists the shards for whose sake its wait is short.
 	givenUp []int
 }
 
 func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
 
-// rate is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
-func (a *attempt) rate(now time.Time) float64 {
-	return float64(a.written.Samples/2+a.written.Bytes) / max(now.Sub(a.began), time.Millisecond).Seconds()
+// A mark is the work that an attempt had done at some time.
+type mark struct {
+	at   time.Time
+	work int64
+}
+
+// work is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
+func (a *attempt) work() int64 { return a.written.Samples/2 + a.written.Bytes }
+
+// hear takes the answer to a poll.
+func (a *attempt) hear(status task.Status, now time.Time) {
+	a.heard, a.ending = now, a.ending || status.Ending
+	if status.Samples > a.written.Samples {
+		a.written = status.Written
+	}
+	a.marks = append(a.marks, mark{now, a.work()})
+	for len(a.marks) > 1 && now.Sub(a.marks[1].at) >= paceWindow {
+		a.marks = a.marks[1:]
+	}
+}
+
+func (a *attempt) rateSince(m mark, now time.Time) float64 {
+	return float64(a.work()-m.work) / max(now.Sub(m.at), time.Millisecond).Seconds()
+}
+
+func (a *attempt) rate(now time.Time) float64 { return a.rateSince(mark{at: a.began}, now) }
+
+// pace is the present rate. The mean would long hide that a worker has slowed down.
+func (a *attempt) pace(now time.Time) float64 {
+	if len(a.marks) == 0 || now.Sub(a.marks[0].at) < paceWindow {
+		return a.rate(now)
+	}
+	return a.rateSince(a.marks[0], now)
 }
 
 func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
@@ -122,22 +161,49 @@ func (s *schedule) done() bool { return len(s.lanes) == 0 }
 
 // next returns an attempt to start now, or nil.
 func (s *schedule) next(now time.Time) *attempt {
-	answering := 0
+	answering, counted := 0, 0
 	for _, a := range s.running {
-		if !a.isSilent(now) {
+		if a.relieved {
+			continue
+		}
+		if counted++; !a.isSilent(now) {
 			answering++
 		}
 	}
 	// Overload makes every attempt look silent, so only a few are replaced at a time.
-	if answering >= s.tasks || len(s.running) >= s.tasks+max(2, s.tasks/8) {
-		return nil
+	if answering >= s.tasks || counted >= s.tasks+max(2, s.tasks/8) {
+		return s.relieve(now)
 	}
+	return s.assign(now, func(*workerState) bool { return true })
+}
+
+// relieve starts the successor of an attempt that is ending. The one needs little but cores now, and the other little but
+// the link until it has heard every shard. A task takes most of a server's memory, so this needs a second on that machine.
+func (s *schedule) relieve(now time.Time) *attempt {
+	for _, a := range s.running {
+		if !s.overlaps || !a.ending || a.relieved || a.isSilent(now) || s.isRunning(a.predecessor) {
+			continue
+		}
+		successor := s.assign(now, func(w *workerState) bool {
+			return w.Machine == a.worker.Machine && w.Cores >= a.worker.Cores &&
+				!slices.ContainsFunc(s.running, func(other *attempt) bool { return other.worker == w })
+		})
+		if successor != nil {
+			a.relieved, a.predecessor, successor.predecessor = true, nil, a
+			return successor
+		}
+	}
+	return nil
+}
+
+// assign starts the most urgent lane on the best worker that suits, if there are both.
+func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *attempt {
 	lanes := s.unattended(now)
 	if slow := s.slowest(len(lanes) > 0, now); slow != nil {
 		lanes = slices.Insert(lanes, 0, slow)
 	}
 	for _, lane := range lanes {
-		if worker := s.pick(lane, now); worker != nil {
+		if worker := s.pick(lane, now, suits); worker != nil {
 			return s.start(lane, worker, now)
 		}
 		if lane.doubted == nil { // only a second opinion must wait for certain workers
@@ -179,13 +245,13 @@ func (s *schedule) slowest(othersWait bool, now time.Time) (lane *laneSchedule) 
 	if othersWait {
 		var present []float64
 		for _, a := range s.running {
-			present = append(present, a.rate(now))
+			present = append(present, a.pace(now))
 		}
 		least = min(median(s.rates), median(present)) / 4
 	}
 	for _, a := range s.running {
-		if now.Sub(a.began) >= age && a.rate(now) < least && len(s.attemptsAt(a.lane)) == 1 {
-			lane, least = a.lane, a.rate(now)
+		if now.Sub(a.began) >= age && a.pace(now) < least && len(s.attemptsAt(a.lane)) == 1 {
+			lane, least = a.lane, a.pace(now)
 		}
 	}
 	return lane
@@ -203,11 +269,13 @@ func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
 
 // pick returns a free worker on the least busy machine, and there one with the cores and the memory to spare.
 // Among equals it takes the first, so the same few get task after task, and keep their links to the storage nodes.
-func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
+func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerState) bool) *workerState {
 	onWorker, onMachine, suspect := map[*workerState]int{}, map[string]int{}, map[string]int{}
 	for _, a := range s.running {
 		onWorker[a.worker]++
-		onMachine[a.worker.Machine]++
+		if !a.relieved {
+			onMachine[a.worker.Machine]++
+		}
 		if a.isSilent(now) || a.lane == lane {
 			onWorker[a.worker], suspect[a.worker.Machine] = a.worker.slots, 1
 		}
@@ -218,7 +286,7 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
 		}
 	}
 	free := slices.DeleteFunc(s.trusted(lane, now), func(w *workerState) bool {
-		return now.Before(w.restsUntil) || onWorker[w] >= w.slots
+		return now.Before(w.restsUntil) || onWorker[w] >= w.slots || !suits(w)
 	})
 	if len(free) == 0 {
 		return nil

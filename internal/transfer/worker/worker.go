@@ -46,14 +46,15 @@ type Source interface {
 }
 
 // An Opener starts a task's query, and reserves the task's own memory with it.
-type Opener func(ctx context.Context, taskBytes int64) (Source, error)
+// The query may call ending once it has received nearly all of its result.
+type Opener func(ctx context.Context, taskBytes int64, ending func()) (Source, error)
 
 // Run does a task. It ends early with ctx, or when nobody polls.
 func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome task.Outcome, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	size := sizeTask(w.Ledger, w.Cores)
-	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes)}
+	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes), news: make(chan struct{}, 1)}
 	running.abandoned = time.AfterFunc(driverSilence, func() {
 		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
 	})
@@ -63,7 +64,7 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 	}
 	defer w.tasks.Delete(t.ID)
 
-	source, err := open(ctx, size.bytes())
+	source, err := open(ctx, size.bytes(), running.noteEnding)
 	if err == nil {
 		defer source.Close()
 		defer context.AfterFunc(source.Context(), func() { cancel(context.Cause(source.Context())) })()
@@ -90,6 +91,9 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 		}
 		select {
 		case <-running.signatures.needed:
+		case <-running.news:
+			status, _ := running.status()
+			return status
 		case <-limit:
 			status, _ := running.status()
 			return status
@@ -103,9 +107,19 @@ type runningTask struct {
 	worker     *Worker
 	abandoned  *time.Timer
 	signatures *signatures
+	// news is signalled when the driver should have a status at once.
+	news chan struct{}
 
 	mu      sync.Mutex
 	written task.Written
+	ending  bool
+}
+
+func (r *runningTask) noteEnding() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ending = true
+	flow.Signal(r.news)
 }
 
 // write makes the task's file.
@@ -178,7 +192,7 @@ func (r *runningTask) status() (status task.Status, urgent bool) {
 	status.Unsigned, urgent = r.signatures.unsigned()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	status.Written = r.written
+	status.Written, status.Ending = r.written, r.ending
 	return status, urgent
 }
 

@@ -49,7 +49,7 @@ func runTask(t *testing.T, options apitest.Options, labels []string, url string,
 			}
 		}
 	})
-	_, err := w.Run(ctx, task.Task{ID: "1", LabelColumns: labels}, func(ctx context.Context, bytes int64) (Source, error) {
+	_, err := w.Run(ctx, task.Task{ID: "1", LabelColumns: labels}, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
 		reserved = bytes
 		return tree.Open(ctx, stream.Request{End: series.MaxTime}, query.Client{Overhead: bytes})
 	})
