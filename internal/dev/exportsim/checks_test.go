@@ -45,6 +45,7 @@ func (h *history) add(w *world, name string, now s3test.Object) (changed bool) {
 func (w *world) checkChange(r *http.Request, objects map[string]s3test.Object) {
 	objects = maps.Clone(objects)
 	maps.DeleteFunc(objects, isPlanted)
+	delete(objects, listKey)
 	record, manifest := find(objects, "job.json"), find(objects, "manifest.json")
 	if w.watch.record.add(w, "record", record) {
 		w.watch.owner = r.Context().Value(senderKey{})

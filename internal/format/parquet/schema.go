@@ -66,9 +66,14 @@ func withRoot(name string, columns []format.SchemaElement) []format.SchemaElemen
 // appendFooter appends metadata and its length. A file ends that way, and so does
 // a block, whose metadata is its row group with offsets from the block's start.
 func appendFooter(dst []byte, metadata any) []byte {
+	encoded := marshal(metadata)
+	return le.AppendUint32(append(dst, encoded...), uint32(len(encoded)))
+}
+
+func marshal(metadata any) []byte {
 	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
 	must(err)
-	return le.AppendUint32(append(dst, encoded...), uint32(len(encoded)))
+	return encoded
 }
 
 // must is for encoding our own values to memory, which fails only through a bug.

@@ -154,9 +154,15 @@ func newSeriesSchema(labelColumns table.Columns) []format.SchemaElement {
 	return withRoot("series", append([]format.SchemaElement{all[idColumn], all[labelsColumn]}, all[idColumn+1:]...))
 }
 
-// NewSeriesWriter returns a Writer for the blocks of SeriesEncoders. source says what the file is made from.
-func NewSeriesWriter(out io.Writer, labelColumns table.Columns, source string) *Writer {
-	return newWriter(out, newSeriesSchema(labelColumns), format.KeyValue{Key: sourceKey, Value: source})
+// NewSeriesWriter returns a Writer for the blocks of SeriesEncoders.
+func NewSeriesWriter(out io.Writer, labelColumns table.Columns) *Writer {
+	return newWriter(out, newSeriesSchema(labelColumns), format.KeyValue{Key: sourceKey})
+}
+
+// FinishSeries is Finish for a series file. source says what the file is made from.
+func (w *Writer) FinishSeries(source string) error {
+	w.note.Value = source
+	return w.Finish()
 }
 
 // A SeriesEncoder makes the blocks of a series file, on one goroutine.

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -15,13 +16,21 @@ const (
 	partBytes = 256 << 20
 	// maxGroups bounds the footer of a file whose row groups are all small.
 	maxGroups = 2048
+	// MaxOrdinals is how many row groups a file can number.
+	MaxOrdinals = 1 << 15
 )
 
 // A Writer strings the blocks of Encoders together into one file.
 type Writer struct {
-	out         io.Writer
-	size        int64
-	metadata    format.FileMetaData
+	// Lister, if set, is given each row group.
+	Lister *Lister
+
+	out        io.Writer
+	size, rows int64
+	schema     []format.SchemaElement
+	note       format.KeyValue
+	// groups has the metadata of each row group, encoded. As structs they would take ten times the memory.
+	groups      [][]byte
 	footerBytes int
 }
 
@@ -31,12 +40,7 @@ func NewWriter(out io.Writer, columns table.Columns, layout table.Layout) *Write
 }
 
 func newWriter(out io.Writer, schema []format.SchemaElement, note format.KeyValue) *Writer {
-	return &Writer{out: out, metadata: format.FileMetaData{
-		Version: 1, // which the format asks of every writer, whatever features it uses
-		Schema:  schema, CreatedBy: createdBy,
-		KeyValueMetadata: []format.KeyValue{note},
-		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(schema)-1),
-	}}
+	return &Writer{out: out, schema: schema, note: note}
 }
 
 // Add appends a block, which must not be empty, or several that lie end to end.
@@ -44,8 +48,7 @@ func (w *Writer) Add(block []byte) error {
 	end := len(block) - 4
 	start := end - int(le.Uint32(block[end:]))
 	var group format.RowGroup
-	// The metadata will point into the bytes that it is read from.
-	if err := thrift.Unmarshal(new(thrift.CompactProtocol), slices.Clone(block[start:end]), &group); err != nil {
+	if err := thrift.Unmarshal(new(thrift.CompactProtocol), block[start:end], &group); err != nil {
 		return err
 	}
 	before, pages := block[:start-int(group.TotalCompressedSize)], block[start-int(group.TotalCompressedSize):start]
@@ -56,7 +59,21 @@ func (w *Writer) Add(block []byte) error {
 	if err != nil {
 		return err
 	}
-	group.FileOffset, group.Ordinal = w.size, int16(len(w.metadata.RowGroups))
+	w.place(&group)
+	if w.Lister != nil {
+		if err := w.Lister.add(group, pages); err != nil {
+			return err
+		}
+	}
+	encoded := slices.Clone(marshal(&group)) // without the room in which it grew
+	const sliceBytes = 3 * 24                // while groups grows
+	w.groups, w.rows, w.footerBytes = append(w.groups, encoded), w.rows+group.NumRows, w.footerBytes+cap(encoded)+sliceBytes
+	return w.write(pages)
+}
+
+// place makes a row group's offsets those of the file's end.
+func (w *Writer) place(group *format.RowGroup) {
+	group.FileOffset, group.Ordinal = w.size, int16(len(w.groups))
 	offset := w.size
 	for i := range group.Columns {
 		column := &group.Columns[i].MetaData
@@ -66,32 +83,56 @@ func (w *Writer) Add(block []byte) error {
 		column.DataPageOffset += w.size
 		offset += column.TotalCompressedSize
 	}
-	w.metadata.RowGroups = append(w.metadata.RowGroups, group)
-	w.metadata.NumRows += group.NumRows
-	// Beside the structs there are the bytes that they point into, and Finish makes more copies.
-	const columnBytes, copies = 640, 4
-	w.footerBytes += columnBytes*len(group.Columns) + copies*(end-start)
-	return w.write(pages)
 }
 
 // Size returns the bytes that were written.
 func (w *Writer) Size() int64 { return w.size }
 
 // Rows returns the rows that were added.
-func (w *Writer) Rows() int64 { return w.metadata.NumRows }
+func (w *Writer) Rows() int64 { return w.rows }
+
+// Groups returns the row groups that were added.
+func (w *Writer) Groups() int { return len(w.groups) }
 
 // FooterBytes bounds the memory that the file's footer takes, until Finish has returned.
 func (w *Writer) FooterBytes() int { return w.footerBytes }
 
 // Full reports whether the file has the usual size.
-func (w *Writer) Full() bool { return w.size >= partBytes || len(w.metadata.RowGroups) >= maxGroups }
+func (w *Writer) Full() bool { return w.size >= partBytes || len(w.groups) >= maxGroups }
 
 // Finish writes the footer. A file without rows gives readers the schema of an empty export.
 func (w *Writer) Finish() error {
 	if err := w.begin(); err != nil {
 		return err
 	}
-	return w.write(append(appendFooter(nil, &w.metadata), Magic...))
+	start := w.size
+	before, after := w.aroundGroups()
+	for _, part := range slices.Concat([][]byte{before}, w.groups, [][]byte{after}) {
+		if err := w.write(part); err != nil {
+			return err
+		}
+	}
+	return w.write(append(le.AppendUint32(nil, uint32(w.size-start)), Magic...))
+}
+
+// aroundGroups returns what a format.FileMetaData has before and after its row groups.
+func (w *Writer) aroundGroups() (before, after []byte) {
+	type first struct {
+		Version int32                  `thrift:"1,required"`
+		Schema  []format.SchemaElement `thrift:"2,required"`
+		NumRows int64                  `thrift:"3,required"`
+	}
+	const version = 1 // which the format asks of every writer, whatever features it uses
+	whole := marshal(&format.FileMetaData{
+		Version: version, Schema: w.schema, NumRows: w.rows, CreatedBy: createdBy,
+		KeyValueMetadata: []format.KeyValue{w.note},
+		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(w.schema)-1),
+	})
+	// In place of the byte that ends those fields, whole has the next field's, and then one for its empty list.
+	list := len(marshal(&first{version, w.schema, w.rows}))
+	head := bytes.NewBuffer(whole[:list:list])
+	must(new(thrift.CompactProtocol).NewWriter(head).WriteList(thrift.List{Size: int32(len(w.groups)), Type: thrift.STRUCT}))
+	return head.Bytes(), whole[list+1:]
 }
 
 func (w *Writer) begin() error {

@@ -75,6 +75,8 @@ type Task struct {
 	Layout       table.Layout `json:"layout,omitzero"`
 	// Trailers says that the store checks a CRC after each part. A worker that does not know the field sends MD5s.
 	Trailers bool `json:"trailers,omitempty"`
+	// List asks for the file's series as blocks of a series file, which polls fetch. A worker may leave that out.
+	List bool `json:"list,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
 }
@@ -104,6 +106,8 @@ type Poll struct {
 	// Signed has the URLs of parts with an MD5, by their numbers. Trailed is for the others.
 	Signed  map[int32]string `json:"signed,omitempty"`
 	Trailed []s3.Signature   `json:"trailed,omitempty"`
+	// ListBytes is how much of the list of series the driver has.
+	ListBytes int `json:"list_bytes,omitempty"`
 }
 
 // Add puts a signature into p.
@@ -141,4 +145,6 @@ type Status struct {
 	Ending bool `json:"ending,omitempty"`
 	// Unsigned lists all parts that want a signature, so a Status may be lost.
 	Unsigned []s3.Digest `json:"unsigned,omitempty"`
+	// List is some of the list of series, from the poll's ListBytes on.
+	List []byte `json:"list,omitempty"`
 }

@@ -92,13 +92,6 @@ func (in *Inbound) Poll() (frame Frame, ok bool, err error) {
 	return Frame{}, false, nil
 }
 
-// IsDrained reports whether Poll has returned the last frame of a stream that has ended whole.
-func (in *Inbound) IsDrained() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.next >= in.last && errors.Is(in.outcome, io.EOF)
-}
-
 // Need returns, once, the size of a next frame that the sender's credit does not cover.
 func (in *Inbound) Need() (bytes int) {
 	in.mu.Lock()

@@ -133,7 +133,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 		task: task.Task{
 			Job: d.ID, ID: rand.Text(), Name: fmt.Sprintf("range %d of %d", index+1, len(d.ranges)),
 			State: lane.State.Clone(), LabelColumns: d.LabelColumns, PlainValues: d.PlainValues, Layout: d.Layout,
-			Patience: d.Client.RetryFor(),
+			List: d.List, Patience: d.Client.RetryFor(),
 		},
 	}
 	work.query.After, work.query.Through = lane.State.Position, lane.Through
@@ -159,7 +159,8 @@ func (d *driver) attempt(ctx context.Context, work assignment) {
 	work.task.Trailers = d.output.ChecksTrailers(upload)
 	pollCtx, stopPolling := context.WithCancel(ctx)
 	var polling sync.WaitGroup
-	polling.Go(func() { d.poll(pollCtx, work, sign) })
+	var list []byte
+	polling.Go(func() { list = d.poll(pollCtx, work, sign) })
 	outcome, err := work.route.Run(ctx, work.task, work.query)
 	stopPolling()
 	polling.Wait()
@@ -170,23 +171,26 @@ func (d *driver) attempt(ctx context.Context, work assignment) {
 		case err != nil:
 			return d.failed(ctx, work, err)
 		}
-		return d.won(work, upload, outcome)
+		return d.won(work, File{Outcome: outcome, Upload: upload, WholeFrom: work.query.Start, List: list})
 	})
 }
 
-func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
+// poll goes on until ctx ends, and returns what it has fetched of the list of series.
+func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) (list []byte) {
 	pause := pollPause
 	for poll := (task.Poll{ID: work.task.ID}); ctx.Err() == nil; {
 		asked := time.Now()
+		poll.ListBytes = len(list)
 		status, err := work.route.Poll(ctx, poll)
 		if err == nil {
+			list = append(list, status.List...)
 			poll, err = signAll(ctx, poll.ID, sign, status.Unsigned)
 			d.send(ctx, func() error {
 				work.attempt.hear(status, time.Now())
 				return err
 			})
 		}
-		if len(status.Unsigned) == 0 {
+		if len(status.Unsigned) == 0 && len(status.List) == 0 {
 			select {
 			case <-time.After(pause - time.Since(asked)):
 			case <-ctx.Done():
@@ -194,6 +198,7 @@ func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
 			pause = min(2*pause, task.PollWait)
 		}
 	}
+	return list
 }
 
 // signAll returns the poll that brings a task the signatures of parts.
@@ -209,8 +214,8 @@ func signAll(ctx context.Context, id string, sign s3.Signer, parts []s3.Digest) 
 	return poll, nil
 }
 
-func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) error {
-	a, lane := work.attempt, &d.ranges[work.index]
+func (d *driver) won(work assignment, file File) error {
+	a, lane, outcome := work.attempt, &d.ranges[work.index], file.Outcome
 	added := outcome.State.Tally.Totals().Samples - lane.State.Tally.Totals().Samples
 	if added != outcome.File.Rows || outcome.State.Trailer().Partial() && !work.query.AllowPartial {
 		return fault.New(fault.Internal, "%s wrote %d rows, and reports %s",
@@ -227,7 +232,7 @@ func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) er
 		lane.Files++
 	}
 	lane.State, lane.Done = outcome.State, outcome.Done
-	d.output.Add(work.index, File{Outcome: outcome, Upload: upload, WholeFrom: work.query.Start})
+	d.output.Add(work.index, file)
 	a.written = task.Written{Samples: added, Bytes: outcome.File.Bytes}
 	d.release(append(d.schedule.won(a, missing, outcome.Done, time.Now()), a)...)
 	return nil

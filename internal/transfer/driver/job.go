@@ -26,6 +26,8 @@ type Job struct {
 	LabelColumns []string
 	PlainValues  bool
 	Layout       table.Layout
+	// List asks the workers for each File's List.
+	List bool
 
 	Notify func(message string)
 	// Progress is told what the finished files and the leading attempts hold together.
@@ -48,6 +50,8 @@ type File struct {
 	Upload s3.Upload
 	// WholeFrom is the start that the task was given, which retention may have moved past the query's.
 	WholeFrom int64
+	// List has the file's series as blocks of a series file, if its worker has made those.
+	List []byte
 }
 
 // An Output is where a job's files go.

@@ -35,7 +35,8 @@ func playNight(seed uint64, speed pace) float64 {
 	s.overlaps = true
 	for ; !s.done(); second += tick {
 		now := time.Unix(1, int64(second*1e9))
-		for s.next(now) != nil {
+		for a := s.next(now); a != nil; a = s.next(now) {
+			a.hear(task.Status{}, now)
 		}
 		var working [nightMachines][]*attempt
 		for _, a := range s.running {

@@ -68,10 +68,10 @@ func overlap(a, b string) bool {
 }
 
 // withDerived calls export, and then brings what is derived up to date. It finds most obstacles before the work.
-func (j Job) withDerived(ctx context.Context, export func() error) error {
+func (j Job) withDerived(ctx context.Context, export func(Job) error) error {
 	d := j.Derived
 	if !d.isWanted() {
-		return export()
+		return export(j)
 	}
 	night := lake.Night{
 		Out: j.Out, Date: d.Date, Table: d.Table, SeriesOut: d.SeriesOut,
@@ -88,7 +88,15 @@ func (j Job) withDerived(ctx context.Context, export func() error) error {
 	if err := d.Lake.Check(ctx, night); err != nil {
 		return err
 	}
-	if err := export(); err != nil {
+	if j.InCluster && d.SeriesOut != "" {
+		draft, err := d.Lake.NewDraft(ctx, night)
+		if err != nil {
+			return err
+		}
+		defer draft.Close()
+		j.draft, night.Draft = draft, draft
+	}
+	if err := export(j); err != nil {
 		return err
 	}
 	if err := d.Lake.Update(ctx, night); err != nil {

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
+	"kestrelgrid.example/sluice/internal/transfer/lake"
 )
 
 func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
@@ -25,7 +26,7 @@ func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
 func (r *run) driverJob() driver.Job {
 	return driver.Job{
 		ID: r.id, Client: r.Client, Query: r.query(), Workers: r.workers, Tasks: r.Parallel,
-		LabelColumns: r.LabelColumns, PlainValues: r.PlainValues, Layout: r.Layout, Notify: r.Notify,
+		LabelColumns: r.LabelColumns, PlainValues: r.PlainValues, Layout: r.Layout, List: r.draft != nil, Notify: r.Notify,
 		Progress: func(series, samples int64) {
 			more := Progress{Series: series - r.progress.Series, Samples: samples - r.progress.Samples}
 			if more != (Progress{}) {
@@ -42,7 +43,7 @@ func (r *run) drive(ctx context.Context) error {
 		ranges = append(ranges,
 			driver.Range{Through: lane.Through, State: lane.State, Files: len(lane.Stored.Parts), Done: lane.isDone()})
 	}
-	output := &driverOutput{bucket: r.bucket, checkpoint: &r.checkpoint}
+	output := &driverOutput{bucket: r.bucket, checkpoint: &r.checkpoint, draft: r.draft}
 	err := r.driverJob().Run(ctx, ranges, output)
 	if save := output.Snapshot(); save != nil && err != nil && !errors.Is(err, bucket.ErrTakenOver) {
 		_ = save() // a failure costs only work, and err says why the run has ended
@@ -54,6 +55,7 @@ func (r *run) drive(ctx context.Context) error {
 type driverOutput struct {
 	bucket     *bucketDestination
 	checkpoint *checkpoint
+	draft      *lake.Draft // may be nil
 	unsaved    bool
 }
 
@@ -70,6 +72,9 @@ func (o *driverOutput) Add(index int, file driver.File) {
 	lane := &o.checkpoint.Lanes[index]
 	if file.File.Rows > 0 {
 		lane.Stored = lane.Stored.withFile(file.Upload, file.File, file.Parts)
+	}
+	if o.draft != nil {
+		o.draft.Add(file.File, file.List)
 	}
 	lane.State, lane.Columns, lane.Done = file.State, lane.Columns|file.Columns, file.Done
 	if file.BetweenSeries {

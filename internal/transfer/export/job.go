@@ -29,6 +29,7 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
+	"kestrelgrid.example/sluice/internal/transfer/lake"
 )
 
 const (
@@ -93,7 +94,8 @@ type Job struct {
 
 	partInterval time.Duration // replaces defaultPartInterval in tests
 	disk         disk
-	days         *days // what the job shares with the others of RunDays
+	draft        *lake.Draft // takes the workers' lists of series, if those are wanted
+	days         *days       // what the job shares with the others of RunDays
 }
 
 // Progress counts what is verified and written, by earlier runs too.
@@ -143,7 +145,7 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 		job.Warn = job.Notify
 	}
 	var trailer result.Trailer
-	err = job.withDerived(ctx, func() (err error) {
+	err = job.withDerived(ctx, func(job Job) (err error) {
 		trailer, err = job.export(ctx, format)
 		return err
 	})

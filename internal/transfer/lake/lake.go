@@ -1,7 +1,7 @@
 // Package lake derives what a lake's readers need from the nights that `sluice export` has published:
 // a list of each night's series, and Apache Iceberg tables of the samples and the series.
 //
-// It reads nothing but the published export, and brings the rest up to that. So it does not matter who wrote the
+// It needs nothing but the published export, and brings the rest up to that. So it does not matter who wrote the
 // night, or when, and whatever a run has left undone, the next one does.
 package lake
 
@@ -35,6 +35,8 @@ type Night struct {
 	Asked *files.Manifest
 	// Table and SeriesOut may be empty. With both, SeriesOut is a table too.
 	Table, SeriesOut string
+	// Draft may be nil.
+	Draft *Draft
 
 	// Overwrite allows replacing what another query or cluster has made, and MayEmpty replacing samples by none.
 	Overwrite, MayEmpty bool

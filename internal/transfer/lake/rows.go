@@ -101,7 +101,7 @@ func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFil
 	}
 	name := a.dataName(0)
 	err := a.at.create(ctx, name, func(w io.Writer) error {
-		file, err := writeSeries(ctx, w, a.source)
+		file, err := writeSeries(ctx, w, a.source, a.night.Draft)
 		if err == nil {
 			data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size()}}
 		}

@@ -73,15 +73,21 @@ func (f seriesFolder) update(ctx context.Context, night Night, from folder) erro
 			return failure
 		}
 		has, tried = "", s.digest
-		failure = f.replace(ctx, files.SeriesList, func(w io.Writer) error {
-			_, err := writeSeries(ctx, w, s)
-			return err
-		})
-		if failure == nil {
+		if failure = f.write(ctx, s, night.Draft); failure == nil {
 			has = s.digest
 		}
 	}
 	return errRestless(from)
+}
+
+func (f seriesFolder) write(ctx context.Context, from source, draft *Draft) error {
+	if draft != nil && draft.uploaded != nil && draft.settle(from) && <-draft.uploaded == nil {
+		return nil
+	}
+	return f.replace(ctx, files.SeriesList, func(w io.Writer) error {
+		_, err := writeSeries(ctx, w, from, draft)
+		return err
+	})
 }
 
 func readFooter(ctx context.Context, at folder, name string, size int64) (*parquet.Footer, error) {
@@ -93,16 +99,23 @@ func readFooter(ctx context.Context, at folder, name string, size int64) (*parqu
 	return parquet.ReadFooter(file, size)
 }
 
-// writeSeries writes a Parquet file with a row for each series of an export, in its order.
-func writeSeries(ctx context.Context, out io.Writer, from source) (*parquet.Writer, error) {
-	w := &seriesWriter{from: from, file: parquet.NewSeriesWriter(out, from.LabelColumns, from.digest+" "+describeJob(from.Manifest))}
+// writeSeries writes a Parquet file with a row for each series of an export. The draft may be nil.
+func writeSeries(ctx context.Context, out io.Writer, from source, draft *Draft) (*parquet.Writer, error) {
+	if draft.settle(from) {
+		return draft.write(ctx, out)
+	}
+	w := &seriesWriter{from: from, file: parquet.NewSeriesWriter(out, from.LabelColumns)}
 	if err := w.run(ctx); err != nil {
 		return nil, err
 	}
-	if w.file.Rows() != from.Trailer.Series {
-		return nil, fmt.Errorf("the files of %v hold %d series, but its manifest says %d", from.folder, w.file.Rows(), from.Trailer.Series)
+	return w.file, finishSeries(w.file, from)
+}
+
+func finishSeries(file *parquet.Writer, from source) error {
+	if file.Rows() != from.Trailer.Series {
+		return fmt.Errorf("the files of %v hold %d series, but its manifest says %d", from.folder, file.Rows(), from.Trailer.Series)
 	}
-	return w.file, w.file.Finish()
+	return file.FinishSeries(from.digest + " " + describeJob(from.Manifest))
 }
 
 // A seriesWriter reads and encodes stretches of an export side by side, and writes them in order.

@@ -42,6 +42,8 @@ type taskSize struct {
 	parts, partBytes, socketBytes int
 	// footerBytes ends a file with many row groups.
 	footerBytes int
+	// lists says that it also makes a list of series.
+	lists bool
 }
 
 // sizeTask returns the fastest size that takes at most half of the free memory, or else the smallest.
@@ -54,13 +56,13 @@ func sizeTask(ledger *flow.Ledger, cores int) taskSize {
 	for s.bytes() > ledger.Free(flow.Large)/2 {
 		switch {
 		case s.blockSamples > parquet.BlockSamples/4:
-			s.blockSamples, s.footerBytes = s.blockSamples/2, min(s.footerBytes, 8<<20)
+			s.blockSamples, s.footerBytes = s.blockSamples/2, s.footerBytes/2
 		case s.parts > 2:
 			s.parts, s.partBytes = s.parts-1, s3.MinPartBytes
 		case s.encoders > 1:
 			s.encoders--
 		case s.blockSamples > parquet.BlockSamples/16:
-			s.blockSamples, s.footerBytes = s.blockSamples/2, s.footerBytes/3
+			s.blockSamples, s.footerBytes = s.blockSamples/2, s.footerBytes/8
 		case s.parts > 1:
 			s.parts--
 		default:
@@ -78,5 +80,9 @@ func (s taskSize) bytes() int64 {
 	const run = runBytes + stream.MaxRecordBytes
 	batch := (s.batchBytes() + run) * 5 / 4
 	encoders := s.encoders * (batch + parquet.EncoderBytes(s.blockSamples))
-	return int64(encoders + run + s.parts*(s.partBytes+s.socketBytes) + s.footerBytes + clientBytes)
+	list := 0
+	if s.lists {
+		list = parquet.ListerBytes(s.blockSamples) + backlogBytes
+	}
+	return int64(encoders + run + list + s.parts*(s.partBytes+s.socketBytes) + s.footerBytes + clientBytes)
 }

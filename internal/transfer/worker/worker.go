@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -54,7 +55,8 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	size := sizeTask(w.Ledger, w.Cores)
-	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes), news: make(chan struct{}, 1)}
+	size.lists = t.List && size.blockSamples >= parquet.BlockSamples/2 // a smaller task has no memory to spare
+	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
 	running.abandoned = time.AfterFunc(driverSilence, func() {
 		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
 	})
@@ -86,16 +88,17 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 	running.abandoned.Reset(driverSilence)
 	running.signatures.accept(poll)
 	for limit := time.After(task.PollWait); ; {
-		if status, urgent := running.status(); urgent {
+		if status, urgent := running.status(poll); urgent {
 			return status
 		}
 		select {
 		case <-running.signatures.needed:
+		case <-running.list.grown:
 		case <-running.news:
-			status, _ := running.status()
+			status, _ := running.status(poll)
 			return status
 		case <-limit:
-			status, _ := running.status()
+			status, _ := running.status(poll)
 			return status
 		case <-ctx.Done():
 			return task.Status{}
@@ -107,6 +110,7 @@ type runningTask struct {
 	worker     *Worker
 	abandoned  *time.Timer
 	signatures *signatures
+	list       *backlog
 	// news is signalled when the driver should have a status at once.
 	news chan struct{}
 
@@ -136,17 +140,19 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
 	upload := encode.NewParquetUpload(parts, columns, t.Layout)
 	defer upload.Discard()
+	if size.lists {
+		upload.File.Lister = parquet.NewLister(columns, t.State.Position.Key, func(block []byte) error { return r.list.add(ctx, block) })
+	}
 
 	p := &encode.Pipeline{State: t.State}
 	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes())
 	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
 	defer p.Batcher.Close()
 	p.Write = upload.File.Add
-	footer := 0
+	footer, groups := growth{limit: size.footerBytes}, growth{limit: parquet.MaxOrdinals * 7 / 8}
 	p.Written = func(series, _ int64, _ bool) error {
 		// The batches that are under way will be written too.
-		coming := size.encoders * (upload.File.FooterBytes() - footer)
-		if footer = upload.File.FooterBytes(); upload.File.Size() >= maxFileBytes || footer+coming >= size.footerBytes {
+		if file := upload.File; footer.reaches(file.FooterBytes(), size.encoders) || groups.reaches(file.Groups(), size.encoders) || file.Size() >= maxFileBytes {
 			p.Stop()
 		}
 		r.mu.Lock()
@@ -165,9 +171,32 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	}
 	outcome := task.Outcome{State: p.State, BetweenSeries: p.BetweenSeries, Columns: p.Columns.Load(), Done: whole, Layout: t.Layout}
 	if upload.File.Rows() > 0 {
-		outcome.File, outcome.Parts, err = upload.Finish()
+		err = r.finish(ctx, upload, &outcome)
 	}
 	return outcome, blameStore(err)
+}
+
+// finish returns once the store has the file, and the driver its list of series.
+func (r *runningTask) finish(ctx context.Context, upload *encode.ParquetUpload, outcome *task.Outcome) (err error) {
+	if lister := upload.File.Lister; lister != nil {
+		if err := lister.Flush(); err != nil {
+			return err
+		}
+	}
+	if outcome.File, outcome.Parts, err = upload.Finish(); err == nil {
+		err = r.list.await(ctx, 0)
+	}
+	return err
+}
+
+// A growth follows a figure of a file, batch by batch.
+type growth struct{ last, limit int }
+
+// reaches reports whether so many more batches like the last would take the figure to its limit.
+func (g *growth) reaches(figure, batches int) bool {
+	step := figure - g.last
+	g.last = figure
+	return figure+batches*step >= g.limit
 }
 
 // blameStore tells the driver that an upload's failure is no sign of a lost worker.
@@ -187,13 +216,14 @@ func (r *runningTask) sign(ctx context.Context, part s3.Digest) (s3.Signature, e
 	return signature, r.worker.CheckAddress(signature.URL)
 }
 
-// status is urgent if a part waits for its signature.
-func (r *runningTask) status() (status task.Status, urgent bool) {
+// status is urgent if a part waits for its signature, or some of the list for the driver.
+func (r *runningTask) status(poll task.Poll) (status task.Status, urgent bool) {
 	status.Unsigned, urgent = r.signatures.unsigned()
+	status.List = r.list.after(poll.ListBytes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status.Written, status.Ending = r.written, r.ending
-	return status, urgent
+	return status, urgent || len(status.List) > 0
 }
 
 // CheckAddress reports why w may not write to the URL address.

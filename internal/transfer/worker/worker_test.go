@@ -43,13 +43,14 @@ func runTask(t *testing.T, options apitest.Options, labels []string, url string,
 	polling.Go(func() {
 		for poll := (task.Poll{ID: "1"}); ctx.Err() == nil; {
 			status := w.Poll(ctx, poll)
+			poll.ListBytes += len(status.List)
 			poll.Signed = map[int32]string{}
 			for _, part := range status.Unsigned {
 				poll.Signed[part.Number] = url
 			}
 		}
 	})
-	_, err := w.Run(ctx, task.Task{ID: "1", LabelColumns: labels}, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
+	_, err := w.Run(ctx, task.Task{ID: "1", LabelColumns: labels, List: true}, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
 		reserved = bytes
 		return tree.Open(ctx, stream.Request{End: series.MaxTime}, query.Client{Overhead: bytes})
 	})
@@ -100,7 +101,7 @@ func TestATaskHoldsNoMoreThanItReserves(t *testing.T) {
 		"short series":           generate(50_000, 1, 5, 1),
 		"the longest labels":     generate(100, 2, series.MaxLabelBytes-100, 1),
 	} {
-		for _, budget := range []int64{64 << 20, 256 << 20} {
+		for _, budget := range []int64{64 << 20, 256 << 20, 1 << 30} {
 			var before, peak atomic.Int64
 			measure := func() int64 {
 				var stats runtime.MemStats
