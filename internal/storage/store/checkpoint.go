@@ -52,6 +52,7 @@ type handle struct {
 	whole      *disk.File   // for reading all of the extent
 	users      atomic.Int32 // checkpoints
 	damaged    atomic.Bool
+	announced  atomic.Int64 // when a dense scan last did that, in Unix nanoseconds
 
 	// These are under scheduler.mu.
 	busy       bool   // a job will replace it

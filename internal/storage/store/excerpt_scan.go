@@ -8,18 +8,24 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
 // standIns puts excerpts in the place of their origins, for a scan whose series belong to each of some subjects.
 type standIns struct {
 	*contents
 	subjects []*subject
+	exact    *subject // one of them that has no other series, or nil
 }
 
 // standIns gives none to a sweep, whose findings drop series on all replicas.
 func (s *scan) standIns() standIns {
 	covers := func(candidate *subject) bool { return s.list == nil && s.filter.Filter.Implies(candidate.filter) }
-	return standIns{&s.view.contents, where(s.view.subjects, covers)}
+	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers)}
+	if i := slices.IndexFunc(in.subjects, func(c *subject) bool { return c.filter.Implies(s.filter.Filter) }); i >= 0 {
+		in.exact = in.subjects[i]
+	}
+	return in
 }
 
 // best returns the smallest excerpt of a file that serves, or nil.
@@ -32,19 +38,24 @@ func (in standIns) best(origin int64, serves func(*excerpt) bool) (best *excerpt
 	return best
 }
 
-func (in standIns) tables() (tables []*tableFile) {
-	if len(in.subjects) == 0 {
-		return in.Tables
-	}
-	for _, f := range in.Tables {
-		switch e := in.best(f.Number, func(e *excerpt) bool { return e.Form == fullCopy }); {
-		case e == nil:
-			tables = append(tables, f)
-		case e.Table != nil:
-			tables = append(tables, e.Table)
+// tableCursors returns cursors over the tables that hold some numbers. The exact subject's excerpts get exactSelection.
+func (in standIns) tableCursors(numbers numberRange, selection, exactSelection *table.Selection) (cursors []table.Cursor) {
+	tables := tablesOf(in.Tables, numbers)
+	for _, f := range tables {
+		e, its := in.best(f.Number, func(e *excerpt) bool { return e.Form == fullCopy }), selection
+		if e != nil {
+			f = e.Table
+		}
+		if in.isDenseIn(e) && f != nil {
+			if its = exactSelection; f.takeAnnouncement() {
+				f.open().PrefetchAllKeys()
+			}
+		}
+		if f != nil {
+			cursors = append(cursors, f.open().Cursor(its, tableReadAheadBytes/int64(len(tables))))
 		}
 	}
-	return tables
+	return cursors
 }
 
 // segments returns at least those that overlap span, the oldest first.

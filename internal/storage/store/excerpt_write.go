@@ -57,13 +57,15 @@ type excerptWriter struct {
 	encoded []byte
 }
 
-func (w *excerptWriter) cursors(tables []*tableFile, numbers numberRange) []table.Cursor {
-	return tableCursors(tables, nil, numbers, table.NewSelection(w.order.subject.filter, nil, false))
+func (w *excerptWriter) selection() *table.Selection {
+	return table.NewSelection(w.order.subject.filter, nil, false)
 }
 
 func (w *excerptWriter) writeTable() error {
 	origin := w.order.table
-	rows := func() rowSource { return w.store.rowsOf(w.cursors([]*tableFile{origin}, allNumbers)) }
+	rows := func() rowSource {
+		return w.store.rowsOf(tableCursors([]*tableFile{origin}, nil, allNumbers, w.selection()))
+	}
 	err := rows()(func(table.Row) error {
 		w.Series++
 		return nil
@@ -127,8 +129,8 @@ func (w *excerptWriter) fill(out *segmentWriter) error {
 	r := newReader([]*segmentFile{w.order.segment}, newTombstoneSet(nil).pick(func(*tombstone) bool { return false }), readAheadBytes)
 	walk := newWalk(r, &stream.Request{Content: stream.Samples})
 	defer walk.close()
-	tables := standIns{w.contents, []*subject{w.order.subject}}.tables()
-	err := walk.seek(w.cursors(tables, r.numbers), nil, nil)
+	tables := standIns{w.contents, []*subject{w.order.subject}, w.order.subject}
+	err := walk.seek(tables.tableCursors(r.numbers, w.selection(), nil), nil, nil)
 	for err == nil && walk.row.Key != nil {
 		if row := walk.row; row.Selected && r.numbers.has(row.Number) {
 			err = w.addSeries(row, r.segments[0].focus(row.Key, row.Number))

@@ -36,6 +36,7 @@ type reader struct {
 	numbers numberRange // of all that it reads
 	// skipsDeleted gives no layer, rather than an empty Mask, to a segment that has nothing left of a series.
 	skipsDeleted bool
+	hasDense     bool
 	salvager     *salvager // nil unless it passes over damage
 
 	series  focusedSeries
@@ -62,6 +63,7 @@ type segmentReader struct {
 	*segmentFile
 	pool         *segment.Pool
 	readAhead    int64
+	isDense      bool            // all chunks of each batch of series are read
 	cursor       *segment.Cursor // nil until it is needed
 	turn         uint64          // in which the cursor was focused
 	replacements []piece.Layer   // some of reader.overriders

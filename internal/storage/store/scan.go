@@ -118,6 +118,9 @@ func (s *scan) open() (err error) {
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
 	s.reader = newReaderOf(s.view, files.segments(s.span, s.req.Content), s.span, readAheadBytes)
+	if err := files.prepareDense(s.reader, &s.req); err != nil {
+		return err
+	}
 
 	after := s.req.After
 	if s.record != nil {
@@ -125,7 +128,7 @@ func (s *scan) open() (err error) {
 	}
 	s.census = census{reader: s.reader}
 	s.walk = newWalk(s.reader, &s.req)
-	if err := s.walk.seek(s.tableCursors(files.tables()), after.Key, s.req.Through); err != nil {
+	if err := s.walk.seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false
@@ -140,14 +143,14 @@ func (s *scan) open() (err error) {
 	return nil
 }
 
-func (s *scan) tableCursors(tables []*tableFile) []table.Cursor {
+func (s *scan) tableCursors(files standIns) []table.Cursor {
 	var fresh []*table.Fresh
 	for m := range s.view.memtables {
 		if m.series.Len() > 0 {
 			fresh = append(fresh, m.series)
 		}
 	}
-	if len(fresh)+len(tables) == 0 {
+	if len(fresh)+len(files.Tables) == 0 {
 		return nil // and no selection is worth preparing
 	}
 	numbers := s.reader.numbers
@@ -155,7 +158,11 @@ func (s *scan) tableCursors(tables []*tableFile) []table.Cursor {
 		numbers = s.listed
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
-	return tableCursors(tables, fresh, numbers, selection)
+	var unfiltered *table.Selection
+	if files.exact != nil {
+		unfiltered = table.NewSelection(everything, s.listing, piece.WithinSample(&s.req))
+	}
+	return append(files.tableCursors(numbers, selection, unfiltered), tableCursors(nil, fresh, numbers, selection)...)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the

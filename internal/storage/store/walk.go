@@ -31,6 +31,8 @@ type walk struct {
 	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
+	// isRowUnused has the next batch begin with the table's current row.
+	isRowUnused bool
 }
 
 // A rowBatch is some series, with their keys.
@@ -81,8 +83,11 @@ func (w *walk) close() {
 
 func (w *walk) seek(parts []table.Cursor, from, through series.Key) error {
 	err := w.rows.Seek(parts, from, through)
-	w.row = w.rows.Row()
-	return err
+	if w.row = w.rows.Row(); err != nil || w.row.Key == nil || !w.reader.hasDense {
+		return err
+	}
+	w.isRowUnused = true
+	return w.next()
 }
 
 func (w *walk) next() error {
@@ -123,11 +128,17 @@ func (w *walk) lookAhead() error {
 		}
 	}
 	var err error
-	if len(first.rows) == 0 && len(w.reader.large) > 0 {
+	switch {
+	case len(first.rows) > 0:
+	case w.reader.hasDense:
+		err = w.fill(first, batchSeries)
+	case len(w.reader.large) > 0:
 		err = w.fill(first, min(w.passed/2, head.WarmSeries)) // many scans are closed after a few series
 	}
-	w.ahead = first.rows
-	return err
+	if w.ahead = first.rows; err != nil {
+		return err
+	}
+	return w.reader.expect(first.rows)
 }
 
 // prefetch asks for the chunks of second, and fills third and asks for its pages.
@@ -197,6 +208,9 @@ func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segm
 		}
 	}
 	for _, f := range segments {
+		if f.isDense {
+			continue
+		}
 		prefetcher := tree.Prefetcher{File: f.disk}
 		if f.cursor != nil {
 			f.cursor.Rewind()
@@ -239,7 +253,9 @@ func (w *walk) flush(h *handle, p tree.Prefetcher) {
 func (w *walk) fill(b *rowBatch, count int) error {
 	b.rows, b.text = b.rows[:0], b.text[:0]
 	for unselected := 0; len(b.rows) < count && len(b.text) < batchKeyBytes && unselected < batchUnselected; {
-		if err := w.rows.Next(); err != nil {
+		if w.isRowUnused {
+			w.isRowUnused = false
+		} else if err := w.rows.Next(); err != nil {
 			return err
 		}
 		row := w.rows.Row()

@@ -65,6 +65,16 @@ func (f *File) EachID(readAhead int64, visit func(series.ID, uint64) error) erro
 	return nil
 }
 
+// PrefetchAllKeys asks the kernel for them and the postings, which come first in the file. It does not wait.
+func (f *File) PrefetchAllKeys() {
+	const step = 64 << 10
+	p := tree.Prefetcher{File: f.Disk}
+	for offset := int64(0); offset < f.Postings.Offset; offset += step {
+		p.Add(tree.Block{Offset: offset, Size: uint32(min(step, f.Postings.Offset-offset))})
+	}
+	p.Flush()
+}
+
 // A Finder looks up single series in a File. It keeps the pages that it read last.
 type Finder struct {
 	ids, numbers  tree.Cursor

@@ -30,6 +30,7 @@ type Reader struct {
 	slowReads       int   // in a row
 	shared          *int  // counts them in its place, if it is set
 	run             int64 // the bytes of blocks that have followed one another closely
+	expected        span
 	announced       int64 // the end of the last block that was given to a Prefetcher
 }
 
@@ -64,6 +65,9 @@ func (r *Reader) Announce(p *Prefetcher, b Block) {
 	r.announced = max(r.announced, b.Offset+int64(b.Size))
 }
 
+// Expect says that all bytes from start up to end will be read. There, r reads as many at once as it can hold.
+func (r *Reader) Expect(start, end int64) { r.expected = span{start, end} }
+
 func (r *Reader) isBulk() bool { return r.run >= bulkBytes && r.ahead == r.maxAhead && r.bulk != nil }
 
 func (r *Reader) slow() *int { return cmp.Or(r.shared, &r.slowReads) }
@@ -75,7 +79,9 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 	r.follow(b)
 	if r.buf == nil || at < 0 || at > int64(len(r.buf.Bytes))-size {
 		ahead := min(r.ahead, r.file.Size-b.Offset)
-		if b.Offset < r.announced && !r.isBulk() {
+		if r.expected.start <= b.Offset && b.Offset < r.expected.end {
+			ahead = min(r.maxAhead, r.expected.end-b.Offset)
+		} else if b.Offset < r.announced && !r.isBulk() {
 			ahead = min(ahead, r.announced-b.Offset)
 			if !adjoins { // the gaps between blocks may not have been announced
 				ahead = 0
