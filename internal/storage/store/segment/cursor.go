@@ -40,7 +40,8 @@ type Cursor struct {
 	present bool
 	first   place // the series' first row in the page, or that of an earlier series
 	picked  place
-	passed  int64 // the series' rows before picked end before this time
+	summary chunk.Summary // of picked, unless its Count is 0
+	passed  int64         // the series' rows before picked end before this time
 }
 
 // Cursor returns a cursor that holds Info.CursorBytes, and readAhead bytes of pages and chunks.
@@ -78,19 +79,25 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 	if t > c.file.Times.End {
 		return chunk.Summary{}, nil
 	}
+	if c.onPage && c.located && c.summary.Count > 0 && c.passed <= t && t <= c.summary.MaxTime {
+		return c.summary, nil
+	}
 	if err := c.reach(t); err != nil || c.past || !c.present {
 		return chunk.Summary{}, err
 	}
 	if t < c.passed {
 		c.picked = c.first
+	} else if c.summary.Count > 0 {
+		c.picked = c.page.next(c.picked)
 	}
 	c.passed = t
-	c.picked = c.page.skip(c.number, c.picked, t)
-	for ; c.picked.row < c.page.rows && c.page.number(c.picked) == c.number; c.picked = c.page.next(c.picked) {
-		if c.page.maxTime(c.picked) >= t {
-			return c.page.summary(c.picked), nil
+	for c.picked.row < c.page.rows && c.page.number(c.picked) == c.number {
+		if c.summary = c.page.summary(c.picked); c.summary.MaxTime >= t {
+			return c.summary, nil
 		}
+		c.picked = c.page.skip(c.number, c.page.next(c.picked), t)
 	}
+	c.summary.Count = 0
 	return chunk.Summary{}, nil
 }
 
@@ -139,7 +146,7 @@ func (c *Cursor) locate() {
 	if c.located {
 		return
 	}
-	c.located, c.passed = true, math.MinInt64
+	c.located, c.passed, c.summary.Count = true, math.MinInt64, 0
 	c.picked, c.present = c.page.find(c.number, c.first)
 	if c.present {
 		c.first = c.picked
