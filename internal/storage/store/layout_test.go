@@ -77,10 +77,9 @@ func leaveAlone() {
 	synctest.Wait()
 }
 
-// readDay checks the count of a day's selected samples, and returns how many bytes of segments that read.
-func (m *meters) readDay(n int64, match string, want int) (bytes int64) {
+// readDay checks the count of a day's selected samples.
+func (m *meters) readDay(n int64, match string, want int) {
 	m.Helper()
-	before := m.disk.tally().read
 	req := stream.Request{Start: m.first + n*day, End: m.first + (n+1)*day - 1}
 	for _, record := range must(drain(m.store.Scan(req, filterFor(match)))) {
 		want -= record.Summary().Count
@@ -88,7 +87,6 @@ func (m *meters) readDay(n int64, match string, want int) (bytes int64) {
 	if want != 0 {
 		m.Errorf("day %d lacks %d samples", n, want)
 	}
-	return m.disk.tally().read - before
 }
 
 // requireDailySegments checks that a segment holds each of the days from first on, and nearly nothing else is left.

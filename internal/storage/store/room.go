@@ -12,6 +12,9 @@ func (s *Store) Full() bool {
 	if s.spareRoom() >= 0 {
 		return s.jobs.retryFullSeal()
 	}
+	if len(s.view.Load().Excerpts) > 0 {
+		s.jobs.update(nil) // which drops them
+	}
 	// A seal needs less than is kept for it, and lets the replica trim its log.
 	if s.applying.TryLock() {
 		defer s.applying.Unlock()
