@@ -611,6 +611,7 @@ func (h *history) finish() {
 		h.catchUp(r)
 		time.Sleep(20 * time.Minute)
 		holds(h.t, r.Store, h.model)
+		synctest.Wait() // that scan may have met a damaged excerpt
 		v := r.view.Load()
 		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
