@@ -160,7 +160,11 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		if deferred == carried && header.Comparison == wire.ForATurn {
 			timing.Sleep(ctx, maxPause) // the leader cannot read them yet
 		}
-		c.noteSaved(took, carried, deferred)
+		if c.queue.isLate {
+			c.noteCompared(took, carried, deferred)
+		} else {
+			c.noteSent(c.lastReceipt(to.replica).Sub(sentAt), carried)
+		}
 		c.passOn(c.conclude(sent), deferred < carried)
 		return true, nil
 	case wire.KeysNeeded:

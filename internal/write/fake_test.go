@@ -30,6 +30,8 @@ type fakeCluster struct {
 
 	mu     sync.Mutex
 	shards []*fakeShard
+	// onCall, if set, comes first in each call that could append.
+	onCall func(bytes int)
 	// intercept, if set, runs without the lock around each call that could append.
 	intercept func(ctx context.Context, to *topology.Node, answer func() []byte) ([]byte, error)
 }
@@ -120,6 +122,9 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 	}
 	if request.Kind == wire.Locate {
 		return answer(), nil
+	}
+	if f.onCall != nil {
+		f.onCall(len(encoded))
 	}
 	if intercept != nil {
 		return intercept(ctx, to, answer)

@@ -219,7 +219,11 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 
 // isReading reports whether a replica is taking in this server's calls. A probe waits behind those.
 func (c *call) isReading(replica int) bool {
-	return time.Since(c.server.cfg.Network.LastReceipt(c.replicas()[replica])) <= c.server.maxSilence()
+	return time.Since(c.lastReceipt(replica)) <= c.server.maxSilence()
+}
+
+func (c *call) lastReceipt(replica int) time.Time {
+	return c.server.cfg.Network.LastReceipt(c.replicas()[replica])
 }
 
 // isSilent reports whether a replica has for long neither answered a probe nor read a call. It needs the shard's lock.

@@ -110,3 +110,25 @@ func TestACallThatIsBeingReadIsSentOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogOnANarrowLinkGoesInCallsThatDoNotTimeOut(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		const meters, requests, bytesASecond = 1000, 24, 50_000 // a backlog of 13 s
+		f.limitCalls(1 << 20)
+		for minute := range int64(50) {
+			f.mustSave(scrape(0, meters, minute, 1)...)
+		}
+		link := make(chan struct{}, 1)
+		f.onCall = func(bytes int) {
+			link <- struct{}{}
+			time.Sleep(time.Duration(bytes) * time.Second / bytesASecond)
+			<-link
+		}
+		f.change(0, func(s *fakeShard) { s.reading[0] = true })
+		var backlog sync.WaitGroup
+		for minute := range int64(requests) {
+			backlog.Go(func() { f.mustSave(scrape(0, meters, 100+minute, 1)...) })
+		}
+		backlog.Wait()
+	})
+}

@@ -37,11 +37,18 @@ func (q *queue) callBytes() int {
 	return min(q.share.bytes, q.server.callBytes)
 }
 
-// noteSaved takes an attempt that has carried so many bytes, of which some are deferred.
-func (c *call) noteSaved(took time.Duration, carried, deferred int) {
+// noteSent takes an ordinary attempt of so many bytes, and how long its replica was seen to be reading them.
+func (c *call) noteSent(reading time.Duration, bytes int) {
+	c.noteLoad(max(reading, 1), bytes)
+	c.server.intake.Lock()
+	defer c.server.intake.Unlock()
+	// Small calls do not show what the link carries, and a backlog may begin at any time.
+	c.queue.share.bytes = min(c.queue.share.bytes, max(2*bytes, minCallBytes))
+}
+
+// noteCompared takes a late attempt that has carried so many bytes, of which some are deferred.
+func (c *call) noteCompared(took time.Duration, carried, deferred int) {
 	switch {
-	case !c.queue.isLate:
-		c.noteLoad(1, carried)
 	case deferred == 0 || took < turnTime: // the rest of the time is the log's, and says nothing of what fits
 		c.noteLoad(min(took+1, turnTime*3/4), carried)
 	case deferred < carried:
@@ -108,5 +115,8 @@ func (q *queue) isBehind(wait time.Duration) bool {
 func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
 
 func (q *queue) overloaded() error {
+	if !q.isLate {
+		return q.failure("it is overloaded: writes arrive faster than the link to it carries them")
+	}
 	return q.failure("it is overloaded: writes arrive faster than it can save them")
 }

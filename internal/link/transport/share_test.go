@@ -11,25 +11,66 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
+// manyNetworks returns those of 100 shards and a root, by name. Their method "wait" returns once answer is closed.
+func manyNetworks(t *testing.T, answer <-chan struct{}) (*topology.Topology, map[string]*Network) {
+	topo, networks := topology.New(topology.Shape{Shards: 100, Tiers: []int{1}}), map[string]*Network{}
+	for _, node := range topo.Nodes {
+		n := newTestNetwork(t, topo, node.Name)
+		n.cfg.Dial = func(_ context.Context, to *topology.Node) (net.Conn, error) {
+			near, far := net.Pipe()
+			go networks[to.Name].Accept(far)
+			return near, nil
+		}
+		n.Handle("wait", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+			<-answer
+			return nil, nil
+		})
+		networks[node.Name] = n
+	}
+	return topo, networks
+}
+
+// A server's share of memory need only hold a link for each shard, though it has once asked every replica.
+func TestLinksToLeadersPushOutThoseToFollowers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		close(answer)
+		topo, networks := manyNetworks(t, answer)
+		root, dials := networks["root-0"], 0
+		dial := root.cfg.Dial
+		root.cfg.Dial = func(ctx context.Context, to *topology.Node) (net.Conn, error) {
+			dials++
+			return dial(ctx, to)
+		}
+		callEach := func(replica int) {
+			for shard := range min(topo.Shards, root.keptLinks()*4/5) {
+				if _, err := root.Call(t.Context(), topo.Replicas(shard)[replica], "wait", nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		for replica := range topology.Replicas {
+			callEach(replica)
+		}
+		if dials < 2*root.keptLinks() {
+			t.Fatalf("%d links are too few to fill the share", dials)
+		}
+		for range 100 {
+			dials = 0
+			callEach(0)
+		}
+		if dials > 0 {
+			t.Errorf("a period still dials %d leaders", dials)
+		}
+	})
+}
+
 func TestLinksBeyondTheShareAreRentedAndThenClosed(t *testing.T) {
 	for _, direction := range []string{"dialled", "accepted"} {
 		t.Run(direction, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				topo := topology.New(topology.Shape{Shards: 100, Tiers: []int{1}})
-				networks, answer := map[string]*Network{}, make(chan struct{})
-				for _, node := range topo.Nodes {
-					n := newTestNetwork(t, topo, node.Name)
-					n.cfg.Dial = func(_ context.Context, to *topology.Node) (net.Conn, error) {
-						near, far := net.Pipe()
-						go networks[to.Name].Accept(far)
-						return near, nil
-					}
-					n.Handle("wait", func(context.Context, *topology.Node, []byte) ([]byte, error) {
-						<-answer
-						return nil, nil
-					})
-					networks[node.Name] = n
-				}
+				answer := make(chan struct{})
+				topo, networks := manyNetworks(t, answer)
 				hub := networks["root-0"]
 				links := func() int {
 					hub.mu.Lock()
