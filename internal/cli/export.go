@@ -92,6 +92,7 @@ it is partial. The output has its final name only once it is verified.`,
 		"print only errors, warnings of missing data or from the servers, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 0,
 		"do this many key ranges at once, spread over the servers (default 1; with --in-cluster, by their cores)")
+	flags.DurationVar(&job.SplitAfter, "split-after", time.Second, "try one request for this `duration`, before --parallel cuts up the rest")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
 		"leave out shards that have no quorum, and name them in the trailer")
 	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")

@@ -135,7 +135,7 @@ func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 	q := c.largeQuery(r)
 	flags := q.Flags()
 	if !q.Partial { // key ranges lose their shards each on its own
-		flags = append(flags, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 3})))
+		flags = append(flags, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 3})), splitAfter(r))
 	}
 	c.audited("piped", "all roots", q, func(name string, take func(wire.Series)) outcome {
 		return c.pipe(ctx, r, name, flags, take)
@@ -169,7 +169,7 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 		q.PromQL, q.Match, q.Step = fmt.Sprintf(pick(r, costlyQueries()), q.Match[0]), nil, 2*minute
 	}
 	format, out := pick(r, []string{"none", "native", "parquet", "arrow", "csv"}), ""
-	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})))
+	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})), splitAfter(r))
 	if format != "none" {
 		out = filepath.Join(c.cfg.Dir, "bulk", "export")
 		defer os.RemoveAll(filepath.Dir(out))
@@ -242,3 +242,6 @@ func (c *checker) partialBulkExport(ctx context.Context, r *rand.Rand) {
 }
 
 func discard(stdout io.Reader) { _, _ = io.Copy(io.Discard, stdout) }
+
+// splitAfter has --parallel cut even a small export, at its start or on its way.
+func splitAfter(r *rand.Rand) string { return "--split-after=" + pick(r, []string{"0", "1ms"}) }

@@ -60,7 +60,7 @@ func (p *place) flags(r *rand.Rand, q wire.Query) []string {
 		flags = append(flags, "--in-cluster")
 	}
 	if n := pick(r, []int{0, 1, 3, 8}); n > 0 {
-		flags = append(flags, fmt.Sprint("--parallel=", n))
+		flags = append(flags, fmt.Sprint("--parallel=", n), splitAfter(r))
 	}
 	return flags
 }

@@ -67,7 +67,7 @@ var mutations = map[string]mutation{
 		"TestWorkThatIsDroppedIsAbortedOnAStoreThatListsNoUploads", "left over"},
 	"a file is taken for Sluice's by its name": {earlier, "isFolder && uploadName", "isFolder || uploadName",
 		"TestAStrangersFileIsRefusedAndKept", "no part of an export"},
-	"a run takes over before it has asked a server": {"transfer/export/divide.go", "r.toBucket() || r.Parallel > 1", "r.Parallel > 1",
+	"a run takes over before it has asked a server": {"transfer/export/divide.go", "case r.toBucket():", "case false:",
 		hopeless, "has changed the bucket"},
 	"another cluster's work is taken over": {destination, "saved.Cluster != cluster", "false", hopeless, "has changed the bucket"},
 	"work that is taken up counts as new": {destination, "return b.place.Start(ctx, found)",

@@ -20,8 +20,10 @@ func (r *run) divide(ctx context.Context) (err error) {
 	case r.toBucket() && !r.format.folder && r.Parallel > 1:
 		r.Notify("a single file in a bucket is written from start to end, so --parallel does nothing")
 		survey, err = r.Client.Survey(ctx, r.query(), 1)
-	case r.toBucket() || r.Parallel > 1:
-		survey, err = r.Client.SurveyBy(ctx, r.query(), max(r.Parallel, 1), result.ByWork)
+	case r.Parallel > 1 && !r.splitsLater():
+		survey, err = r.Client.SurveyBy(ctx, r.query(), r.Parallel, result.ByWork)
+	case r.toBucket():
+		survey, err = r.Client.Survey(ctx, r.query(), 1)
 	}
 	if err != nil {
 		return err

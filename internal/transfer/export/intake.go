@@ -23,6 +23,7 @@ const (
 type intake struct {
 	stream   *fetch.Stream
 	arrivals chan arrival
+	splitter *splitter // may be nil
 	// origin is the stream's, as of the last arrival.
 	origin atomic.Pointer[fetch.Origin]
 
@@ -48,7 +49,7 @@ func (in *intake) fill(ctx context.Context) {
 	defer close(in.arrivals)
 	defer in.stream.Close()
 	for {
-		frame, err := in.stream.Next(ctx)
+		frame, err := in.read(ctx)
 		in.origin.Store(new(in.stream.Origin()))
 		select {
 		case in.arrivals <- arrival{frame, err}:
@@ -59,6 +60,13 @@ func (in *intake) fill(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (in *intake) read(ctx context.Context) (*flow.Buffer, error) {
+	if in.splitter != nil {
+		return in.splitter.next(ctx, in.stream)
+	}
+	return in.stream.Next(ctx)
 }
 
 // Next returns the next frame, or result.ErrStalled. It ignores its context, because

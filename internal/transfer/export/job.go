@@ -69,6 +69,8 @@ type Job struct {
 	// Parallel is the number of key ranges that are done side by side.
 	// Zero means one, or what the servers have cores for.
 	Parallel int
+	// SplitAfter is how long a client tries one range, before it cuts the rest into Parallel.
+	SplitAfter time.Duration
 	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool
 	// IfChanged leaves this same export alone if the cluster still agrees with it, and else writes only its stale files.
@@ -329,10 +331,19 @@ func (r *run) runLanes(ctx context.Context) error {
 	if r.checkpoint.Stems != nil {
 		atOnce = min(atOnce, max(r.Parallel, 1))
 	}
-	group.SetLimit(atOnce)
-	for _, l := range lanes {
-		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+atOnce-1)/atOnce)
+	start := func(l *lane, among int) {
+		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+among-1)/among)
 		group.Go(func() error { return l.run(ctx, encoders) })
+	}
+	if len(lanes) == 1 && len(r.checkpoint.Lanes) == 1 && r.checkpoint.Stems == nil && r.splitsLater() {
+		s := &splitter{job: r, began: time.Now(), start: func(i int, state laneState) { start(r.newLane(i, state), r.Parallel) }}
+		lanes[0].intake.splitter = s
+		defer s.surveying.Wait()
+	} else {
+		group.SetLimit(atOnce)
+	}
+	for _, l := range lanes {
+		start(l, atOnce)
 	}
 	return group.Wait()
 }
@@ -352,6 +363,7 @@ func (r *run) report(more Progress) {
 func (r *run) save(index int, state laneState, origin fetch.Origin) error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
+	state.Through = r.checkpoint.Lanes[index].Through // which a splitter may have moved
 	r.checkpoint.Lanes[index] = state
 	r.checkpoint.noteOrigin(origin)
 	if err := cmp.Or(r.checkReplaces(r.earlier), r.checkpoint.checkUnexpired()); err != nil { // now, and not after hours

@@ -92,7 +92,7 @@ func (l *lane) written(series, samples int64, stalled bool) error {
 // mark returns the function that makes everything up to here durable, and then says so in the checkpoint.
 func (l *lane) mark(done bool) (save func() error) {
 	p := &l.pipeline
-	state := laneState{Through: l.saved.Through, State: p.State.Clone(), Columns: p.Columns.Load(), Done: done}
+	state := laneState{State: p.State.Clone(), Columns: p.Columns.Load(), Done: done}
 	persist, origin, isBetweenSeries := l.sink.mark(), *l.intake.origin.Load(), p.BetweenSeries
 	l.unmarked = false
 	return func() (err error) {

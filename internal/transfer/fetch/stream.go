@@ -129,6 +129,19 @@ func (s *Stream) TakeWireBytes() int64 { return s.wireBytes.Swap(0) }
 // Done gives a frame back, from any goroutine.
 func (s *Stream) Done(frame *flow.Buffer) { frame.Release() }
 
+// Rest returns the query for what Next has not returned yet.
+func (s *Stream) Rest() Query {
+	rest := s.query
+	rest.After = s.state.Position.Clone()
+	return rest
+}
+
+// EndWith makes a series the last, which must lie within Rest. It must not overlap with Next.
+func (s *Stream) EndWith(last series.Key) {
+	s.Close()
+	s.query.Through = last
+}
+
 // Close ends the present response, which cancels its query.
 func (s *Stream) Close() {
 	if s.response != nil {

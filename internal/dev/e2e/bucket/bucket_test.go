@@ -23,7 +23,7 @@ func TestEveryFormatGoesToABucketAndBack(t *testing.T) {
 	r.Save(saved)
 	want := r.run("export", "--match", "*", "--day", "2027-01-03", "--format", "none").Succeeded().LastLine()
 	for _, name := range []string{"a b+c/night", "n.arrow", "n.csv.gz", "n.ndjson", "n.native"} {
-		r.exports(want, r.night("2027-01-03", name, "--parallel", "3")...)
+		r.exports(want, r.night("2027-01-03", name, "--split-after=0", "--parallel", "3")...)
 		r.exports(want, r.night("2027-01-03", name, "--resume")...)
 		r.run(r.night("2027-01-02", name)...).Exited(1, "holds data")
 		r.run(r.night("2027-01-03", name, "--min-samples", "3001")...).Exited(1, "nothing is published")

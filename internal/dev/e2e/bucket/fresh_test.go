@@ -83,10 +83,10 @@ func TestRefreshedNightsEqualNewOnes(t *testing.T) {
 	}
 	nights := []night{
 		{r.url("raw"), all, []string{"--in-cluster", "--parallel", "2"}},
-		{r.url("maxima"), maxima, []string{"--parallel", "3"}},
+		{r.url("maxima"), maxima, []string{"--split-after=0", "--parallel", "3"}},
 		{r.url("steps.csv"), slices.Concat(all, []string{"--step", "20m", "--lookback", "90m"}), nil},
 		{r.url("sum"), []string{"--query", `sum({__name__=~"m[0-9]+"} offset 1h)`, "--step", "1h"}, []string{"--in-cluster"}},
-		{filepath.Join(dir, "raw"), all, []string{"--parallel", "4"}},
+		{filepath.Join(dir, "raw"), all, []string{"--split-after=0", "--parallel", "4"}},
 		{filepath.Join(dir, "raw.native"), all, nil},
 	}
 	export := func(n night, more ...string) []string {

@@ -37,7 +37,7 @@ func TestEveryKindOfExportNamesAnOverride(t *testing.T) {
 		for _, flags := range [][]string{
 			{"--format", "none"},
 			{"--out", filepath.Join(dir, "steps.csv"), "--step", "1h", "--quiet"},
-			{"--out", filepath.Join(dir, "folder"), "--parallel", "3"},
+			{"--out", filepath.Join(dir, "folder"), "--split-after=0", "--parallel", "3"},
 			{"--out", r.url(match + "-client")},
 			{"--out", r.url(match + "-cluster"), "--in-cluster"},
 		} {

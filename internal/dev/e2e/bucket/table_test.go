@@ -132,7 +132,7 @@ func TestTablesFollowTheClusterWhereverTheyLie(t *testing.T) {
 		more       []string
 	}{
 		{local("a"), local("a table"), nil},
-		{local("b"), r.url("b-table"), []string{"--parallel", "3"}},
+		{local("b"), r.url("b-table"), []string{"--split-after=0", "--parallel", "3"}},
 		{r.url("c"), local("c-table"), nil},
 		{r.url("d +ø"), r.url("d-table"), []string{"--in-cluster"}},
 	}

@@ -137,7 +137,7 @@ func TestResumeAfterKillsAtAnyMoment(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			out := filepath.Join(t.TempDir(), c.name)
-			args := j.args("--out", out, "--resume", "--parallel", c.parallel)
+			args := j.args("--out", out, "--resume", "--split-after=0", "--parallel", c.parallel)
 			kills := 0
 			// Each run lives a little longer than the last, until one gets to the end.
 			for life := 10 * time.Millisecond; ; life += life / 3 {

@@ -96,7 +96,7 @@ func TestASurveyOfAQueryKnowsItsWholeRange(t *testing.T) {
 		for _, when := range [][]string{{"--day", "2027-01-03"}, {"--start", "2027-01-03", "--end", "2027-01-04T00:00:00Z"}} {
 			job := slices.Concat([]string{"--query", query, "--step", "6h", "--format", "none"}, when)
 			want := c.Sluice("export", job...).Succeeded().LastLine()
-			if got := c.Sluice("export", append(job, "--parallel", "2")...).Succeeded().LastLine(); got != want {
+			if got := c.Sluice("export", append(job, "--split-after=0", "--parallel", "2")...).Succeeded().LastLine(); got != want {
 				t.Errorf("%q: two ranges give %s, and one %s", job, got, want)
 			}
 			if got := estimateOf(t, c, job...); got.Series != 2 || got.Samples != trailerOf(t, want).Samples {

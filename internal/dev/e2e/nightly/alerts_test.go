@@ -29,7 +29,7 @@ func TestTheServersHearHowEachJobEnds(t *testing.T) {
 
 	c.Kill("storage-0-a")
 	c.Kill("storage-0-b")
-	export(1, "shard_unavailable", "--name", "night", "--shard-wait", "100ms", "--parallel", "2")
+	export(1, "shard_unavailable", "--name", "night", "--shard-wait", "100ms", "--split-after=0", "--parallel", "2")
 	export(3, "partial", "--name", "night", "--shard-wait", "100ms", "--allow-partial")
 	if succeeded == 0 || lastSuccess() != succeeded {
 		t.Errorf("the last success was at %f, and after two failures at %f", succeeded, lastSuccess())

@@ -84,7 +84,7 @@ func TestTheClientWorksBehindProxies(t *testing.T) {
 			}
 			want := c.Sluice("export", generated("--format", "none")...).Succeeded().LastLine()
 			for _, parallel := range []string{"1", "4"} {
-				got := e2e.Run(t, export("--format", "none", "--parallel", parallel)...).Succeeded().LastLine()
+				got := e2e.Run(t, export("--format", "none", "--split-after=0", "--parallel", parallel)...).Succeeded().LastLine()
 				if got != want {
 					t.Errorf("--parallel %s gives %s, want %s", parallel, got, want)
 				}
@@ -117,8 +117,8 @@ func TestTheClientWorksBehindProxies(t *testing.T) {
 			c.Kill("storage-1-b")
 			wait := []string{"--format", "none", "--server", url, "--shard-wait", "2s", "--retry-for", "1s"}
 			e2e.Run(t, export(wait...)...).Exited(1, "shard_unavailable")
-			e2e.Run(t, export(append(wait, "--parallel", "2")...)...).Exited(1, "shard_unavailable")
-			e2e.Run(t, export(append(wait, "--parallel", "2", "--allow-partial")...)...).Exited(3, `"shard":1`)
+			e2e.Run(t, export(append(wait, "--split-after=0", "--parallel", "2")...)...).Exited(1, "shard_unavailable")
+			e2e.Run(t, export(append(wait, "--split-after=0", "--parallel", "2", "--allow-partial")...)...).Exited(3, `"shard":1`)
 		})
 	}
 }

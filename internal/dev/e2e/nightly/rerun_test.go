@@ -156,7 +156,7 @@ func TestAnExportSaysWhatItIs(t *testing.T) {
 	t.Parallel()
 	c, dir, before := up(t, "--synthetic-series", "100"), t.TempDir(), time.Now().Add(-time.Second)
 	flags := generated("--tz", "Pacific/Kiritimati", "--out", dir+"/{day}",
-		"--label-columns", "region,feedr", "--parallel", "2")
+		"--label-columns", "region,feedr", "--split-after=0", "--parallel", "2")
 	out := c.Sluice("export", flags...).Exited(0, `no series has the label "feedr"`)
 	if strings.Contains(out.Stderr, "region") {
 		t.Errorf("standard error is %s", out.Stderr)

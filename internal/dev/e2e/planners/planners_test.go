@@ -77,7 +77,7 @@ func TestPlannersToolsReadEveryTable(t *testing.T) {
 	all := fill(t, c)
 	for _, format := range []string{"parquet", "arrow", "csv"} {
 		path := filepath.Join(t.TempDir(), "night."+format)
-		export(c, "--format", format, "--out", path, "--label-columns", "feeder", "--parallel", "2")
+		export(c, "--format", format, "--out", path, "--label-columns", "feeder", "--split-after=0", "--parallel", "2")
 		for _, tool := range []string{"duckdb", "pyarrow"} {
 			t.Run(tool+"/"+format, func(t *testing.T) {
 				t.Parallel()

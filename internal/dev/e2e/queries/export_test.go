@@ -47,7 +47,7 @@ func TestEveryFormatEqualsTheReference(t *testing.T) {
 				t.Errorf("%s as %s: verify gives %s, want %s", query[1], format, got, want)
 			}
 		}
-		if got := c.Sluice("export", append(query, "--format", "none", "--parallel", "3")...).Succeeded().LastLine(); got != want {
+		if got := c.Sluice("export", append(query, "--format", "none", "--split-after=0", "--parallel", "3")...).Succeeded().LastLine(); got != want {
 			t.Errorf("%s in parts: got %s, want %s", query[1], got, want)
 		}
 	}

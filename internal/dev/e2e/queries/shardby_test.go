@@ -189,7 +189,7 @@ func TestOneDeviceNeedsOnlyItsOwnShard(t *testing.T) {
 	for _, others := range []string{`kw{device=""}`, `kw{device!="huge"}`, `kw{device=~"huge|"}`, `kw{device="small"}`, "kw"} {
 		expect(t, others, at("export", "match[]", huge, "match[]", others, "shard_wait", "0.01"), 503, "shard_unavailable")
 	}
-	c.Sluice("export", "--match", huge, "--day", "1970-01-01", "--parallel", "2", "--format", "none").Exited(0, `"series":100,`)
+	c.Sluice("export", "--match", huge, "--day", "1970-01-01", "--split-after=0", "--parallel", "2", "--format", "none").Exited(0, `"series":100,`)
 	c.Sluice("delete", "--match", huge, "--day", "1970-01-01", "--yes").Succeeded()
 	expect(t, "after a deletion", at("export", "match[]", huge), 200, `"status":"complete","series":0,`)
 }

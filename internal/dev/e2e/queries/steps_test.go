@@ -116,7 +116,7 @@ func TestTheReferenceKnowsCalendarsAndLookback(t *testing.T) {
 		{"--match", "grid_voltage_volts", "--step", "61m", "--lookback", "2m"},
 	} {
 		flags = append(flags, days...)
-		got := c.Sluice("export", append(flags, "--format", "none", "--parallel", "2")...).Succeeded().Stderr
+		got := c.Sluice("export", append(flags, "--format", "none", "--split-after=0", "--parallel", "2")...).Succeeded().Stderr
 		if want := reference(t, data, flags); !strings.HasSuffix(got, want+"\n") || strings.Contains(got, "warning") {
 			t.Errorf("%v: got %s, want %s", flags, got, want)
 		}

@@ -198,7 +198,7 @@ func TestAQueryFromTheBeginningCanBeDivided(t *testing.T) {
 	c.Save(daily(20, 4))
 	job := []string{"--query", `sum_over_time(meter1[30d])`, "--step", "1h", "--start", "0", "--end", "yesterday"}
 	for _, way := range [][]string{
-		{"--format", "none", "--parallel", "2"}, {"--plan", filepath.Join(t.TempDir(), "plan"), "--parts", "2"}, {"--estimate"},
+		{"--format", "none", "--split-after=0", "--parallel", "2"}, {"--plan", filepath.Join(t.TempDir(), "plan"), "--parts", "2"}, {"--estimate"},
 	} {
 		c.Sluice("export", slices.Concat(job, way)...).Succeeded()
 	}

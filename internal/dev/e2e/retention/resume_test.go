@@ -135,7 +135,9 @@ func TestAllSeriesOfAQueryCountTheSameDays(t *testing.T) {
 			}
 			begin(func(server string) { expect("a pipe", export(server, ""), test.countedInStreams) })
 			begin(func(server string) { expect("a file", export(server, "one"), test.countedInFiles) })
-			begin(func(server string) { expect("ranges", export(server, "three", "--parallel", "3"), test.countedInFiles) })
+			begin(func(server string) {
+				expect("ranges", export(server, "three", "--split-after=0", "--parallel", "3"), test.countedInFiles)
+			})
 			begin(func(server string) {
 				today := time.UnixMilli(daysAgo(0))
 				got := outcome{series: map[float64]int{}}

@@ -25,7 +25,7 @@ func TestNightsAndServersOfTheLastRelease(t *testing.T) {
 			c.RestartWith(upgraded, e2e.Program(t))
 		}
 		e2e.Finish(t, exec.Command(e2e.Release(t, e2e.LastRelease), job("old")...)).Succeeded()
-		e2e.Run(t, job("new")...).Succeeded()
+		e2e.Run(t, append(job("new"), "--split-after=0")...).Succeeded()
 		for _, out := range []string{"old", "new"} {
 			e2e.Run(t, append(job(out), "--if-changed")...).Exited(0, "is fresh")
 		}
