@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 func build(n int, time func(i int) int64, value func(i int) float64) (s Samples) {
@@ -146,8 +147,41 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 			t.Errorf("chunks of %d: got %+v, %v", size, got, err)
 		}
 		scaled, values, _, err := new(Decoder).DecodeScaled(joined)
-		if err != nil || !slices.Equal(scaled.Times, want.Times) || !slices.EqualFunc(values, want.Values, sameBits) {
+		scaled.ListTimes(make([]int64, want.Len()))
+		if err != nil || !slices.Equal(scaled.Times, want.Times) || !slices.EqualFunc(values, want.Values, sameBits) ||
+			!slices.EqualFunc(scaled.Scale.Floats(scaled.Integers), want.Values, sameBits) {
 			t.Errorf("chunks of %d: got %v, %v", size, scaled, err)
+		}
+	}
+}
+
+func TestJoinedChunksKeepTheScaleAndStepThatTheyShare(t *testing.T) {
+	var d Decoder
+	for name, c := range map[string]struct {
+		change func(middle Samples)
+		scale  Scale
+		even   bool
+	}{
+		"alike":         {func(Samples) {}, 1, true},
+		"more decimals": {func(s Samples) { vector.FillLine(asIntegers(s.Values), 1001, 7); Scale(3).Floats(asIntegers(s.Values)) }, FloatBits, true},
+		"a marker":      {func(s Samples) { s.Values[3] = math.Float64frombits(series.StaleNaN) }, FloatBits, true},
+		"a shift":       {func(s Samples) { vector.FillLine(s.Times, s.Times[0]-59_999, 60_000) }, 1, false},
+		"another step":  {func(s Samples) { vector.FillLine(s.Times, s.Times[0]-1000, 1000) }, 1, false},
+		"jitter":        {func(s Samples) { s.Times[3]++ }, 1, false},
+	} {
+		want := build(150, everyMinute, func(i int) float64 { return float64(i*i%997) / 10 })
+		c.change(want.Slice(50, 100))
+		var joined []byte
+		for at := 0; at < want.Len(); at += 50 {
+			joined = new(Encoder).Append(joined, want.Slice(at, at+50))
+		}
+		got, _, _, err := d.DecodeScaled(joined)
+		if err != nil || got.Scale != c.scale || (got.Times == nil) != c.even {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+		got.ListTimes(make([]int64, want.Len()))
+		if !slices.Equal(got.Times, want.Times) || !slices.EqualFunc(got.Scale.Floats(got.Integers), want.Values, sameBits) {
+			t.Errorf("%s: got %v\nwant %v", name, got, want)
 		}
 	}
 }

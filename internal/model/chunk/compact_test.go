@@ -19,7 +19,7 @@ func compact(t testing.TB, e *Encoder, d *Decoder, s Samples, length int) int {
 		t.Fatal(err)
 	}
 	got, err := d.Decode(encoded[1:])
-	if err != nil || d.scaled.Len() != s.Len() || !slices.Equal(got.Times, s.Times) || !slices.EqualFunc(got.Values, s.Values, sameBits) {
+	if err != nil || d.chunk.Len() != s.Len() || !slices.Equal(got.Times, s.Times) || !slices.EqualFunc(got.Values, s.Values, sameBits) {
 		t.Fatalf("from parts of %d, got %v, %v\nwant one chunk of %v", length, got, err, s)
 	}
 	return len(encoded) - 1

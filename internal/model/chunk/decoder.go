@@ -19,7 +19,8 @@ type Decoder struct {
 
 	samples Samples
 	summary Summary
-	scaled  Scaled // the last chunk read
+	scaled  Scaled // the chunks read, if their integers are wanted
+	chunk   Scaled // the last of them
 	last    int64  // the time of its last sample
 	newest  byte   // the newest version among the chunks read
 
@@ -57,11 +58,7 @@ func (d *Decoder) DecodeScaled(src []byte) (Scaled, []float64, Summary, error) {
 	if err := d.read(src, goal{summary: true, integers: true}); err != nil {
 		return Scaled{}, nil, Summary{}, err
 	}
-	if d.scaled.Len() == d.samples.Len() {
-		return d.scaled, d.samples.Values, d.summary, nil
-	}
-	samples, summary, err := d.DecodeAndSummarize(src) // several chunks
-	return samples.bits(), samples.Values, summary, err
+	return d.scaled, d.samples.Values, d.summary, nil
 }
 
 // IsVersion1 reports whether the chunks in src, which hold count samples, are all of version 1.
@@ -112,11 +109,11 @@ func (d *Decoder) readSamples(count int, scaleByte byte) {
 	at := d.samples.Len()
 	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
 	times, values := d.samples.Times[at:], d.samples.Values[at:]
-	s := &d.scaled
+	s := &d.chunk
 	*s = Scaled{Integers: asIntegers(values)}
 	if d.wanted.integers && Scale(scaleByte) != FloatBits {
-		d.integers = resize(d.integers, count)
-		s.Integers = d.integers
+		d.integers = resize(d.integers, at+count)
+		s.Integers = d.integers[at:]
 	}
 
 	d.readTimes(s, times)
@@ -137,6 +134,26 @@ func (d *Decoder) readSamples(count int, scaleByte byte) {
 	}
 	if d.wanted.samples {
 		s.ListTimes(times)
+	}
+	switch {
+	case d.wanted.integers && at == 0:
+		d.scaled = *s
+	case d.wanted.integers:
+		d.joinChunk()
+	}
+}
+
+// joinChunk appends d.chunk to d.scaled. A piece of a day that is not merged yet has a chunk from each segment,
+// and those nearly always share their scale and their step.
+func (d *Decoder) joinChunk() {
+	all, next := &d.scaled, &d.chunk
+	if all.Times != nil || next.Times != nil || next.Step != all.Step || next.First != all.Time(all.Len()) {
+		all.ListTimes(d.samples.Times)
+		next.ListTimes(d.samples.Times[all.Len():])
+		all.Times = d.samples.Times
+	}
+	if all.Integers, all.Table = d.integers, nil; next.Scale != all.Scale || all.Scale == FloatBits {
+		all.Integers, all.Scale = asIntegers(d.samples.Values), FloatBits
 	}
 }
 
