@@ -56,9 +56,14 @@ func nameOf(nodes *topology.Holder, id raft.NodeID) string {
 }
 
 func (p *peerSet) Sources() []int {
-	sources := p.view.Load().sources
-	if sources[1] != raft.None && p.Name(sources[1]) == p.nodes.Snapshot().Layout().Learners[p.shard].Source {
+	v, name := p.view.Load(), p.nodes.Snapshot().Layout().Learners[p.shard].Source
+	sources := v.sources
+	switch planned := slices.IndexFunc(v.occupants[:], func(id raft.NodeID) bool { return nameOf(p.nodes, id) == name }); {
+	case !v.isGuest, planned == raft.None, planned == sources[0], v.away[planned] != nil:
+	case planned == sources[1]:
 		slices.Reverse(sources[:])
+	default:
+		return nil // the learner's source has yet to answer
 	}
 	return slices.DeleteFunc(sources[:], func(slot int) bool { return slot == raft.None })
 }

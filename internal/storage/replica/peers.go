@@ -29,7 +29,9 @@ const (
 	// After a call that has failed, a peer gets 1/2^maxHalvings of a batch in the next. That doubles after each
 	// quick call, and halves after a slow one.
 	maxHalvings = 6
-	// It also doubles after so many that were neither, since those may wait for a sync whatever their size.
+	// Writes wait behind each batch for a learner, which may have an hour of the log to fetch.
+	learnerHalvings = 3
+	// A batch also doubles after so many that were neither, since those may wait for a sync whatever their size.
 	middlingCalls = 3
 	// The pause before repeating a request that had no effect doubles between these.
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
@@ -177,7 +179,7 @@ func (m *messenger) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
 		halvings := m.contacts[e.to].halvings
 		if e.Guest {
-			halvings = 0
+			halvings = learnerHalvings
 		}
 		e.Entries = m.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, m.entries.batchBytes>>halvings))
 	}

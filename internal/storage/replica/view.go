@@ -141,6 +141,11 @@ func (s *session) publish() {
 	}
 	if old != nil {
 		s.logChanges(old, &v)
+		if old.needed > 0 && v.needed == 0 { // the entries after a copy can now be taken
+			for peer := range s.contacts {
+				s.contacts[peer].endPause()
+			}
+		}
 		s.applier.RefuseReplaced(v.Commit)
 	}
 	s.view.Store(new(v))

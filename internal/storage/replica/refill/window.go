@@ -20,14 +20,12 @@ type window struct {
 	mu          sync.Mutex
 	bytes, most int
 	quickest    time.Duration
-	// growth is by what share of itself a part grows. That is a large one until a queue has shown.
-	growth int
 }
 
 // newWindow returns one that keeps at most a batch in flight.
 func newWindow(batchBytes int) *window {
 	most := max(batchBytes/callsInFlight, min(batchBytes, leastPartBytes))
-	return &window{bytes: min(firstPartBytes, most), most: most, quickest: snapshotTimeout, growth: 2}
+	return &window{bytes: min(firstPartBytes, most), most: most, quickest: snapshotTimeout}
 }
 
 func (w *window) partBytes(isUrgent bool) int {
@@ -44,9 +42,9 @@ func (w *window) observe(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.quickest = min(w.quickest, took); took < w.quickest*3/2+allowedQueue {
-		w.bytes += w.bytes / w.growth
+		w.bytes += w.bytes / 16
 	} else {
-		w.bytes, w.growth = w.bytes-w.bytes/16, 8
+		w.bytes -= w.bytes / 8
 	}
 	w.bytes = min(max(w.bytes, leastPartBytes), w.most)
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A source lends at full speed for a stint, and then rests for up to maxRests times as long.
-	stint, maxRests = 50 * time.Millisecond, 9
+	stint, maxRests = 50 * time.Millisecond, 19
 	// scanWeight is how many bytes a copy gives up for one that a large scan has read. So it does not wait until
 	// the scans have shown that they want the whole disk or link, which they could not while it has half.
 	scanWeight = 4

@@ -1,0 +1,111 @@
+package refill
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+const gigabit = 125_000_000 // bytes a second
+
+// A path serves a snapshot through a link with one queue.
+type path struct {
+	peer.Set
+	roundTrip time.Duration
+	// These are in bytes a second. The receiver's disk takes no time if it has no rate.
+	linkRate, diskRate, scanRate int
+	mostBytes                    int
+	isUrgent                     bool
+
+	snapshot []byte
+	yielder  yielder
+	mu       sync.Mutex
+	freeAt   time.Time
+	noted    time.Time
+	queues   []time.Duration
+}
+
+func (p *path) Call(ctx context.Context, _ int, _ string, encoded []byte) ([]byte, error) {
+	var req request
+	if err := json.Unmarshal(encoded, &req); err != nil {
+		return nil, err
+	}
+	data := p.snapshot[req.Offset:][:req.Bytes]
+	if p.mostBytes > 0 {
+		data = data[:min(len(data), p.mostBytes)]
+	}
+	if !req.Urgent {
+		time.Sleep(p.yielder.restBefore(time.Now(), len(data)))
+	}
+	p.mu.Lock()
+	p.yielder.scanned.Add(int64(time.Since(p.noted).Seconds() * float64(p.scanRate)))
+	queue := max(0, time.Until(p.freeAt)) + time.Duration(len(data))*time.Second/time.Duration(p.linkRate)
+	p.freeAt, p.noted, p.queues = time.Now().Add(queue), time.Now(), append(p.queues, queue)
+	p.mu.Unlock()
+	timing.Sleep(ctx, queue+p.roundTrip)
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(p.snapshot))), data...), ctx.Err()
+}
+
+// copy returns the share of the link that a copy takes, and the 99th percentile of the link's queue.
+func (p *path) copy(t *testing.T) (share float64, queue time.Duration) {
+	const batchBytes = 2 << 20
+	d := &download{
+		ctx: t.Context(), peers: p, isUrgent: func() bool { return p.isUrgent }, onFetch: func(int, Progress) {},
+		request: request{Bytes: batchBytes}, window: newWindow(batchBytes),
+	}
+	defer d.stop()
+	began, stretch := time.Now(), make([]byte, disk.DirtyBytes)
+	p.noted = began
+	for want := range slices.Chunk(p.snapshot, len(stretch)) {
+		if _, err := io.ReadFull(d, stretch); err != nil || !bytes.Equal(stretch, want) {
+			t.Fatalf("the copy differs before byte %d: %v", d.request.Offset, err)
+		}
+		if p.diskRate > 0 {
+			time.Sleep(disk.DirtyBytes * time.Second / time.Duration(p.diskRate))
+		}
+	}
+	slices.Sort(p.queues)
+	return float64(len(p.snapshot)) / time.Since(began).Seconds() / float64(p.linkRate), p.queues[len(p.queues)*99/100]
+}
+
+func TestACopyFillsItsPathButNoQueue(t *testing.T) {
+	snapshot := make([]byte, 64<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(snapshot)
+	const near, ms = 200 * time.Microsecond, time.Millisecond
+	for name, c := range map[string]struct {
+		path        *path
+		least, most float64
+		queue       time.Duration
+	}{
+		"alone":                      {&path{roundTrip: near, linkRate: gigabit}, .95, 1, 4 * ms},
+		"a disk as slow as the link": {&path{roundTrip: near, linkRate: gigabit, diskRate: gigabit}, .85, 1, 4 * ms},
+		"a fast link":                {&path{roundTrip: near, linkRate: 10 * gigabit}, .9, 1, 4 * ms},
+		"another zone":               {&path{roundTrip: 4 * ms, linkRate: gigabit}, .9, 1, 8 * ms},
+		"a source with less memory":  {&path{roundTrip: near, linkRate: gigabit, mostBytes: 40_000}, .9, 1, 4 * ms},
+		"beside a slow reader":       {&path{roundTrip: near, linkRate: gigabit, scanRate: 1 << 20}, .9, 1, 4 * ms},
+		"beside a night":             {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit / 3}, .04, .08, 4 * ms},
+		"a shard waits":              {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit, isUrgent: true}, .95, 1, 20 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c.path.snapshot = snapshot
+				share, queue := c.path.copy(t)
+				if t.Logf("%.2f of the link, and a queue of %v", share, queue); share < c.least || share > c.most || queue > c.queue {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
