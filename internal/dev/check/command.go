@@ -119,6 +119,8 @@ func (c *checker) superviseExport(ctx context.Context, r *rand.Rand, flags []str
 	want, known := map[string]int{"complete": 0, "partial": 3}[o.kind()]
 	if !known {
 		want = 1
+	} else if bytes.Contains(stderr.Bytes(), []byte("an override has accepted a loss")) {
+		want = 3
 	}
 	c.tally.Require(record.Explicit, o.kind() != "cut" && cmd.ProcessState.ExitCode() == want, "sluice %q ended with %v: %s", args, err, &stderr)
 	if bytes.Contains(stderr.Bytes(), []byte("ranges again")) {

@@ -125,7 +125,7 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		}
 	default:
 		mayRetry := answer.status == 0 || answer.status == http.StatusServiceUnavailable ||
-			kind == "delete" && answer.status == http.StatusTooManyRequests
+			kind == "delete" && answer.status == http.StatusTooManyRequests || answer.lacksEpoch
 		e.tally.Require(record.Answered, mayRetry, "a %s of %s got %d: %s", kind, s.Labels, answer.status, answer.text)
 		note := (*record.Edited).Withdraw
 		if !withdrawn {

@@ -42,6 +42,7 @@ func (w *withdrawer) send(ctx context.Context, r *rand.Rand, server string, req 
 	if answer = w.deliver(short, server, req); answer.status == http.StatusNoContent || answer.status == http.StatusBadRequest {
 		return answer, false
 	}
+	answer.lacksEpoch = answer.status == statusWithdrawn && !strings.HasPrefix(id, "epoch:") && len(w.cfg.Servers) > 0 // its own cluster has none
 	for !w.withdraw(ctx, pick(r, w.servers), id) {
 		if lab.Sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
 			return answer, false

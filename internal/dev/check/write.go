@@ -205,6 +205,8 @@ type request struct {
 type receipt struct {
 	status, saved, expired, epoch int
 	text                          string
+	// lacksEpoch says that an attempt without one was refused, as it must be after an override.
+	lacksEpoch bool
 }
 
 func (c *checker) postWrite(ctx context.Context, url string, header http.Header, body []byte) receipt {
