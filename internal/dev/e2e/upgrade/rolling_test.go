@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
@@ -25,16 +26,42 @@ type fleet struct {
 	history  e2e.Samples
 }
 
-// upOld starts a fleet that the last release has made, and that runs it.
-func upOld(t *testing.T) *fleet {
+// upOld starts a fleet that the last release has made, and that runs it. An override has given up the nodes named.
+func upOld(t *testing.T, givenUp ...string) *fleet {
 	t.Parallel()
 	c := e2e.UpRelease(t, e2e.LastRelease,
 		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")
 	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
 	f.Save(f.history)
-	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new})
+	if len(givenUp) > 0 {
+		f.giveUp(givenUp)
+	}
+	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new}, len(givenUp) > 0)
 	f.traffic.awaitRounds()
 	return f
+}
+
+// giveUp cuts the power, overrides the wait for some nodes, and then lets them return.
+func (f *fleet) giveUp(names []string) {
+	old := func(args ...string) e2e.Outcome { return e2e.Finish(f.t, exec.Command(f.old, args...)) }
+	for _, name := range storage {
+		f.Signal(name, syscall.SIGSTOP) // so that nobody is fenced
+	}
+	for _, name := range storage {
+		if f.Kill(name); !slices.Contains(names, name) {
+			old("start", "--dir", f.Dir, name).Succeeded()
+		}
+	}
+	e2e.Eventually(f.t, func() error {
+		if out := old("override", "--server", f.URL, "--all", "--accept-data-loss"); !strings.Contains(out.Stdout, "overridden") {
+			return errors.New(out.Stdout + out.Stderr)
+		}
+		return nil
+	})
+	for _, name := range names {
+		old("start", "--dir", f.Dir, name).Succeeded()
+	}
+	f.AwaitReady(storage...)
 }
 
 // restart stops a node as the manual says, and starts a program in its place. Meanwhile it may change the disk.
@@ -217,6 +244,17 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.awaitNewVersion()
 		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
+	})
+	t.Run("after an override, and then a spare takes a dead node's place", func(t *testing.T) {
+		f := upOld(t, replicaC)
+		f.move(f.new, slices.Concat(storage, servers)...)
+		f.awaitNewVersion()
+		e2e.Run(t, "up", "--dir", f.Dir, "--add-spares", "1").Succeeded()
+		f.traffic.stop() // a death beside an edit may fail that
+		f.Kill(replicaA)
+		e2e.Run(t, "drain", replicaA, "--server", f.URL).Succeeded() // in place of waiting for 15 minutes
+		f.Kill(replicaB)
+		f.RequireHolds(allTime, f.history.With(f.traffic.saved()))
 	})
 	t.Run("an override beside an old root", func(t *testing.T) {
 		t.Parallel()

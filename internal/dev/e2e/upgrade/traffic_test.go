@@ -26,6 +26,8 @@ type traffic struct {
 	t       *testing.T
 	clients [2]string
 	stop    func()
+	// hasHadLoss says that exports may warn of an override.
+	hasHadLoss bool
 
 	// balancer guards server, and is held for reading by each request.
 	balancer sync.RWMutex
@@ -36,8 +38,8 @@ type traffic struct {
 	writes, edits, exports atomic.Int64
 }
 
-func startTraffic(t *testing.T, server string, clients [2]string) *traffic {
-	tr := &traffic{t: t, clients: clients, server: server, edited: e2e.Samples{}}
+func startTraffic(t *testing.T, server string, clients [2]string, hasHadLoss bool) *traffic {
+	tr := &traffic{t: t, clients: clients, hasHadLoss: hasHadLoss, server: server, edited: e2e.Samples{}}
 	ctx, cancel := context.WithCancel(t.Context())
 	var users sync.WaitGroup
 	for rounds, round := range map[*atomic.Int64]func(int64) error{
@@ -182,6 +184,9 @@ func (tr *traffic) run(round int64, input, command string, args ...string) (stri
 	cmd := exec.Command(tr.clients[round%2], append([]string{command, "--server", tr.server}, args...)...)
 	cmd.Stdin = strings.NewReader(input)
 	out := e2e.Finish(tr.t, cmd)
+	if tr.hasHadLoss {
+		out = out.DespiteLoss()
+	}
 	if out.Status != 0 {
 		return "", fmt.Errorf("%q exited with %d: %s", cmd.Args, out.Status, out.Stderr)
 	}
