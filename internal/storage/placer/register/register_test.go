@@ -51,10 +51,12 @@ func (d direct) Accept(_ context.Context, name string, v Value) error {
 }
 
 // run makes one change by a new proposer beside the member a.
-func (d direct) run(founders []string, c Change) (Value, error) {
+func (d direct) run(founders []string, c Change) (Value, error) { return d.runBeside("a", founders, c) }
+
+func (d direct) runBeside(member string, founders []string, c Change) (Value, error) {
 	defer synctest.Wait()
 	p := Proposer{Network: d, Founders: founders, Random: func() uint64 { return 1 }}
-	v, _ := d["a"].Accepted()
+	v, _ := d[member].Accepted()
 	p.Hint(v)
 	for {
 		if v, err := p.Run(context.Background(), c); !errors.Is(err, ErrOvertaken) {
