@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -102,7 +103,7 @@ func (s *storageNode) health() (status.State, string) {
 		return status.CatchingUp, replica.Waiting
 	case replica.Blocked:
 		return status.Blocked, replica.Waiting
-	case s.placer.IsEmpty():
+	case s.placer.LacksMap():
 		return status.CatchingUp, "waits for its copy of the map, which needs a quorum of the placers"
 	default:
 		return status.Ready, replica.Waiting
@@ -141,8 +142,10 @@ func (s *storageNode) namedLoss() int64 {
 
 // drain ends the scans last, since their shard may have only one other replica.
 func (s *storageNode) drain() {
-	s.placer.Leave()
+	var leaving sync.WaitGroup // both may wait for the same silent machine
+	leaving.Go(s.placer.Leave)
 	s.replica.Leave()
+	leaving.Wait()
 	s.server.Drain()
 }
 

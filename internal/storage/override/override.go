@@ -64,8 +64,13 @@ const MapNode = "map"
 
 // Run overrides those of the shards that need it. If the map has no quorum, it first rebuilds that.
 func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	verdicts := make([][]Verdict, len(shards)+1)
-	rebuilt, err := cfg.Placer.Rebuild(ctx, func() []placer.Request { return cfg.gatherReports(ctx) })
+	cfg.Network = &rollCall{Network: cfg.Network}
+	reports := make(chan []placer.Request, 1)
+	go func(cfg Config) { reports <- cfg.gatherReports(ctx) }(cfg) // the map may be waiting for the same machines meanwhile
+	rebuilt, err := cfg.Placer.Rebuild(ctx, func() []placer.Request { return <-reports })
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -149,4 +150,26 @@ func (s *shardSurvey) need() need {
 	default:
 		return nothing
 	}
+}
+
+// recallTimeout is for a node that has already been silent for callTimeout. Its peers wait as long for it in each survey.
+const recallTimeout = 1500 * time.Millisecond
+
+// A rollCall is the network of one override, which waits in full only once for each silent node.
+type rollCall struct {
+	wire.Network
+	silent sync.Map // by name
+}
+
+func (r *rollCall) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	if _, wasSilent := r.silent.Load(to.Name); wasSilent {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, recallTimeout)
+		defer cancel()
+	}
+	reply, err := r.Network.Call(ctx, to, method, request)
+	if r.silent.Delete(to.Name); err != nil {
+		r.silent.Store(to.Name, true)
+	}
+	return reply, err
 }

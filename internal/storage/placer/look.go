@@ -26,10 +26,7 @@ type View struct {
 
 // Look asks the placers for the map. Unlike Do it writes nothing, and needs no quorum.
 func (p *Placer) Look(ctx context.Context) (View, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
-	onlooker := register.Proposer{Network: members{p}, Founders: p.proposer.Founders}
-	v, err := onlooker.Look(ctx, p.order())
+	v, err := p.look(ctx, lookTimeout)
 	if _, isFork := errors.AsType[*register.ForkError](err); isFork {
 		return View{}, err
 	}
@@ -45,6 +42,13 @@ func (p *Placer) Look(ctx context.Context) (View, error) {
 	return view, err
 }
 
+func (p *Placer) look(ctx context.Context, timeout time.Duration) (register.Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	onlooker := register.Proposer{Network: members{p}, Founders: p.proposer.Founders}
+	return onlooker.Look(ctx, p.order())
+}
+
 var quorumGauge = prometheus.NewDesc("sluice_map_quorum", "Whether this placer reaches a quorum of the placers.", nil, nil)
 
 // Describe implements prometheus.Collector.
@@ -56,7 +60,7 @@ func (p *Placer) Collect(ch chan<- prometheus.Metric) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var value float64
-	if t.hasQuorum {
+	if !t.lacksQuorum {
 		value = 1
 	}
 	if t.keepsMap {

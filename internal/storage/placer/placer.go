@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +28,7 @@ const (
 	acceptCall  = "map.accept"  // register.Value → nothing
 	pingCall    = "map.ping"    // nothing → nothing
 	nudgeCall   = "map.nudge"   // nothing → nothing, from a placer that wants to be sure
+	quorumCall  = "map.quorum"  // nothing → whether the node reaches one
 	requestCall = "map.request" // Request → Reply
 )
 
@@ -65,7 +65,9 @@ type Placer struct {
 	// turn is held during a round. It is a channel, so that a wait for it can end.
 	turn     chan struct{}
 	proposer register.Proposer
-	tender   tender
+	// endAttempt ends the latest attempt at a round.
+	endAttempt atomic.Pointer[context.CancelCauseFunc]
+	tender     tender
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -89,7 +91,12 @@ func Open(cfg Config) (*Placer, error) {
 		return members{p}.prepareHere(req.Ballot, req.Have)
 	})
 	wire.HandleJSON(cfg.Network, acceptCall, func(_ *topology.Node, v register.Value) (struct{}, error) {
-		return struct{}{}, members{p}.acceptHere(v)
+		before, _ := p.member.Accepted()
+		err := members{p}.acceptHere(v)
+		if err == nil && !slices.Equal(before.Everyone(), v.Everyone()) {
+			p.interrupt(register.ErrOvertaken)
+		}
+		return struct{}{}, err
 	})
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
 		return struct{}{}, p.checkDisk(callTimeout)
@@ -97,6 +104,10 @@ func Open(cfg Config) (*Placer, error) {
 	wire.HandleJSON(cfg.Network, nudgeCall, func(*topology.Node, struct{}) (struct{}, error) {
 		flow.Signal(p.tender.wake)
 		return struct{}{}, nil
+	})
+	wire.HandleJSON(cfg.Network, quorumCall, func(*topology.Node, struct{}) (bool, error) {
+		_, err := p.look(p.ctx, rollCallTimeout)
+		return err == nil, nil
 	})
 	wire.HandleJSON(cfg.Network, requestCall, func(from *topology.Node, req Request) (Reply, error) {
 		p.tender.hear(from.Name)
@@ -288,7 +299,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		}
 		p.proposer.Hint(accepted)
 		began := time.Now()
-		v, err := p.proposer.Run(ctx, c)
+		v, err := p.attempt(ctx, c)
 		if err == nil {
 			p.Adopt(o.Layout)
 		}
@@ -300,6 +311,24 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if !timing.Sleep(ctx, min(pause, 2*time.Second)) {
 			return o, ctx.Err()
 		}
+	}
+}
+
+func (p *Placer) attempt(ctx context.Context, c register.Change) (register.Value, error) {
+	running, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	p.endAttempt.Store(&end)
+	v, err := p.proposer.Run(running, c)
+	if err != nil && ctx.Err() == nil {
+		err = cmp.Or(context.Cause(running), err)
+	}
+	return v, err
+}
+
+// interrupt fails the attempt that is under way. It may be waiting for placers that no longer matter.
+func (p *Placer) interrupt(cause error) {
+	if end := p.endAttempt.Load(); end != nil {
+		(*end)(cause)
 	}
 }
 
@@ -322,64 +351,4 @@ func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m M
 	}
 	m.catchUp(known)
 	return m, nil
-}
-
-// Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
-// They keep the latest map that any of them or this node has, with the reports. The others must be gone.
-func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
-	ask := p.order()
-	isServed := make(chan bool, 1)
-	go func() { isServed <- p.isServedByAnother(ctx) }()
-	_, err := p.change(ctx, register.Change{Ask: ask}, nil)
-	if err == nil || <-isServed {
-		return "", nil
-	}
-	waited = err.Error()
-	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
-	if errors.Is(err, errSecondMap) {
-		lack = new(register.QuorumError)
-	} else if !lacksQuorum {
-		return "", err
-	}
-	var running error
-	p.tender.each(ctx, lack.Absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
-		if wire.IsRunning(err) && err != nil {
-			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
-		}
-	})
-	if running != nil {
-		return "", running
-	}
-	requests := reports()
-	o, err := p.change(ctx, register.Change{Ask: ask, Force: true}, func(m *Map) {
-		for _, req := range requests {
-			m.Apply(req)
-		}
-	})
-	if err != nil {
-		return "", fmt.Errorf("rebuilding the map: %w", err)
-	}
-	p.Remember(o.placers)
-	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
-	return waited, nil
-}
-
-// isServedByAnother reports whether any other node reaches a quorum. It asks all at once, since each takes long to say no.
-func (p *Placer) isServedByAnother(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	names := slices.DeleteFunc(p.order(), func(name string) bool { return name == p.cfg.Self.Name })
-	failures := make(chan error, len(names))
-	for _, name := range names {
-		go func() {
-			_, err := p.ask(ctx, name, Request{})
-			failures <- err
-		}()
-	}
-	for range names {
-		if <-failures == nil {
-			return true
-		}
-	}
-	return false
 }

@@ -52,8 +52,8 @@ type tender struct {
 	isSettled bool
 	// isOpen is the map's, once this node has seen that.
 	isOpen bool
-	// keepsMap and hasQuorum are the outcome of the last round of calls.
-	keepsMap, hasQuorum bool
+	// keepsMap and lacksQuorum are the outcome of the last round of calls.
+	keepsMap, lacksQuorum bool
 }
 
 type silence struct{ since, called time.Time }
@@ -85,7 +85,7 @@ func (t *tender) noteMembers(placers []string) {
 func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.keepsMap, t.hasQuorum = keepsMap, hasQuorum
+	t.keepsMap, t.lacksQuorum = keepsMap, !hasQuorum
 	if !hasQuorum { // it may be this node that is cut off, so the others' time begins anew
 		for name, s := range t.silent {
 			t.silent[name] = silence{time.Now(), s.called}
@@ -124,10 +124,13 @@ func (p *Placer) IsSettled() bool {
 	return p.tender.isSettled
 }
 
-// IsEmpty reports whether the node may be a placer, and has not got back the copy of the map that it has lost.
-func (p *Placer) IsEmpty() bool {
+// LacksMap reports whether the node may be a placer with an old or lost copy of the map. One whose copy is
+// not known to be lost does not wait for a map that has no quorum, or no shard could then be restarted in turn.
+func (p *Placer) LacksMap() bool {
 	promise, err := members{p}.prepareHere(register.Ballot{}, noValue)
-	return err == nil && promise.Memory == register.Lost && !p.IsSettled()
+	p.tender.mu.Lock()
+	defer p.tender.mu.Unlock()
+	return err == nil && !p.tender.isSettled && (promise.Memory == register.Lost || !p.tender.lacksQuorum)
 }
 
 // Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.

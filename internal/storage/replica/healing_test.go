@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
@@ -276,5 +278,45 @@ func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
 		c.machines[G].fill(true)
 		release()
 		c.awaitHolders(A, B, H)
+	})
+}
+
+func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.machines[H].isGone, c.machines[I].isGone = false, false
+		c.start(H, I)
+		c.must(c.give(heal.Drain, D, E, F))
+		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(1)) == G && c.isWhole(1) })
+		c.crash(D, E, F)
+		c.setDistance(c.machines[A].node, 100*time.Millisecond) // the map answers after the roots
+		for i := D; i <= F; i++ {
+			m, kept := c.machines[i], c.backup(i)
+			c.wipe(i)
+			c.must(format(m.disk, c.topology, m.node, version4))
+			c.replaceFolder(i, placer.Dir, kept) // they are half of its placers
+		}
+		c.healAfter = 0 // or they would see that their disks are unused, and leave
+		c.start(D, E, F)
+		for range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			if a, b := c.read(D, 0), c.read(E, 0); a != nil && b != nil && mayUnite(A, B, a.standing, b.standing) {
+				c.t.Fatalf("they show %v", a.values)
+			}
+		}
+	})
+}
+
+func TestARetiredVoterThatIsTheOnlySpareFillsAnotherSeat(t *testing.T) {
+	knownbug.Expect(t, "the shard has only two voters", func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			letThrough := c.retireC()
+			c.must(c.give(heal.Undrain, C))
+			c.kill(A)
+			c.await("a pair", func() bool { return c.status(B).Fenced != "" })
+			letThrough()
+			if c.pass(time.Minute); c.holders(0)[A] != C {
+				c.t.Fatal(c.machines[C].tenancy.tenant.Refusal())
+			}
+		})
 	})
 }

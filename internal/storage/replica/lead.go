@@ -12,6 +12,9 @@ import (
 // stuckAfter is how long the store may take to prepare a command, before the replica is unfit to lead.
 const stuckAfter = 2 * time.Second
 
+// scrubStuckAfter is the same for a step of the scrub, by which a shard without writes finds out.
+const scrubStuckAfter = 2 * time.Minute
+
 // lead tells package leadership how the shard stands, and does what that decides.
 func (s *session) lead() {
 	shard := leadership.Shard{
@@ -98,8 +101,8 @@ func (s *session) fitness() leadership.Fitness {
 }
 
 // watchStore makes the replica unfit to lead if a read of its store takes too long to call done.
-func (s *session) watchStore() (done func()) {
-	alarm := time.AfterFunc(stuckAfter, func() {
+func (s *session) watchStore(patience time.Duration) (done func()) {
+	alarm := time.AfterFunc(patience, func() {
 		s.stuckReads.Add(1)
 		s.wakeLoop()
 	})

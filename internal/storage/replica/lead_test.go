@@ -161,6 +161,7 @@ func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 	for seed := range uint64(4) {
 		inShard(t, options{seed: seed, knows: version4}, func(s *shard) {
 			s.save(point{"x", 0}.with(0), point{"x", 100}.with(100))
+			s.expect(values{{"x", 0}: 0, {"x", 100}: 100}, A, B, C) // or a follower would have no file to read
 			s.flush(A, B, C)
 			leader, lagging, other := s.leader()
 			if seed%2 == 0 {
@@ -267,5 +268,20 @@ func TestALeaderDoesNotBlameItsFollowersForItsOwnSyncs(t *testing.T) {
 				s.t.Fatal("B still leads")
 			}
 		}
+	})
+}
+
+// Nobody reads the replica that is out, and only the other of the pair could take it back.
+func TestAnIdleLeaderWhoseStoreHangsKeepsNoPeerOut(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.flush(A, B, C)
+		leader, second, third := s.leader()
+		s.cut(s.machines[leader].node, s.machines[third].node)
+		s.awaitFence(third)
+		s.machines[leader].stickStore()
+		s.expect(values{x: 1}, second)
+		s.await("known to be out", func() bool { return s.read(third, 0) == nil })
+		s.expect(values{x: 1}, third)
 	})
 }

@@ -31,6 +31,9 @@ type liaison struct {
 	// stopBorrowing is called before the node hears of another history.
 	stopBorrowing func()
 
+	// tried is closed when the first request has ended. Any goroutine may wait for that.
+	tried chan struct{}
+
 	isAsking bool
 	// answered is when the last request ended, and failure why it has failed, if it has.
 	answered time.Time
@@ -81,6 +84,9 @@ func (l *liaison) step() {
 }
 
 func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, err error) {
+	if l.answered.IsZero() {
+		close(l.tried)
+	}
 	l.isAsking, l.answered, l.failure = false, l.loop.now, err
 	if err != nil {
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)

@@ -234,3 +234,17 @@ func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
 		s.await("said that the attempt has failed", func() bool { return strings.Contains(s.status(seed).Waiting, "has failed") })
 	})
 }
+
+func TestASeedThatLosesItsLogIsNotWaitedFor(t *testing.T) {
+	reseed := raft.Reseed{History: raft.History{ID: raft.NewHistoryID(1)}, Seed: 2, Roster: raft.Roster{Term: 3, Index: 4}, Salvages: true}
+	for isLost, want := range map[bool]int{false: B, true: raft.None} {
+		state := raft.NewState(false)
+		state.History = reseed.History
+		node := raft.New(raft.Config{Self: A, Node: 1, Founders: [...]raft.NodeID{1, 2, 3}, Incarnation: 1, State: state})
+		seed := raft.Status{Node: 2, History: reseed.History, Last: reseed.Roster.Position(), Vouches: raft.None, Lost: isLost}
+		node.Step(raft.Message{Header: raft.Header{From: B, Status: seed}})
+		if got := (&salvager{self: A, node: node}).awaitedSeed(&view{Status: node.Status(), reseed: reseed}); got != want {
+			t.Errorf("beside a seed that is lost (%t), the replica waits for %d", isLost, got)
+		}
+	}
+}

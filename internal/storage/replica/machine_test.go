@@ -175,7 +175,7 @@ func (m *machine) folder(log *slog.Logger) datadir.Dir {
 func (m *machine) hasBooted() bool { return m.replica != nil || m.tenancy != nil }
 
 // lacksMap reports whether the machine's node is not ready, whatever its replica says.
-func (m *machine) lacksMap() bool { return m.placer != nil && m.placer.IsEmpty() }
+func (m *machine) lacksMap() bool { return m.placer != nil && m.placer.LacksMap() }
 
 // seeded returns a source of random numbers that any goroutine may use.
 func seeded(seed uint64) func() uint64 {

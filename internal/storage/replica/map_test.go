@@ -62,6 +62,21 @@ func TestAPlacerIsEmptyUntilItHasTheMapAgain(t *testing.T) {
 	})
 }
 
+// Its disk may be an old copy, and readiness is leave to give the next placer one.
+func TestAPlacerLacksTheMapUntilItHasAcceptedOne(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.awaitPlacers(4)
+		lift := s.impose(true, func(r route) bool { return r.method == "map.accept" && r.to == s.machines[B].node })
+		s.restore(B, s.first[B])
+		s.start(B)
+		if s.awaitReady(B); !s.machines[B].lacksMap() {
+			s.t.Error("B passes for a placer with the current map")
+		}
+		lift()
+		s.await("given the map", func() bool { return !s.machines[B].lacksMap() })
+	})
+}
+
 // replaceMaps cuts the power, and gives every copy of the map the place of that on another disk, or of none.
 func (s *story) replaceMaps(disks [raft.Size]*vfs.MemFS) {
 	s.crash(A, B, C)

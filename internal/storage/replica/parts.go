@@ -33,7 +33,7 @@ type parts struct {
 // newParts makes a session's parts, and joins them to each other. It opens nothing.
 func newParts(s *session) (p parts) {
 	p.store = newStore(s)
-	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() {
+	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() func() { return s.watchStore(scrubStuckAfter) }, func() {
 		s.checked.Store(new(s.cfg.now()))
 		// The replica has all that the folder may hold. After an override nobody can know what is missing.
 		if s.view.Load().caughtUp && !s.hasHadLoss() && s.store.Load().Stats().DamagedFiles == 0 {

@@ -83,7 +83,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
-		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.borrowers.stop,
+		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 	}
 	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard}
 	s.standIn = &standIn{

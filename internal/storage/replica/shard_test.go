@@ -28,6 +28,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -459,7 +460,12 @@ func (s *shard) expect(want map[point]float64, replicas ...int) {
 func (s *shard) flush(replicas ...int) {
 	s.t.Helper()
 	for _, i := range replicas {
-		s.must(s.live(i).session.Load().store.Load().Flush(context.Background()))
+		var err error
+		s.await("open", func() bool { // a reseed opens the store anew
+			err = s.live(i).session.Load().store.Load().Flush(context.Background())
+			return !errors.Is(err, store.ErrClosed)
+		})
+		s.must(err)
 	}
 	time.Sleep(2 * greetEvery)
 }

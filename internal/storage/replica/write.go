@@ -232,7 +232,7 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 
 // prepare sets the command or the verdict of a proposal, unless it lacks keys.
 func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, reading store.Reading, err error) {
-	done := s.watchStore()
+	done := s.watchStore(stuckAfter)
 	defer func() { done() }()
 	source, req := s.store.Load(), p.request
 	switch {
@@ -255,7 +255,7 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 			took := time.Since(began)
 			if took-watched > stuckAfter/8 { // a store is stuck only if one read takes long
 				done()
-				done, watched = s.watchStore(), took
+				done, watched = s.watchStore(stuckAfter), took
 			}
 			return (took < wire.TurnTime || req.Comparison == wire.ToTheEnd) && ctx.Err() == nil
 		}

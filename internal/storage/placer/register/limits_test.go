@@ -23,7 +23,7 @@ type fleet struct {
 func inFleet(t *testing.T, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{direct: direct{}, t: t, disks: map[string]State{}}
-		for _, name := range strings.Split("abcdefgh", "") {
+		for name := range strings.SplitSeq("abcdefgh", "") {
 			f.start(name, State{Lost: name > "d"})
 		}
 		f.mustRun(Change{})

@@ -114,6 +114,9 @@ func (n *Node) Placed(q Question, row Row) {
 		for seat := range n.peers {
 			n.peers[seat].isStranger = false // it is for them to ask
 		}
+		if row.Mark.isNamed() { // all its peers may have disks from before that version too
+			n.agreeOnVersion(NamesNodes)
+		}
 		n.begin(row.Reseed)
 		n.learnRoster(row.Mark)
 		n.recovery.asked = n.recovery.asked || q.Voids

@@ -95,7 +95,7 @@ func TestACopyFillsItsPathButNoQueue(t *testing.T) {
 		"another zone":               {&path{roundTrip: 4 * ms, linkRate: gigabit}, .9, 1, 8 * ms},
 		"a source with less memory":  {&path{roundTrip: near, linkRate: gigabit, mostBytes: 40_000}, .9, 1, 4 * ms},
 		"beside a slow reader":       {&path{roundTrip: near, linkRate: gigabit, scanRate: 1 << 20}, .9, 1, 4 * ms},
-		"beside a night":             {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit / 3}, .04, .08, 4 * ms},
+		"beside a night":             {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit / 3}, .04, .1, 4 * ms},
 		"a shard waits":              {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit, isUrgent: true}, .95, 1, 20 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -36,12 +36,13 @@ type Files struct {
 	store   *datadir.Store
 	log     *slog.Logger
 	onPass  func()
+	watch   func() (done func())
 	hurried chan struct{}
 }
 
-// NewFiles returns a scrub that calls onPass whenever it has checked the whole store.
-func NewFiles(held *datadir.Store, log *slog.Logger, onPass func()) *Files {
-	return &Files{store: held, log: log, onPass: onPass, hurried: make(chan struct{}, 1)}
+// NewFiles returns a scrub that calls onPass whenever it has checked the whole store, and watch around each step.
+func NewFiles(held *datadir.Store, log *slog.Logger, watch func() (done func()), onPass func()) *Files {
+	return &Files{store: held, log: log, onPass: onPass, watch: watch, hurried: make(chan struct{}, 1)}
 }
 
 // Hurry ends the scrub's rest. Any goroutine may call it.
@@ -63,7 +64,9 @@ func (f *Files) Run(ctx context.Context) {
 		if current := f.store.Load(); current != source { // after a refill
 			source, pass = current, filePass{}
 		}
+		done := f.watch()
 		finished, err := source.Scrub(ctx, stepBytes)
+		done()
 		began := pass.Steps > 0
 		pause, pass.Steps = Step, pass.Steps+1
 		switch {

@@ -1,0 +1,94 @@
+package placer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// rollCallTimeout is how long placers get to answer, before the map is rebuilt without them.
+const rollCallTimeout = 2500 * time.Millisecond
+
+// Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
+// They keep the latest map that any of them or this node has, with the reports. The others must be gone.
+func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
+	isServed := make(chan bool, 1)
+	go func() { isServed <- p.isServedByAnother(ctx) }()
+	_, err := p.look(ctx, rollCallTimeout)
+	if err == nil {
+		_, err = p.change(ctx, register.Change{}, nil)
+	}
+	if err == nil || <-isServed && !errors.Is(err, errSecondMap) {
+		return "", nil
+	}
+	waited = err.Error()
+	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
+	if errors.Is(err, errSecondMap) {
+		if _, err := p.Do(ctx, Request{}); err == nil { // the true one is alive
+			return "", nil
+		}
+		lack = new(register.QuorumError)
+	} else if !lacksQuorum {
+		return "", err
+	}
+	var running error
+	p.tender.each(ctx, lack.Absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
+		if wire.IsRunning(err) && err != nil {
+			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
+		}
+	})
+	if running != nil {
+		return "", running
+	}
+	requests := reports()
+	p.seizeTurn(err)
+	defer func() { <-p.turn }()
+	o, err := p.changeInTurn(ctx, register.Change{Ask: p.order(), Force: true}, func(m *Map) {
+		for _, req := range requests {
+			m.Apply(req)
+		}
+	})
+	if err != nil {
+		return "", fmt.Errorf("rebuilding the map: %w", err)
+	}
+	p.Remember(o.placers)
+	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
+	return waited, nil
+}
+
+// seizeTurn fails the rounds that are ahead, each of which would wait for the same silent placers.
+func (p *Placer) seizeTurn(cause error) {
+	for {
+		select {
+		case p.turn <- struct{}{}:
+			return
+		case <-time.After(settleEvery):
+			p.interrupt(cause)
+		}
+	}
+}
+
+// isServedByAnother reports whether any other node reaches a quorum. It asks all at once, since each takes long to say no.
+func (p *Placer) isServedByAnother(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout+callTimeout)
+	defer cancel()
+	names := slices.DeleteFunc(p.order(), func(name string) bool { return name == p.cfg.Self.Name })
+	answers := make(chan bool, len(names))
+	for _, name := range names {
+		go func() {
+			hasQuorum, _ := call[bool](ctx, p.Network, p.Topology, name, quorumCall, struct{}{}) // false, if it fails
+			answers <- hasQuorum
+		}()
+	}
+	for range names {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
