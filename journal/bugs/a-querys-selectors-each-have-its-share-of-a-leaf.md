@@ -1,6 +1,6 @@
 # Each selector of a query has the whole query's share of a leaf
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that fixed [the refusal of queries that never fit](a-query-that-never-fits-kept-others-waiting.md).
 
@@ -8,7 +8,7 @@
 
 **Cause.** Each selector is a stream of its own, with its own floor and limit. A leaf learns of a query's streams one by one, so it knows what they need only up to the first that it refuses. It calls the refusal final only if that sum is above seven eighths of its Pinned memory.
 
-**Why it is open.** Two fixes were tried as prototypes in the simulation, on a leaf of 64 MiB with 4,000 series of 128 samples. One reading of those is a million samples from two replicas.
+**What failed.** Two fixes were tried as prototypes in the simulation, on a leaf of 64 MiB with 4,000 series of 128 samples. One reading of those is a million samples from two replicas.
 
 | Attempt | Result |
 |---|---|
@@ -19,4 +19,7 @@ Neither keeps the limit, because floors alone pass it: each is 1.1 MiB for one s
 
 Nor does the number of selectors show that a query never fits. A short stream ends before the next one opens, so 96 selectors of one series each pass that leaf.
 
-**Test.** `TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf` and `TestAQueryThatNeverFitsIsToldSoByABusyLeaf` in `internal/dev/treesim`, both expected to fail.
+**Fix.** A request states how many streams its query may open, and the first reserves the floors of all (`internal/query/guests.go`). They may take 40% of the ledger, and the operators of all streams another 40% together.
+We accept what the attempts above showed: such a leaf now refuses more than 10 selectors, and each selector's tables are smaller. Two selectors are exempt from the limit on floors. A ratio cannot be asked for in parts, and the simulation's leaves of five shards refused one.
+
+**Test.** `TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf` and `TestAQueryThatNeverFitsIsToldSoByABusyLeaf` in `internal/dev/treesim`, and `TestTheOperatorsOfAQuerysStreamsShareOneLimit` in `internal/query`.

@@ -1,6 +1,6 @@
 # On a full server, a sudden herd keeps its own large writes out
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that fixed [how writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md).
 
@@ -9,6 +9,6 @@
 **Cause.** Connections leave the headroom of 2.6 MB, and room for the largest claim of the last 10 s. But a herd's connections come before its claims, and cannot be taken back.
 So its writes wait their 5 s and get 503. The retries find room, since the ledger knows their size by then.
 
-**Fix.** None. A trial build always left room for the largest ordinary write, which on such a root allows no connections. It refused a third of the writes of 12 slow senders, for which there was room.
+**Fix.** Connections and saving are separate [pools](../pools-in-place-of-classes.md), and the largest ordinary write fits the bytes that only saving can take. An earlier trial, which left that room within one class, had refused a third of the writes of 12 slow senders.
 
-**Test.** `TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer` in `internal/httpapi/gate` is expected to fail.
+**Test.** `TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer` in `internal/httpapi/gate`.

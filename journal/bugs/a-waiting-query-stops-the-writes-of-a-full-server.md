@@ -1,6 +1,6 @@
 # On a full server, a query that waits for memory stops the writes
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that retested the fix for [a write that cannot fit](a-write-that-cannot-fit-holds-up-small-ones.md). The bug is older than that fix.
 
@@ -10,7 +10,6 @@ Meanwhile both senders stood still, and saved under 30 writes each in 12 s, agai
 **Cause.** A query keeps its parameters, some hundred bytes of Work, while it queues for Pinned memory. `parked` in `internal/base/flow` does not count those, so the ledger takes them for work that runs and will soon end.
 A write that fits only without the headroom then waits for that end, and closes the queue to smaller ones. From reading the code, listings, tasks' long polls and rented links hold Work in the same way.
 
-**Fix.** None, and none was built: both candidates change how every write is admitted, and there was no time left to try them under load.
-To treat a trifle of Work as nothing would let small claims pass a write that this very trifle keeps out. To count what Pinned waiters hold needs each of them to say so, and leaves the other holders.
+**Fix.** Parameters and writes are separate [pools](../pools-in-place-of-classes.md). The ledger no longer guesses which memory will soon be freed.
 
-**Test.** `TestAQueryThatWaitsForPinnedMemoryHoldsUpNoWrite` in `internal/base/flow` is expected to fail. It passes if the query holds no Work.
+**Test.** `TestAQueryThatWaitsForPinnedMemoryHoldsUpNoWrite` in `internal/base/flow`.

@@ -21,5 +21,6 @@ In the second, three writes that could not fit filled the quota for bodies, and 
 
 Large parameters of a query now also tell the queue what they hold. A write that outgrows what it reserved still does not. It queues only when the ledger has no room for the missing bytes, and no run showed that to hold others up.
 
-**Test.** `TestSmallWorkPassesAWriteThatWaitsOnlyForOtherClasses` and the tests of `parked_test.go` in `internal/base/flow`, among them `TestThoseThatPassALargeWriteDoNotStarveIt`.
-In `internal/httpapi/prom`, `TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer` and `TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties`.
+**Since then,** [pools](../pools-in-place-of-classes.md) have replaced this fix. A write that may not fit has a queue of its own.
+
+**Test.** `TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties` in `internal/httpapi/prom`.

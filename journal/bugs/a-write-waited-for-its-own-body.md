@@ -16,4 +16,6 @@ Such a server takes these writes one at a time, and a sender that is slow with i
 
 Two other claims wait while they hold Work memory, and were left as they were: large parameters of a query, and a write that outgrows what it reserved.
 
-**Test.** `TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer` in `internal/httpapi/prom`, and `TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass` and `TestAClientThatIsAwayHoldsNothing` in `internal/base/flow`.
+**Since then,** [pools](../pools-in-place-of-classes.md) have replaced this fix. Bodies and saving no longer share a queue.
+
+**Test.** `TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer` and `TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer` in `internal/httpapi/prom`.

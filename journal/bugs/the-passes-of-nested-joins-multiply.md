@@ -1,6 +1,6 @@
 # The passes of nested joins multiply
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that followed a lead: three nested joins under faults had once taken over 240 s.
 
@@ -10,7 +10,7 @@ and 195 s while leaves, mids and replicas were killed and paused. Both had the s
 **Cause.** The result of most joins is not sorted, so the next operator sorts it in a table on the root. Each pass of that table computes its whole input again, with all the passes of the tables below.
 The limit of 16 holds for each table, and not for their product. In a test whose tables take 8 passes, one join reads its input 73 times, two joins 577 times, and three 4,609 times.
 
-**Fix.** None was tried. A limit on the product would refuse queries that complete today. Joins that match on the same labels could hand on their order, and so need no table between them,
-but other joins would gain nothing without a disk to sort on. A root whose tables hold a join's result takes one pass.
+**Fix.** All of a query's operators draw on one budget, of 32 passes on the root. Beyond it the query is refused as one that never fits, so a few that used to complete after minutes now fail.
+A budget of 64 let a table that other queries crowd out read its input 48 times in vain. Joins that match on the same labels could hand on their order, and need no table between them; that is not built.
 
-**Test.** `TestThePassesOfNestedJoinsDoNotMultiply` in `internal/promql`, expected to fail.
+**Test.** `TestThePassesOfNestedJoinsDoNotMultiply` in `internal/promql`.

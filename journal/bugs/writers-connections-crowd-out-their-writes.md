@@ -34,4 +34,6 @@ What did worse:
 - Remembering the largest claim for a minute, and counting bodies against connections too: queries waited behind slow senders long after one large write.
 - Giving up the headroom while a bulk write runs: 13% of small queries got 429, against 3%. There connections still count as running, since the bulk write will make room.
 
-**Test.** `TestWritersConnectionsLeaveRoomForAWriteOnAFullServer` in `internal/httpapi/gate`, and the tests of `parked_test.go` in `internal/base/flow`. For the regression, `TestConnectionsLeaveNoRoomForAQueryThatHasEnded`.
+**Since then,** [pools](../pools-in-place-of-classes.md) have replaced this fix, and with it the 10 s for which a large write cost connections.
+
+**Test.** `TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer` and `TestALargeWriteThatHasEndedCostsSlowSendersNoConnections` in `internal/httpapi/gate`.

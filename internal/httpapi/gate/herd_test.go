@@ -103,6 +103,26 @@ func writeAfterHerd(t *testing.T, bytes int64) {
 
 func TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer(t *testing.T) { writeAfterHerd(t, 4<<20) }
 
+func TestALargeWriteThatHasEndedCostsSlowSendersNoConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := flow.NewLedger(flow.Capacity(64 << 20))
+		g := New(nil, Config{Bytes: 64 << 20 * 15 / 100, Ledger: ledger})
+		large := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			memory, err := ledger.Await(r.Context(), flow.Saving, ledger.Limit(flow.Saving))
+			if memory.Release(); err != nil {
+				t.Error(err)
+			}
+		})
+		ctx := context.WithValue(t.Context(), connKey{}, &conn{gate: g, since: time.Now()})
+		if err := g.Enter(Write, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), large); err != nil {
+			t.Fatal(err)
+		}
+		if served := hold(t, g, Write, 80); served != 80 {
+			t.Errorf("%d of 80 slow senders are served", served)
+		}
+	})
+}
+
 func TestWritersFromALongBacklogDoNotWaitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		refused, took := writeAll(t, testSlots, writerWait, time.Millisecond)

@@ -277,7 +277,7 @@ func TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer(t *testing.T) {
 }
 
 func TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties(t *testing.T) {
-	huge, _ := writeBody(9000, 10)
+	huge, _ := writeBody(20_000, 10)
 	ordinary, _ := writeBody(3000, 10)
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)

@@ -1,0 +1,22 @@
+package query
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+func TestTheOperatorsOfAQuerysStreamsShareOneLimit(t *testing.T) {
+	r := &run{req: job{guest: new(guest)}}
+	plenty := func(int64, bool) error { return nil }
+	first, second := r.withOtherStreams(plenty, 100), r.withOtherStreams(plenty, 100)
+	if err := first(60, false); err != nil {
+		t.Fatal(err)
+	}
+	if err := second(60, false); err == nil || !fault.From(err).NeverFits() {
+		t.Errorf("beside the first stream, the second got %v", err)
+	}
+	if first(40, false) != nil || second(60, false) != nil {
+		t.Error("the second stream does not get what the first has given back")
+	}
+}
