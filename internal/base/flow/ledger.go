@@ -114,8 +114,6 @@ func (l *Ledger) lendable(pool Pool) int64 {
 	switch {
 	case pool == Large, pool == Overdraft, pool == Calls:
 		return idle
-	case pool == Connections, pool == Bodies, pool == Saving:
-		return 0
 	case pool == Elastic && l.IsCrowded():
 		return 0
 	default:
