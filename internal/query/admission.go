@@ -98,7 +98,7 @@ func (r *Result) admit() (*delivery, error) {
 }
 
 func (r *Result) runIfSmall(ctx context.Context) *delivery {
-	if !r.isInteractive() {
+	if r.who.Task || !r.isInteractive() {
 		return nil
 	}
 	return r.runBriefly(ctx, r.req, smallBytes)

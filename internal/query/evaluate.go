@@ -18,8 +18,8 @@ const (
 	// operatorFloor is the memory for tables that a run is admitted with, so
 	// that a small query cannot be refused halfway.
 	operatorFloor = 128 << 10
-	// briefOperatorBytes is the Small memory that a brief run's operators may take when the Large pool is full.
-	briefOperatorBytes = bytesPerBriefRun / 2
+	// maxOperatorExcess is what operators may take elsewhere when the Large pool is full.
+	maxOperatorExcess = 4 << 20
 )
 
 // compile returns the plan of a client's request, or nil if it asks for what is stored.
@@ -49,10 +49,9 @@ func workersOn(cores int) int {
 	return min(cores, maxWorkers)
 }
 
-// newEnv returns the surroundings of a run's PromQL operators. Together they may hold
-// the query's share, and most of that is divided among their tables. A run in the Small pool,
-// as small queries are on a full server, puts in brief what it needs and memory cannot get.
-func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
+// newEnv returns the surroundings of a run's PromQL operators. Together they may hold the query's share,
+// and most of that is divided among their tables. What they need and memory cannot get goes in excess.
+func (r *run) newEnv(memory, excess *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := queryShare(ledger)
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
@@ -63,14 +62,14 @@ func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes() - brief.Bytes(); optional && more > 0 && ledger.Free(flow.Large)-more < limit/2 && !r.takeTurn() {
+		if more := bytes - memory.Bytes() - excess.Bytes(); optional && more > 0 && ledger.Free(flow.Large)-more < limit/2 && !r.takeTurn() {
 			r.crowdedOut.NeededBytes, r.crowdedOut.LimitBytes = bytes, limit
 			return r.crowdedOut
 		}
 		err := memory.Resize(bytes)
 		lacking := bytes - memory.Bytes()
-		mayBorrow := r.account.Pool() == flow.Small && !optional && lacking <= briefOperatorBytes
-		if (lacking <= brief.Bytes() || mayBorrow) && brief.Resize(lacking) == nil {
+		mayBorrow := !optional && lacking <= maxOperatorExcess
+		if (lacking <= excess.Bytes() || mayBorrow) && excess.Resize(lacking) == nil {
 			return nil
 		}
 		return err
@@ -102,16 +101,19 @@ func (r *run) withOtherStreams(reserve func(int64, bool) error, limit int64) fun
 
 // evaluate runs a plan on the root, or with none the stage in the run's request.
 func (r *run) evaluate(plan *promql.Plan) error {
-	memory, brief := r.account.Tables(), r.cfg.Ledger.Empty(flow.Small)
+	memory, excess := r.account.Tables(), r.cfg.Ledger.Empty(flow.Overdraft)
+	if r.account.Pool() == flow.Small {
+		excess = r.cfg.Ledger.Empty(flow.Small)
+	}
 	defer memory.Release()
-	defer brief.Release()
+	defer excess.Release()
 	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
 	if r.req.Tier == 1 {
 		tables, workers = max(len(r.req.Shards), 1), r.spareCores
 		maxPasses = tables * maxShardPasses
 	}
-	r.env = r.newEnv(memory, brief, tables, maxPasses, workers)
+	r.env = r.newEnv(memory, excess, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		r.env.Restart()
 		if plan != nil {

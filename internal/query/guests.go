@@ -64,7 +64,7 @@ func (gs *guests) admit(ctx context.Context, j job, floors int64) (*flow.Reserva
 	switch limit := queryShare(gs.ledger); {
 	case j.Streams > 2 && floors > limit: // a ratio of two cannot be asked for in parts
 		return nil, tooManySelectors(j.Streams, floors, limit)
-	case j.Brief:
+	case j.Brief && floors <= gs.ledger.Own(flow.Small): // a larger one would take what is kept for an earlier client
 		return gs.ledger.Reserve(flow.Small, floors)
 	case j.Place == 0:
 		return gs.ledger.Reserve(flow.Large, floors)

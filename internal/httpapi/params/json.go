@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
@@ -24,6 +25,13 @@ func ReserveJSON(ledger *flow.Ledger, message []byte) (*flow.Reservation, error)
 		elements += bytes.Count(message, []byte{sign})
 	}
 	return ledger.Reserve(flow.Forms, int64(jsonCopies*len(message)+elementBytes*elements))
+}
+
+// ShrinkJSON gives back what ReserveJSON took only for decoding. Text that is UTF-8 does not grow.
+func ShrinkJSON(memory *flow.Reservation, message []byte) {
+	if utf8.Valid(message) {
+		_ = memory.Resize(memory.Bytes() - (jsonCopies-1)*int64(len(message))) // shrinking cannot fail
+	}
 }
 
 // ReadJSON decodes r's body, which may have no unknown field, nor its URL a parameter. The caller releases the reservation.

@@ -90,7 +90,8 @@ func (s *server) serve(heartbeats time.Duration,
 		if err := form.RefuseUnread(); err != nil {
 			return err
 		}
-		memory, err := s.Ledger.Reserve(flow.Forms, answerBytes)
+		form.Release() // only the message stays, and a copy to send
+		memory, err := s.Ledger.Reserve(flow.Forms, answerBytes+2*int64(len(message)+len(worker)))
 		if err != nil {
 			return err
 		}

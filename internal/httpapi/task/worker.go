@@ -74,6 +74,7 @@ func inJSON[Message, Answer any](
 		if err := json.Unmarshal(text, &message); err != nil {
 			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
 		}
+		params.ShrinkJSON(memory, text) // a small server needs the room for the task
 		answer, err := handle(ctx, root, message)
 		if err != nil {
 			return nil, err
@@ -134,7 +135,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64, ending func()) (worker.Source, error) {
 		who.Overhead, who.Ending = taskBytes+form.Bytes(), ending
-		defer form.Release()
+		form.Release()
 		return s.Open(ctx, req, who)
 	})
 	outcome.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
