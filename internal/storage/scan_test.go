@@ -173,6 +173,22 @@ func TestASlowReaderHoldsNoScanBetweenFrames(t *testing.T) {
 	})
 }
 
+func TestASlowReaderKeepsItsScanForAWhileWhereMemoryIsPlentiful(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, r := newNode(time.Millisecond), &reader{t: t, credit: flow.NewCredit(flow.Grant{Frame: feed.PumpFloor})}
+		n.cfg.Ledger = flow.NewStorageLedger(512 << 20)
+		go func() {
+			_ = n.serve(t.Context(), feed.OpenRequest{Request: stream.Request{End: 100, Content: stream.Keys}}, r)
+		}()
+		for _, isOpen := range []bool{true, false} {
+			time.Sleep(scanReview * 2 / 3)
+			if held := n.cfg.Ledger.Reserved(); (held >= n.cfg.ScanBytes) != isOpen {
+				t.Errorf("the stream holds %d bytes, and should have a scan: %v", held, isOpen)
+			}
+		}
+	})
+}
+
 func TestAParkedScanGoesOnWhereItStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, r := newNode(time.Millisecond), &reader{t: t, credit: flow.NewCredit(flow.Grant{Frame: feed.PumpFloor})}

@@ -16,9 +16,18 @@ type Parking struct {
 	// Allowance is what the source may borrow however slow its reader is.
 	Allowance int64
 	// Ledger is set for a source that is cheap to open, and whose memory others may queue for: a scan.
-	// Such a source is parked as soon as a slow reader's credit is spent. While anything queues in the
-	// ledger, it is also parked at the end of its time slice.
+	// Such a source is parked as soon as a slow reader's credit is spent, unless memory is plentiful.
+	// While anything queues in the ledger, it is also parked at the end of its time slice.
 	Ledger *flow.Ledger
+}
+
+// plentifulBytes is room for a burst of about fifteen new scans.
+const plentifulBytes = 32 << 20
+
+// isMemoryScarce reports whether scans have less than that left, or less than half. Otherwise parking would only
+// cost time: each of a job's many tasks is a slow reader, and would have its scans opened about nine times.
+func (p Parking) isMemoryScarce() bool {
+	return p.Ledger != nil && p.Ledger.Free(flow.Small) < max(p.Ledger.Limit(flow.Small)/2, plentifulBytes)
 }
 
 // A time slice lasts MinSlice, or slicePerStart times as long as the source
@@ -55,7 +64,7 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 		}
 		// A reader that asks for small frames is slow, and will not be back soon.
 		slowReader := credit.Frame <= PumpFloor && credit.Bytes < max(least, credit.Frame)
-		if p.parking.Ledger != nil && slowReader || p.mustYield() || p.failsReview() {
+		if slowReader && p.parking.isMemoryScarce() || p.mustYield() || p.failsReview() {
 			p.closeSource()
 			p.borrow(queued)
 		}
