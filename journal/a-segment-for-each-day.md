@@ -66,6 +66,8 @@ On a busy machine, the splits outran the merges of the small segments that they 
 
 ## Colocation
 
+[Excerpts](excerpts.md) have since replaced these halves.
+
 The nightly 2% is scattered, so a cold export reads a page of every segment for nearly each series. With `colocate`, each day is written as two segments, and the manifest says which half each is.
 It names the selectors by a hash. Under any other selectors a segment may hold any series, so a change, or a copy from a peer, can cost only time.
 

@@ -16,7 +16,7 @@ import (
 // diskReaders keep the disk's queue full.
 const diskReaders = 32
 
-// Disk measures what a scan of a cold day needs from a disk: many small reads, or with --colocate a few large ones.
+// Disk measures what a scan of a cold day needs from a disk: many small reads, or from excerpts a few large ones.
 type Disk struct {
 	Dir   string
 	Bytes int64

@@ -81,7 +81,7 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.Var((*model.Duration)(&s.HealAfter), healAfterFlag, "how long a replica is away before a spare replaces it")
 	f.Lookup(healAfterFlag).DefValue = model.Duration(heal.DefaultAfter).String()
 	f.StringArrayVar(&s.Colocate, colocateFlag, s.Colocate,
-		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
+		"keep excerpts of this `selector` from the start, so that its first nightly export is quick too; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
 		"let the servers write exports below this `URL` of an S3 store; repeat it, or give '' for none")
 	return f

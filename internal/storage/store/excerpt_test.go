@@ -221,6 +221,17 @@ func TestADamagedExcerptIsMadeAgainAndFailsNothing(t *testing.T) {
 	})
 }
 
+func TestAnExcerptLeavesTheDiskWithItsFile(t *testing.T) {
+	withNights(t, 100, func(n *nights) {
+		n.learn(dailyJob(tenth, oslo, 2))
+		defer n.Store.jobs.unclaim(must(n.Store.jobs.claimAll(n.Context())), false) // so that no job tidies up
+		check(n, n.commit(nil, nil, func(c *contents) { c.Segments = nil }))
+		if left := n.excerptFiles(); len(left) != 1 {
+			n.Errorf("one table has the excerpts %q", left)
+		}
+	})
+}
+
 func TestACopyOfAStoreMakesItsOwnExcerpts(t *testing.T) {
 	withNights(t, 100, func(n *nights) {
 		n.learn(dailyJob(tenth, oslo, 1))

@@ -86,7 +86,7 @@ func (l *Lab) SetRetention(ctx context.Context, r *rand.Rand, retention time.Dur
 	return l.strike(ctx, r, nodes, kind{"retention changed everywhere", len(nodes), change})
 }
 
-// otherColocation restarts a replica with other series stored together. It keeps that setting, so the three come to differ.
+// otherColocation restarts a replica with excerpts of other series. It keeps that setting, so the three come to differ.
 func (s strike) otherColocation(ctx context.Context) error {
 	choices := []string{`{group=~"g1.*"}`, `{twin!=""}`, `{id=~"[0-4]"}`, `check_3`, `{run=~".*first"}`, `{run!=""}`, `{none="at all"}`}
 	selectors := shuffled(s.rand, choices)[:s.rand.IntN(3)]
