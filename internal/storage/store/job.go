@@ -30,6 +30,7 @@ const (
 	split       jobKind = "split"        // of a period into shorter ones
 	pack        jobKind = "pack"         // of small days into one segment
 	mergeTables jobKind = "merge tables" // also without the series that were dropped
+	seal        jobKind = "seal"         // of memtables; it runs beside the jobs
 	repair      jobKind = "mend"         // of a damaged file; Mend runs it, and not the scheduler
 
 	urgentExcerpt jobKind = "excerpt"
@@ -41,6 +42,9 @@ const (
 func (k jobKind) yields() bool {
 	return k == lastMerge || k == split || k == pack || k == laterExcerpt
 }
+
+// followsWrites reports whether such a job has to keep up with the writes, but need not be any quicker.
+func (k jobKind) followsWrites() bool { return k == seal || k == merge || k == mergeTables }
 
 func (j job) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,9 @@ const maxJobs = 2
 type scheduler struct {
 	store   *Store
 	running sync.WaitGroup
+	// Throttles read these.
+	waiting     atomic.Int32 // the calls of await
+	leisureEnds atomic.Pointer[time.Time]
 
 	mu      sync.Mutex    // comes before Store.mu, and also guards the handles' marks
 	changed chan struct{} // closed and replaced at each update
@@ -58,6 +62,13 @@ func (q *scheduler) update(change func()) {
 	close(q.changed)
 	q.changed = make(chan struct{})
 	q.mu.Unlock()
+}
+
+// nextUpdate returns a channel that the next update closes.
+func (q *scheduler) nextUpdate() <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.changed
 }
 
 // stop follows the end of the store's life, and waits for all work.
@@ -192,6 +203,8 @@ func (q *scheduler) retryFullSeal() bool {
 
 // await waits until ready, which runs under q.mu, reports true or fails.
 func (q *scheduler) await(ctx context.Context, ready func() (bool, error)) error {
+	q.waiting.Add(1)
+	defer q.waiting.Add(-1)
 	for {
 		q.mu.Lock()
 		changed := q.changed

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
@@ -24,6 +25,16 @@ func nextSeal(waiting []*frozen) []*frozen {
 // and so the writes. The seal leaves such a one to a purge.
 func (f *frozen) isCostly() bool { return f.tombstone != nil && f.tombstone.filter.Costly() }
 
+// leisure returns how long f's seal, and the merges that follow, may take. They must
+// keep up with a burst, and free the disk at once after an edit.
+func (f *frozen) leisure() time.Duration {
+	filled := time.Since(f.changed)
+	if f.removes || f.overrides.Overrides > 0 || filled < time.Minute {
+		return 0
+	}
+	return min(filled/2, maxLeisure)
+}
+
 // seal writes some frozen memtables to new files, and makes their last command the durable one.
 func (s *Store) seal(c *contents, batch []*frozen) error {
 	var (
@@ -40,6 +51,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		}
 	}
 	last := batch[len(batch)-1]
+	s.jobs.leisureEnds.Store(new(time.Now().Add(last.leisure())))
 	deleted := last.end.Index
 	if last.isCostly() {
 		deleted = last.tombstone.Index - 1
@@ -56,6 +68,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() { keys, keysErr = s.writeTable(s.rowsOf(tableCursors(nil, fresh, allNumbers, nil))) })
 	segments, err := s.writeSegments(sealCuts(&days), func(w *segmentWriter) error {
+		w.pause = s.newThrottle(seal).rest
 		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()

@@ -24,6 +24,10 @@ const (
 	turn         = 10 * time.Millisecond
 	restForScan  = 9
 	restForWrite = 1
+	// All replicas on a machine may seal and merge at once, as at midnight. With this rest, 16 take under one core.
+	restAtLeisure = 19
+	// maxLeisure ends before the night's export starts.
+	maxLeisure = 5 * time.Minute
 )
 
 func (s *Store) newThrottle(kind jobKind) *throttle {
@@ -40,24 +44,34 @@ func (t *throttle) room() int64 { return t.store.jobRoom() + t.borrowed }
 
 // pause is called before each pauseBytes that the job writes.
 func (t *throttle) pause() error {
-	s := t.store
 	if t.room() < 0 {
 		return fmt.Errorf("%w: what is left is kept for the memtables", ErrFull)
 	}
-	worked := time.Since(t.resumed)
-	if !t.kind.yields() || worked < turn {
+	return t.rest()
+}
+
+// rest is pause for a seal, which may take all the room.
+func (t *throttle) rest() error {
+	s, worked := t.store, time.Since(t.resumed)
+	if worked < turn {
 		return nil
 	}
-	var turns int64
+	var (
+		turns int64
+		hurry <-chan struct{}
+	)
 	switch {
 	case len(s.view.Load().Tombstones) > 0: // their purges wait for this job
-	case s.isScanned():
+	case t.kind.followsWrites() && s.isAtLeisure():
+		turns, hurry = restAtLeisure, s.jobs.nextUpdate()
+	case t.kind.yields() && s.isScanned():
 		turns = restForScan
-	case s.Applied() != t.applied:
+	case t.kind.yields() && s.Applied() != t.applied:
 		turns = restForWrite
 	}
 	select {
 	case <-time.After(time.Duration(turns) * min(worked, 10*turn)):
+	case <-hurry:
 	case <-s.life.Done():
 	}
 	t.resumed, t.applied = time.Now(), s.Applied()
@@ -78,6 +92,14 @@ func (t *throttle) pace(rows rowSource) rowSource {
 			return add(row)
 		})
 	}
+}
+
+// isAtLeisure reports whether seals and merges have time: nothing waits for them, and memory is not running out.
+func (s *Store) isAtLeisure() bool {
+	v, ends := s.view.Load(), s.jobs.leisureEnds.Load()
+	freeze, wait := s.memtableLimits(v)
+	return ends != nil && time.Now().Before(*ends) && s.jobs.waiting.Load() == 0 &&
+		len(v.frozen) <= 1 && v.memtableBytes() < (freeze+wait)/2
 }
 
 func (s *Store) isScanned() bool {
