@@ -232,7 +232,6 @@ func (s *Store) makeRoom(ctx context.Context) error {
 func (s *Store) freeze(f frozen) {
 	state := &s.machine.state
 	f.memtable, f.end = s.view.Load().active, s.view.Load().frozenCopy(*state)
-	s.sealed.cover(f.memtable, state.NextNumber, s.budget.newest())
 	s.publish(func(v *view) {
 		v.frozen = append(slices.Clip(v.frozen), &f)
 		v.active, v.state = newMemtable(*state, f.samples.Len()), f.end

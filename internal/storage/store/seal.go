@@ -52,6 +52,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	}
 	last := batch[len(batch)-1]
 	s.jobs.leisureEnds.Store(new(time.Now().Add(last.leisure())))
+	pace := s.newThrottle(seal)
 	deleted := last.end.Index
 	if last.isCostly() {
 		deleted = last.tombstone.Index - 1
@@ -59,6 +60,9 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	r := newReader(nil, newTombstoneSet(tombstones).pick(func(t *tombstone) bool { return t.Index <= deleted }), 0)
 	for _, f := range batch {
 		r.addMemtable(f.memtable, false)
+		if err := s.sealed.cover(f, s.budget.newest(), pace.rest); err != nil {
+			return err
+		}
 	}
 	var (
 		keys    []*tableFile
@@ -68,7 +72,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() { keys, keysErr = s.writeTable(s.rowsOf(tableCursors(nil, fresh, allNumbers, nil))) })
 	segments, err := s.writeSegments(sealCuts(&days), func(w *segmentWriter) error {
-		w.pause = s.newThrottle(seal).rest
+		w.pause = pace.rest
 		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()

@@ -40,14 +40,23 @@ func (x *sealedIndex) mayHold(f *segmentFile, number uint64, span piece.Range) b
 		(!f.covered.Load() || !x.newest.before(number, span.Start)) && (!x.presence.lists(f) || !x.presence.isEmpty(number, span))
 }
 
-// cover adds the newest times of a memtable that is about to be sealed.
-func (x *sealedIndex) cover(m *memtable, nextNumber uint64, maxBytes int64) {
+// cover adds the newest times of a memtable that is being sealed. Now and then it calls rest, and comparisons get a turn.
+func (x *sealedIndex) cover(f *frozen, maxBytes int64, rest func() error) error {
 	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.newest.grow(nextNumber, maxBytes)
-	for number, t := range m.samples.Newest {
+	x.newest.grow(f.end.NextNumber, maxBytes)
+	count := 0
+	for number, t := range f.samples.Newest {
 		x.newest.raise(number, t)
+		if count++; count%4096 == 0 {
+			x.mu.Unlock()
+			if err := rest(); err != nil {
+				return err
+			}
+			x.mu.Lock()
+		}
 	}
+	x.mu.Unlock()
+	return nil
 }
 
 func (x *sealedIndex) forgetPresence() {

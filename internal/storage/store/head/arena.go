@@ -4,7 +4,6 @@ import (
 	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/base/huge"
-	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // An arena gives out lines by reference. The reference 0 is no line.
@@ -54,6 +53,3 @@ func (a *arena) release(i uint32) (previous uint32) {
 	previous, l.previous, a.free = l.previous, a.free, i
 	return previous
 }
-
-// prefetch starts loading the cache line at p.
-func prefetch[T any](p *T) { vector.Prefetch((*[1]byte)(unsafe.Pointer(p))[:]) }

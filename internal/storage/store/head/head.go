@@ -12,6 +12,7 @@ import (
 	"math"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
@@ -74,12 +75,12 @@ func (h *Head) AddSamples(items []command.Item, scratch *Scratch) error {
 	tails := room[:len(items)]
 	for i := -2 * ahead; i < len(items); i++ {
 		if j := i + 2*ahead; j < len(items) {
-			prefetch(h.tails.home(keyOf(items[j].Number)))
+			vector.PrefetchAt(h.tails.home(keyOf(items[j].Number)))
 		}
 		if j := i + ahead; uint(j) < uint(len(items)) {
 			tails[j] = h.tails.place(items[j].Number)
 			if last := *tails[j]; last != 0 {
-				prefetch(h.lines.at(last))
+				vector.PrefetchAt(h.lines.at(last))
 			}
 		}
 		if i < 0 {

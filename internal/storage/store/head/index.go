@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/huge"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // An index maps series' numbers to references, of which 0 is none. The zero value is empty.
@@ -52,7 +53,7 @@ func (x *index) get(number uint64) uint32 {
 // prefetch starts loading what get will need.
 func (x *index) prefetch(number uint64) {
 	if x.used > 0 {
-		prefetch(x.home(keyOf(number)))
+		vector.PrefetchAt(x.home(keyOf(number)))
 	}
 }
 

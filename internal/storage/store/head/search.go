@@ -3,6 +3,8 @@ package head
 import (
 	"math"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // foldedOf returns a series' fragments, or nil.
@@ -85,7 +87,7 @@ func (h *Head) warmTails(numbers []uint64, whole bool) {
 	warm := func(ref uint32) {
 		if ref != 0 {
 			lines = append(lines, h.lines.at(ref))
-			prefetch(h.lines.at(ref))
+			vector.PrefetchAt(h.lines.at(ref))
 		}
 	}
 	for _, number := range numbers {
@@ -106,7 +108,7 @@ func (h *Head) warmFragments(numbers []uint64, whole bool) {
 	for _, number := range numbers {
 		if f := h.foldedOf(number); f != nil {
 			all = append(all, f)
-			prefetch(f)
+			vector.PrefetchAt(f)
 		}
 	}
 	if !whole {
@@ -114,12 +116,12 @@ func (h *Head) warmFragments(numbers []uint64, whole bool) {
 	}
 	for _, f := range all {
 		for i := range min(len(f.fragments), 4) {
-			prefetch(&f.fragments[i].encoded)
+			vector.PrefetchAt(&f.fragments[i].encoded)
 		}
 	}
 	for _, f := range all {
 		for i := range min(len(f.fragments), 4) {
-			prefetch(&f.fragments[i].encoded[0])
+			vector.PrefetchAt(&f.fragments[i].encoded[0])
 		}
 	}
 }
