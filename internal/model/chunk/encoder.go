@@ -1,6 +1,10 @@
 package chunk
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
+)
 
 const (
 	// Version is the newest version of the format, which docs/chunk-format.md specifies.
@@ -81,13 +85,19 @@ func (e *Encoder) collectTable(values []float64, c *conversion, size int) bool {
 	if len(values) < minTabled || 8*size < minTabledBits*len(values) {
 		return false
 	}
-	if len(c.corrections) == 0 && isDense(c.integers, e.columns.unit) {
-		return false
+	most := uint64(min(MaxEntries, len(values)/2))
+	if len(c.corrections) == 0 {
+		if isDense(c.integers, e.columns.unit) {
+			return false
+		}
+		// Nor does a table save a bit if its entries take over half the places in their range, but for some exceptions.
+		low, high := vector.LineRange(c.integers, c.integers[0], 0)
+		most = min(most, uint64(high-low)/uint64(e.columns.unit)/2+8)
 	}
 	if e.table == nil {
 		e.table = new(tableWriter)
 	}
-	return e.table.collect(values)
+	return e.table.collect(values, int(most))
 }
 
 // interval estimates the time between samples, as the median of three spans so

@@ -42,11 +42,10 @@ func isDense(x []int64, unit int64) bool {
 	return count == 2
 }
 
-// collect finds the entries for values. It gives up as soon as they seem to repeat too seldom.
-func (t *tableWriter) collect(values []float64) (ok bool) {
+// collect finds up to most entries for values. It gives up as soon as they seem to repeat too seldom.
+func (t *tableWriter) collect(values []float64, most int) (ok bool) {
 	clear(t.slots[:])
 	t.found, t.numbers = t.found[:0], resize(t.numbers, len(values))
-	most := min(MaxEntries, len(values)/2)
 	for i, bits := range asIntegers(values) {
 		slot := t.slot(bits)
 		if *slot == 0 {
@@ -58,7 +57,10 @@ func (t *tableWriter) collect(values []float64) (ok bool) {
 		}
 		t.numbers[i] = *slot - 1
 	}
+	return true
+}
 
+func (t *tableWriter) sortEntries() {
 	t.entries = resize(t.entries, len(t.found))
 	for i, bits := range t.found {
 		t.entries[i] = sortable(bits)
@@ -67,7 +69,6 @@ func (t *tableWriter) collect(values []float64) (ok bool) {
 	for i, key := range t.entries {
 		t.entries[i] = sortable(key)
 	}
-	return true
 }
 
 // sortable turns a float's bits into an integer that is ordered as the float is, and back.
@@ -86,6 +87,7 @@ func (t *tableWriter) slot(bits int64) *uint16 {
 
 // append appends the values that were collected. It uses c as scratch.
 func (t *tableWriter) append(dst []byte, c *conversion, columns *columnWriter) []byte {
+	t.sortEntries()
 	c.convert(asFloats(t.entries), true)
 	dst = binary.AppendUvarint(dst, uint64(len(t.entries)))
 	dst = c.append(append(dst, c.scaleByte()), columns)

@@ -157,3 +157,28 @@ func benchmarkTombstones(b *testing.B, pattern func(meter int) string) {
 	b.ReportMetric(after.Seconds()*1e3, "after-ms")
 	b.ReportMetric(time.Since(began).Seconds()*1e3, "purge-ms")
 }
+
+// BenchmarkMemtable scans -minutes of live samples that no seal has taken: all series, and the night's scattered 2% in 128 ranges.
+func BenchmarkMemtable(b *testing.B) {
+	invariants.Enabled = false
+	defer func() { invariants.Enabled = true }()
+	f := newFleet(b, *benchSeries)
+	f.live(0, 1)
+	flush(b, f.store)
+	f.live(4, 4+*benchMinutes)
+	req := stream.Request{Start: firstDay + minute, End: firstDay + day - 1}
+	took, records := f.fastest(req, "*")
+	b.ReportMetric(float64(took)/float64(records), "all-ns/series")
+	const match = `{plan="p07"}`
+	names := must(drain(f.store.Scan(stream.Request{End: series.MaxTime, Content: stream.Keys}, filterFor(match))))
+	var all time.Duration
+	for part := range slices.Chunk(names, len(names)/128+1) {
+		req.After, req.Through = series.After(req.Through, nil), part[len(part)-1].Key()
+		took, records := f.fastest(req, match)
+		if all += took; records != len(part) {
+			b.Fatalf("%d series, not %d", records, len(part))
+		}
+	}
+	b.ReportMetric(float64(all)/float64(len(names)), "ranges-ns/series")
+	b.ReportMetric(float64(f.store.view.Load().memtableBytes())/float64(len(f.ids)**benchMinutes), "B/sample")
+}
