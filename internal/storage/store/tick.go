@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
 // Some work is due by time, and not by size. A store ticks while it has any: that is, from a
@@ -59,7 +60,8 @@ func (s *Store) tick() {
 	holdsEndedDays := m.days.total > 0 && now.hasEnded(m.extent().times.End) ||
 		slices.ContainsFunc(m.days.above(busyShare), now.hasEnded)
 	settlesMend := len(v.ProvisionalMends) > 0 && s.Applied() >= v.Mended
-	due := now.isIdle() || holdsEndedDays || settlesMend || m.overrides.Overrides > 0 || time.Since(m.changed) >= maxMemtableAge
+	due := now.isIdle() || holdsEndedDays || settlesMend || m.overrides.Overrides > 0 ||
+		m.series.Len() >= table.ManyFresh || time.Since(m.changed) >= maxMemtableAge
 	if unsealed && due && v.maySealMore() {
 		s.freeze(frozen{})
 		unsealed = false

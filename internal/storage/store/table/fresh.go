@@ -8,9 +8,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// MaxFresh is the number of series at which a Fresh part should be written to a file.
-// The first scan sorts them, which takes about 50 ms at this size.
-const MaxFresh = 1 << 17
+const (
+	// ManyFresh is the number of series from which a Fresh part should soon be written to a file.
+	// Every scan looks at each of them, and the first sorts them, which takes about 50 ms at this size.
+	ManyFresh = 1 << 17
+	// MaxFresh is the number at which it should be written at once. It is larger so that a burst leaves few files to merge.
+	MaxFresh = 4 * ManyFresh
+)
 
 // Fresh is the part of the table that is still in memory. It is safe for concurrent use.
 type Fresh struct {
