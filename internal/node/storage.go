@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -83,9 +82,6 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	cfg.Watch = r.Watch
 	server := storage.NewServer(cfg)
-	n.network.YieldTo(func() time.Time {
-		return slices.MaxFunc([]time.Time{r.LastWrite(), server.LastSmallScan()}, time.Time.Compare)
-	})
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{
 			Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest.",

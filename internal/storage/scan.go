@@ -30,7 +30,6 @@ type scan struct {
 	filter selector.Filter // picks nothing once ctx has ended
 	costly bool            // the filter may take long over each series
 	held   time.Duration   // how long it has had memory, in all
-	read   int             // samples, up to the last Close
 
 	req     stream.Request
 	memory  *flow.Reservation
@@ -141,7 +140,6 @@ func (s *scan) Close() {
 	}
 	s.memory.Release()
 	s.server.samples.Add(int64(s.samples))
-	s.read += s.samples
 	s.held += time.Since(s.opened)
 	s.source, s.written, s.samples = nil, nil, 0
 }

@@ -24,8 +24,6 @@ const (
 	// scanReview is how long an unread scan stays open, while nothing waits for its memory.
 	// A task's merge of hundreds of shards comes back to each only after seconds.
 	scanReview = 5 * time.Second
-	// smallSamples is the most that a small query reads on one node.
-	smallSamples = 100_000
 )
 
 // Config is what a Server needs.
@@ -52,10 +50,9 @@ type Config struct {
 // A Server answers the leaves.
 type Server struct {
 	*feed.Server
-	cfg           Config
-	tallies       tallies
-	samples       atomic.Int64
-	lastSmallScan atomic.Int64 // in Unix nanoseconds
+	cfg     Config
+	tallies tallies
+	samples atomic.Int64
 }
 
 // NewServer starts serving streams on cfg.Network.
@@ -68,9 +65,6 @@ func NewServer(cfg Config) *Server {
 
 // Samples counts the samples read for queries, as data or for a digest, whether or not they were used.
 func (s *Server) Samples() int64 { return s.samples.Load() }
-
-// LastSmallScan returns when the node last finished its part of a small query.
-func (s *Server) LastSmallScan() time.Time { return time.Unix(0, s.lastSmallScan.Load()) }
 
 func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
 	if req.Tier != 0 {
@@ -100,13 +94,7 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger})
-	err = sc.pump.Run(req.Request, sc.open)
-	// A range of keys is a part of a larger job, and so is its survey. That must not yield to itself.
-	isPart := !req.After.IsZero() || len(req.Through) > 0 || req.Thin > 1
-	if err == nil && !isPart && sc.read <= smallSamples {
-		s.lastSmallScan.Store(time.Now().UnixNano())
-	}
-	return err
+	return sc.pump.Run(req.Request, sc.open)
 }
 
 // admit returns a stream's account, from which its compiled selectors are already paid.

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -90,6 +91,9 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 // send makes one attempt. A leader that is frozen or cut off gives no error for seconds,
 // so send gives up on it as soon as there is a better route.
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
+	if c.queue.kind == wire.Samples {
+		ctx = transport.ForWrite(ctx, c.server.pacer.period)
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	overdue := min(max(c.server.usualTime(), minOverdue), time.Duration(c.server.callTime.Load())+maxDelay)

@@ -5,11 +5,12 @@
 // grants of one process wait in one line, and leave as earlier ones are answered.
 //
 // The bound finds itself. Now and then a probe leaves with a grant, and its round trip shows the queues on that
-// path, but not the sender's disk. Its answer also says whether writes or small queries are going on below.
-// While they are, the queues are kept much shorter.
+// path, but not the sender's disk. Its answer also says whether writes are late, as a server's [Lateness] has found.
+// While they are, the line rests for a growing share of the time.
 package inflight
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +27,6 @@ const (
 	sampleGap = 5 * time.Millisecond
 	// newsGap is the same where frames are small.
 	newsGap = 200 * time.Millisecond
-	// paceSlack is how much unused time the pace may make up for, since timers fire late.
-	paceSlack = 4 * time.Millisecond
 )
 
 // A Limiter is one process's line of grants. It is safe for concurrent use.
@@ -37,11 +36,12 @@ const (
 type Limiter struct {
 	mu       sync.Mutex
 	bound    bound
+	duty     duty
+	received meter
 	flying   int                 // the sum over all streams
 	line     []*Stream           // with held credit; those that are needed now stand first
 	machines map[string]*machine // of the open streams
 	leases   []leased            // in order of their ends
-	paidAt   time.Time           // when the pace allows the next grant
 	sampled  time.Time
 	timer    *time.Timer
 	due      time.Time // of the timer
@@ -60,17 +60,22 @@ type leased struct {
 
 // NewLimiter returns a limiter with nothing in flight.
 func NewLimiter() *Limiter {
-	l := &Limiter{bound: bound{bytes: firstBound}, machines: make(map[string]*machine)}
+	l := &Limiter{bound: bound{bytes: firstBound}, duty: duty{share: 1, updated: time.Now()}, machines: make(map[string]*machine)}
 	l.timer = time.AfterFunc(time.Hour, func() { l.update(func(time.Time) { l.due = time.Time{} }) })
 	l.timer.Stop()
 	return l
 }
 
 // Observe takes the answer to a probe that the limiter has asked for.
-func (l *Limiter) Observe(s Sample) { l.update(func(now time.Time) { l.bound.observe(now, s) }) }
+func (l *Limiter) Observe(s Sample) {
+	l.update(func(time.Time) {
+		l.bound.observe(s.RoundTrip - s.Shortest)
+		l.duty.hear(s.LateUntil)
+	})
+}
 
-// WantsNews reports whether a probe should go with a small grant, and its YieldUntil to Hear. A leaf
-// of a wide tree has no large frames of its own, but the root above it must learn of the writes below.
+// WantsNews reports whether a probe should go with a small grant, and its LateUntil to Hear. A leaf
+// of a wide tree has no large frames of its own, but the root above it must learn of late writes.
 func (l *Limiter) WantsNews() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -83,25 +88,38 @@ func (l *Limiter) WantsNews() bool {
 }
 
 // Hear takes the answer to a probe that WantsNews has asked for.
-func (l *Limiter) Hear(yieldUntil time.Time) {
-	l.update(func(now time.Time) { l.bound.hear(now, yieldUntil) })
-}
+func (l *Limiter) Hear(lateUntil time.Time) { l.update(func(time.Time) { l.duty.hear(lateUntil) }) }
 
 // State is what a limiter has learnt.
 type State struct {
 	// Bound is how many bytes may be in flight.
 	Bound int
-	// Rate is the bytes a second to which grants are held for the sake of other work, or zero.
+	// Rate is the bytes a second to which results are held for the sake of writes, or zero if they are not held.
 	Rate float64
-	// YieldUntil is when the last write or small query that it has heard of stops counting.
-	YieldUntil time.Time
+	// LateUntil is until when it takes writes to be late.
+	LateUntil time.Time
 }
 
 // State returns what the limiter has learnt so far.
 func (l *Limiter) State() State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return State{int(l.bound.bytes), l.bound.rate(time.Now()), l.bound.yieldUntil}
+	now, state := time.Now(), State{Bound: int(l.bound.bytes), LateUntil: l.duty.lateUntil}
+	if l.duty.advance(now); l.duty.share < 1 {
+		state.Rate = max(1, l.received.add(now, 0))
+	}
+	return state
+}
+
+// A meter is the bytes of about the last second.
+type meter struct {
+	bytes float64
+	at    time.Time
+}
+
+func (m *meter) add(now time.Time, bytes int) float64 {
+	m.bytes, m.at = m.bytes*math.Exp(-now.Sub(m.at).Seconds())+float64(bytes), now
+	return m.bytes
 }
 
 // update makes a change, and then lets go of all that it allows.
@@ -109,9 +127,11 @@ func (l *Limiter) update(change func(now time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
+	l.duty.advance(now)
 	change(now)
 	l.expire(now)
-	for !now.Before(l.paidAt) {
+	rest := l.duty.rest(now)
+	for rest == 0 {
 		at := l.next()
 		if at < 0 {
 			break
@@ -121,11 +141,11 @@ func (l *Limiter) update(change func(now time.Time)) {
 	if len(l.line) == 0 {
 		return
 	}
-	due := l.paidAt
-	if due.After(now) || l.flying >= int(l.bound.bytes) {
+	if l.flying >= int(l.bound.bytes) {
 		l.bound.binding = true
 	}
-	if !due.After(now) {
+	due := now.Add(rest)
+	if rest == 0 {
 		due = l.leases[0].until
 	}
 	if l.due.IsZero() || due.Before(l.due) {
@@ -185,10 +205,6 @@ func (l *Limiter) release(at int, now time.Time) {
 	s.count(g.Bytes)
 	s.leasedUntil = now.Add(lease)
 	l.leases = append(l.leases, leased{s, s.leasedUntil})
-	if rate := l.bound.rate(now); rate > 0 {
-		unused := min(now.Sub(l.paidAt), paceSlack)
-		l.paidAt = now.Add(time.Duration(float64(g.Bytes)/rate*float64(time.Second)) - unused)
-	}
 	probe := now.Sub(l.sampled) >= sampleGap
 	if probe {
 		l.sampled = now

@@ -184,20 +184,20 @@ func TestAClosedStreamGetsNothing(t *testing.T) {
 	})
 }
 
-func TestWhileItYieldsEvenANeededStreamKeepsToThePace(t *testing.T) {
+func TestEvenANeededStreamWaitsForTheEndOfARest(t *testing.T) {
 	withLimiter(t, func(l *rig) {
-		l.Observe(Sample{YieldUntil: time.Now().Add(time.Second)})
-		a, needed := l.fill(), l.stream("a1")
-		a.Close()
+		l.Hear(time.Now().Add(time.Hour))
+		time.Sleep(time.Minute + cycle/2)
+		needed := l.stream("a1")
 		needed.Grant(frames(2))
 		needed.Need()
-		if l.expect(paceTime-paceSlack-ms, ""); !needed.IsHeld() {
+		if l.expect(cycle/2-1, ""); !needed.IsHeld() {
 			l.t.Error("the stream does not say that it is held")
 		}
-		if l.expect(5*ms, "a1:2"); needed.IsHeld() {
+		if l.expect(1, "a1:2"); needed.IsHeld() {
 			l.t.Error("the stream is held after its grant has left")
 		}
-		if held := needed.HeldUp(); held != paceTime-paceSlack {
+		if held := needed.HeldUp(); held != cycle/2 {
 			l.t.Errorf("it counts as held for %v", held)
 		}
 	})
@@ -220,7 +220,7 @@ func TestProbesAreSpacedOut(t *testing.T) {
 func TestABoundThatIsNotUsedDoesNotGrow(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(time.Time{}, Sample{})
+		b.observe(0)
 	}
 	if b.bytes != usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -230,11 +230,11 @@ func TestABoundThatIsNotUsedDoesNotGrow(t *testing.T) {
 func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for i := range 1000 {
-		s := Sample{}
-		if b.binding = true; i%10 == 0 {
-			s.RoundTrip = 10 * time.Second
+		var delay time.Duration
+		if b.binding = true; i%100 < 10 {
+			delay = 10 * time.Second
 		}
-		b.observe(time.Time{}, s)
+		b.observe(delay)
 	}
 	if b.bytes < usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -244,7 +244,7 @@ func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 func TestTheBoundNeverCloses(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(time.Time{}, Sample{RoundTrip: 10 * time.Second})
+		b.observe(10 * time.Second)
 	}
 	if b.bytes != leastBound {
 		t.Errorf("the bound is %v", b.bytes)

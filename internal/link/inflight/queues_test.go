@@ -1,7 +1,6 @@
 package inflight
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,17 +23,17 @@ type aim struct {
 }
 
 var links = []struct {
-	name                string
-	rate                float64
-	roundTrip           time.Duration
-	alone, besideWrites aim
+	name      string
+	rate      float64
+	roundTrip time.Duration
+	aim
 }{
-	{"100 Mbit/s", 100 * megabit, near, aim{0.95, 80 * ms}, aim{0.6, 20 * ms}}, // one frame takes 10 ms
-	{"1 Gbit/s", gigabit, near, aim{0.95, 30 * ms}, aim{0.75, 3 * ms}},
-	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 15 * ms}, aim{0.75, ms}},
-	{"1 Gbit/s and 40 ms", gigabit, 40 * ms, aim{0.95, 20 * ms}, aim{0.75, 20 * ms}},
+	{"100 Mbit/s", 100 * megabit, near, aim{0.95, 80 * ms}}, // one frame takes 10 ms
+	{"1 Gbit/s", gigabit, near, aim{0.95, 20 * ms}},
+	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 10 * ms}},
+	{"1 Gbit/s and 40 ms", gigabit, 40 * ms, aim{0.95, 20 * ms}},
 	// Grants leave in bursts, with one probe each, so the bound takes more than ten seconds to find this link.
-	{"1 Gbit/s and 150 ms", gigabit, 150 * ms, aim{0.3, 100 * ms}, aim{0.5, 160 * ms}},
+	{"1 Gbit/s and 150 ms", gigabit, 150 * ms, aim{0.3, 100 * ms}},
 }
 
 // task starts a merge of 200 inputs on the first host, from all the others.
@@ -67,46 +66,37 @@ func requireFair(t *testing.T, rates []float64, mostRatio float64) {
 	}
 }
 
-func TestAloneATaskFillsAnyLink(t *testing.T) {
+func TestATaskFillsAnyLink(t *testing.T) {
 	for _, link := range links {
 		simulate(t, link.name, func(t *testing.T, w *world) {
 			hosts := newHosts(9, link.rate, link.roundTrip)
 			w.task(NewLimiter(), hosts)
 			w.run(settle)
-			w.require(t, &hosts[0].in, link.alone)
+			w.require(t, &hosts[0].in, link.aim)
 		})
 	}
 }
 
-func TestBesideWritesTheQueueIsShort(t *testing.T) {
-	for _, link := range links {
-		simulate(t, link.name, func(t *testing.T, w *world) {
-			hosts := newHosts(9, link.rate, link.roundTrip)
-			w.task(NewLimiter(), hosts)
-			w.run(settle)
-			w.writing = true
-			w.run(settle)
-			w.require(t, &hosts[0].in, link.besideWrites)
+// A bound that took jitter for its own queue would sink further with each task.
+func TestJitterDoesNotLowerTheBound(t *testing.T) {
+	for _, jitter := range []time.Duration{10 * ms, 30 * ms} {
+		simulate(t, jitter.String(), func(t *testing.T, w *world) {
+			hosts, limiter := newHosts(101, gigabit, 2*ms), NewLimiter()
+			for _, h := range hosts[1:] {
+				h.jitter = jitter
+			}
+			for range 3 {
+				m := w.task(limiter, hosts)
+				w.run(time.Second)
+				w.require(t, &hosts[0].in, aim{0.95, 20 * ms})
+				m.close()
+			}
 		})
 	}
-}
-
-func TestTheLinkFillsAgainWhenWritesEnd(t *testing.T) {
-	simulate(t, "10 Gbit/s", func(t *testing.T, w *world) {
-		hosts := newHosts(9, 10*gigabit, near)
-		w.writing = true
-		m := w.task(NewLimiter(), hosts)
-		w.run(settle)
-		w.writing = false
-		w.run(2 * time.Second)
-		if w.require(t, &hosts[0].in, aim{0.95, 15 * ms}); m.limiter.State().Rate != 0 {
-			t.Error("it still yields, to nothing")
-		}
-	})
 }
 
 // shared is the aim for a link that several limiters fill. Each has a smaller bound, and so a higher target.
-var shared = map[bool]aim{false: {0.95, 50 * ms}, true: {0.75, 10 * ms}}
+var shared = aim{0.95, 50 * ms}
 
 // The second begins when the first has the whole link.
 func TestTwoOnAMachineShareItsLink(t *testing.T) {
@@ -119,39 +109,33 @@ func TestTwoOnAMachineShareItsLink(t *testing.T) {
 		// As in LEDBAT, a latecomer takes the queue that its handshakes have met for a part of the path.
 		"workers, one with new links": {true, true, 5},
 	} {
-		for _, writing := range []bool{false, true} {
-			simulate(t, fmt.Sprint(name, ", writing: ", writing), func(t *testing.T, w *world) {
-				hosts, limiter := newHosts(9, gigabit, near), NewLimiter()
-				w.writing = writing
-				w.task(limiter, hosts)
-				w.run(settle)
-				if test.ownLimiter {
-					limiter = NewLimiter()
+		simulate(t, name, func(t *testing.T, w *world) {
+			hosts, limiter := newHosts(9, gigabit, near), NewLimiter()
+			w.task(limiter, hosts)
+			w.run(settle)
+			if test.ownLimiter {
+				limiter = NewLimiter()
+			}
+			for _, in := range w.task(limiter, hosts).inputs {
+				if test.newLinks {
+					in.shortest += hosts[0].in.backlog()
 				}
-				for _, in := range w.task(limiter, hosts).inputs {
-					if test.newLinks {
-						in.shortest += hosts[0].in.backlog()
-					}
-				}
-				w.run(2 * settle)
-				requireFair(t, w.require(t, &hosts[0].in, shared[writing]), test.mostRatio)
-			})
-		}
+			}
+			w.run(2 * settle)
+			requireFair(t, w.require(t, &hosts[0].in, shared), test.mostRatio)
+		})
 	}
 }
 
 func TestEightWorkersShareASendersLink(t *testing.T) {
-	for writing, mostRatio := range map[bool]float64{false: 1.1, true: 2.5} {
-		simulate(t, fmt.Sprint("writing: ", writing), func(t *testing.T, w *world) {
-			hosts := newHosts(9, 2*gigabit, near)
-			w.writing = writing
-			for _, worker := range hosts[1:] {
-				w.task(NewLimiter(), []*host{worker, hosts[0]})
-			}
-			w.run(settle)
-			requireFair(t, w.require(t, &hosts[0].out, shared[writing]), mostRatio)
-		})
-	}
+	simulate(t, "2 Gbit/s", func(t *testing.T, w *world) {
+		hosts := newHosts(9, 2*gigabit, near)
+		for _, worker := range hosts[1:] {
+			w.task(NewLimiter(), []*host{worker, hosts[0]})
+		}
+		w.run(settle)
+		requireFair(t, w.require(t, &hosts[0].out, shared), 1.1)
+	})
 }
 
 // The dead machines' streams stay open, with credit in flight and more in line.
@@ -202,76 +186,6 @@ func TestTheBoundGrowsForColdDisks(t *testing.T) {
 			w.task(NewLimiter(), hosts)
 			w.run(settle)
 			w.require(t, &hosts[0].in, want)
-		})
-	}
-}
-
-// A cluster is all machines' cores as one queue, whose service takes 1 ms. Writes use a share of its capacity.
-type cluster struct {
-	*world
-	queue
-	writes float64
-	// load is the results' share of the capacity in the last period, and bytes what they have sent since.
-	load  float64
-	bytes int
-}
-
-func (c *cluster) review() {
-	const period = 20 * ms
-	c.load, c.bytes = (4*c.load+float64(c.bytes)/period.Seconds()/c.rate)/5, 0
-	c.after(period, c.review)
-}
-
-// delay is what a write or a probe takes.
-func (c *cluster) delay() time.Duration {
-	return time.Duration(float64(ms) / max(0.02, 1-c.writes-c.load))
-}
-
-// path is that of each stream. Any one message may be 30% off the mean.
-func (c *cluster) path(h *host) path {
-	return path{
-		host: h,
-		down: func(_ int, arrived func()) { c.after(0, arrived) },
-		up: func(bytes int, arrived func()) {
-			c.bytes += bytes
-			c.after(max(c.add(bytes), time.Duration(float64(c.delay())*(0.7+0.6*c.random.Float64()))), arrived)
-		},
-	}
-}
-
-// shareCores returns how much of a cluster the results of some servers take beside writes, and how much longer those then take.
-func (w *world) shareCores(servers int) (share, slowdown float64) {
-	c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: 2. / 3}
-	alone := c.delay()
-	c.review()
-	w.writing = true
-	for range servers {
-		var paths []path
-		for _, h := range newHosts(16, 0, alone) {
-			paths = append(paths, c.path(h))
-		}
-		w.open(NewLimiter(), paths)
-	}
-	w.run(2 * settle)
-	delays := w.watch(c.delay)
-	share = sum(w.run(4*time.Second)) / c.rate
-	mean, _ := delays()
-	return share, mean.Seconds() / alone.Seconds()
-}
-
-// Where cores are the limit, the aim is that writes take at most 1.75 times as long.
-// Many servers miss it, since the target rises as their bounds fall.
-func TestResultsTakeWhatWritesLeaveOfTheCores(t *testing.T) {
-	for _, test := range []struct {
-		servers      int
-		mostSlowdown float64
-	}{{1, 1.75}, {8, 2.75}, {64, 5.2}} {
-		simulate(t, fmt.Sprint(test.servers, " servers"), func(t *testing.T, w *world) {
-			share, slowdown := w.shareCores(test.servers)
-			t.Logf("results take %.3f of the cluster, and others %.2f times as long", share, slowdown)
-			if share < 0.08 || slowdown > test.mostSlowdown {
-				t.Errorf("want 0.08 of it at least, and %v times as long at most", test.mostSlowdown)
-			}
 		})
 	}
 }

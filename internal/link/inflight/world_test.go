@@ -18,9 +18,9 @@ const window = 4 * frame
 // A world runs real limiters in virtual time. Its events run one at a time, in order.
 type world struct {
 	random *rand.Rand
-	// writing makes every answer to a probe say that writes are going on.
-	writing bool
-	merges  []*merge
+	// lateUntil is what every answer to a probe says of the writes.
+	lateUntil time.Time
+	merges    []*merge
 
 	mu     sync.Mutex // a limiter's timer adds events too
 	events []event    // the next is last
@@ -112,6 +112,7 @@ type host struct {
 	out, in queue
 	latency time.Duration // to and from any other
 	disk    time.Duration // until a frame is made
+	jitter  time.Duration // the mean extra delay of a third of the messages that it gets
 	dead    bool
 }
 
@@ -131,9 +132,16 @@ type path struct {
 func (w *world) carry(from, to *host) func(bytes int, arrived func()) {
 	return func(bytes int, arrived func()) {
 		if !from.dead {
-			w.after(from.out.add(bytes)+from.latency, func() { w.after(to.in.add(bytes), arrived) })
+			w.after(from.out.add(bytes)+from.latency+w.jitterOf(to), func() { w.after(to.in.add(bytes), arrived) })
 		}
 	}
+}
+
+func (w *world) jitterOf(h *host) time.Duration {
+	if h.jitter == 0 || w.random.IntN(3) > 0 {
+		return 0
+	}
+	return time.Duration(w.random.ExpFloat64() * float64(h.jitter))
 }
 
 // paths returns those of n streams to a host, which come from the senders in turn.
@@ -223,10 +231,7 @@ func (in *input) grant(g flow.Grant, probe bool) {
 }
 
 func (in *input) answered(sent time.Time) {
-	s := Sample{RoundTrip: time.Since(sent), Shortest: min(in.shortest, time.Since(sent))}
-	if in.merge.writing {
-		s.YieldUntil = sent.Add(time.Second)
-	}
+	s := Sample{RoundTrip: time.Since(sent), Shortest: min(in.shortest, time.Since(sent)), LateUntil: in.merge.lateUntil}
 	in.probed, in.shortest = false, s.Shortest
 	in.merge.limiter.Observe(s)
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -38,16 +39,17 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	}
 	l := n.linkTo(to, true)
 	defer n.release(l)
-	id, c := l.newID(), make(pendingCall, 1)
+	id, c, began := l.newID(), make(pendingCall, 1), time.Now()
 	l.add(id, c)
 	defer l.remove(id)
-	h := header{kind: kindCall, id: id, a: uint32(len(method))}
+	h := header{kind: kindCall, id: id, a: uint32(len(method)), b: n.priority.wasLate.flag(lateTime)}
 	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
 		if r.err != nil && l.isUnsent(id) {
 			return nil, Unsent(r.err)
 		}
+		n.priority.observe(ctx, time.Since(began), r)
 		return r.payload, r.err
 	case <-ctx.Done():
 		if !l.withdraw(id) {
@@ -78,6 +80,8 @@ func tooLarge(what string, payload []byte) error {
 type reply struct {
 	payload []byte
 	err     error
+	// metResult says that the callee was sending a large result.
+	metResult bool
 }
 
 // A pendingCall is the caller's end. It keeps the first outcome.
@@ -94,7 +98,7 @@ func (c pendingCall) receive(h header, r *reader) error {
 	case h.a != 0:
 		c.broken(decodeError(payload))
 	default:
-		c.answer(reply{payload: payload})
+		c.answer(reply{payload: payload, metResult: h.b != 0})
 	}
 	return nil
 }
@@ -125,6 +129,9 @@ func (l *link) acceptCall(h header, r *reader) error {
 	n := l.network
 	if int(h.a) > h.length {
 		return unexpected(h)
+	}
+	if h.b != 0 {
+		n.priority.heardLate.mark()
 	}
 	if !l.beginCall(h.id) {
 		return r.skip(h)
@@ -174,7 +181,8 @@ func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservati
 		memory.Release()
 		memory = l.network.cfg.Ledger.Charge(flow.Background, size)
 	}
-	m := message{header: header{kind: kindReply, id: id}, payload: answer, memory: memory}
+	h := header{kind: kindReply, id: id, b: l.network.priority.sentResult.flag(resultTime)}
+	m := message{header: h, payload: answer, memory: memory}
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)
 	}

@@ -14,23 +14,6 @@ const (
 	maxLeeway = 100 * time.Millisecond
 )
 
-// yieldTime is how long a write or a small query makes large results yield.
-const yieldTime = time.Second
-
-// YieldTo registers a function that returns when this node last served a write or a small query.
-// It must be quick. The servers that read large streams from this node then yield, and so do those above them.
-func (n *Network) YieldTo(lastServed func() time.Time) { n.lastServed.Store(&lastServed) }
-
-func (n *Network) yieldUntil() time.Time {
-	if lastServed := n.lastServed.Load(); lastServed != nil {
-		return (*lastServed)().Add(yieldTime)
-	}
-	return n.limiter.State().YieldUntil
-}
-
-// InFlight returns the state of the limit on the large frames that this node asks for.
-func (n *Network) InFlight() inflight.State { return n.limiter.State() }
-
 // Grant sends credit, which for large frames waits in the node's inflight.Limiter first.
 func (in *Inbound) Grant(g flow.Grant) {
 	limited := in.limited.Load()

@@ -50,11 +50,11 @@ type Inbound struct {
 	needFrame uint32
 	needBytes int
 	probedAt  time.Time // zero unless a probe is unanswered
-	// heardThen and receivedThen are the link's counts at probedAt.
-	heardThen, receivedThen uint64
-	sampling                bool // that probe is the limiter's
-	waitsFor                string
-	work                    uint32
+	// heardThen is the link's count of messages at probedAt.
+	heardThen uint64
+	sampling  bool // that probe is the limiter's
+	waitsFor  string
+	work      uint32
 }
 
 // Open asks a node for a stream. The request carries the first credit, and waits with that if it is large.

@@ -39,14 +39,14 @@ const (
 	kindCredit // credit, frame size
 	kindProbe
 	kindCancel
-	kindCall // length of the method's name; the name and the request
+	kindCall // length of the method's name, 1 if the caller's writes are late; the name and the request
 
 	// The listening side sends these.
 	kindData   // sequence number, microseconds starved; records
 	kindEnd    // sequence number, seconds as for Outbound.Sparse; an error or nothing
 	kindNeed   // sequence number, size of that frame
-	kindStatus // a count of work done, milliseconds for which to yield; the node waited for, or nothing
-	kindReply  // 1 if it failed; the reply or the error
+	kindStatus // a count of work done, milliseconds for which writes count as late; the node waited for, or nothing
+	kindReply  // 1 if it failed, 1 if the callee is sending a large result; the reply or the error
 	kindRented
 	kindPacked  // sequence number, size of the records; those, as stream.Pack leaves them
 	kindNotes   // sequence number; Notes

@@ -16,8 +16,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -42,9 +40,9 @@ type Config struct {
 
 // A Network is one node's links to all others, which it dials when first needed.
 type Network struct {
-	cfg        Config
-	limiter    *inflight.Limiter
-	lastServed atomic.Pointer[func() time.Time]
+	cfg      Config
+	limiter  *inflight.Limiter
+	priority priority
 
 	mu       sync.Mutex
 	closed   bool

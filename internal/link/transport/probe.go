@@ -25,23 +25,20 @@ func (in *Inbound) probe() bool {
 		return false
 	}
 	in.probedAt, in.heardThen = time.Now(), heard
-	in.receivedThen = in.link.received.Load()
 	in.link.send(k, in.id, 0, 0)
 	return true
 }
 
-// answerProbe tells the receiver what the stream waits for, and for how long large results should yield.
+// answerProbe tells the receiver what the stream waits for, and for how long writes count as late.
 func (out *Outbound) answerProbe() {
 	node, _ := out.waitsFor.Load().(string)
-	yield := min(max(time.Until(out.link.network.yieldUntil()), 0), yieldTime) // the clock may have been set back
-	h := header{kind: kindStatus, id: out.id, a: out.work.Load(), b: uint32(yield.Milliseconds())}
+	h := header{kind: kindStatus, id: out.id, a: out.work.Load(), b: uint32(out.link.network.lateFor().Milliseconds())}
 	out.link.outbox.put(message{header: h, prefix: node})
 }
 
 func (in *Inbound) receiveStatus(h header, waitsFor []byte) {
 	in.mu.Lock()
 	probedAt, sampling := in.probedAt, in.sampling
-	behind := in.link.received.Load()-in.receivedThen >= inflight.LargeFrame
 	in.probedAt, in.sampling, in.work, in.waitsFor = time.Time{}, false, h.a, string(waitsFor)
 	in.mu.Unlock()
 	if probedAt.IsZero() {
@@ -50,12 +47,12 @@ func (in *Inbound) receiveStatus(h header, waitsFor []byte) {
 	roundTrip := time.Since(probedAt)
 	in.link.observeRoundTrip(roundTrip)
 	// Counted from the probe, the time cannot grow as servers pass it round.
-	limiter, yieldUntil := in.link.network.limiter, probedAt.Add(time.Duration(h.b)*time.Millisecond)
+	limiter, lateUntil := in.link.network.limiter, probedAt.Add(time.Duration(h.b)*time.Millisecond)
 	if sampling && in.limited.Load() != nil {
 		shortest := time.Duration(in.link.roundTrip.Load())
-		limiter.Observe(inflight.Sample{RoundTrip: roundTrip, Shortest: shortest, Behind: behind, YieldUntil: yieldUntil})
+		limiter.Observe(inflight.Sample{RoundTrip: roundTrip, Shortest: shortest, LateUntil: lateUntil})
 	} else if h.b > 0 {
-		limiter.Hear(yieldUntil)
+		limiter.Hear(lateUntil)
 	}
 }
 

@@ -212,7 +212,6 @@ func (s *session) persistAndPublish() bool {
 	}
 	if len(update.Entries) > 0 {
 		s.synced(began)
-		s.noteWrites(update.Entries)
 	}
 	s.messenger.forgetLeavers()
 	s.reportProgress()

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -56,24 +55,8 @@ type Status struct {
 
 // counters outlast sessions.
 type counters struct {
-	lastWrite             atomic.Pointer[time.Time]
 	damages, fetchedBytes atomic.Int64
 	checked               atomic.Pointer[time.Time]
-}
-
-// noteWrites follows a sync of entries. Those of elections and upkeep don't count, since no client waits for them.
-func (s *session) noteWrites(entries []raft.Entry) {
-	if slices.ContainsFunc(entries, hasSamples) {
-		s.lastWrite.Store(new(s.now))
-	}
-}
-
-// LastWrite returns when the log last saved samples, or zero if it never has.
-func (r *Replica) LastWrite() time.Time {
-	if at := r.lastWrite.Load(); at != nil {
-		return *at
-	}
-	return time.Time{}
 }
 
 // Status returns the replica's state now.
