@@ -36,8 +36,8 @@ type setup struct {
 	children int
 	// heavy is how many of a schedule's series have large keys.
 	heavy int
-	// writing makes every replica say that it has just saved a write.
-	writing bool
+	// lateWrites makes every replica say that writes are late.
+	lateWrites bool
 	// ledger is each node's capacity, unless ledgers names another.
 	ledger  int64
 	ledgers map[string]int64
@@ -185,10 +185,8 @@ func (c *cluster) start(name string) {
 				return s, nil
 			},
 		})
-		if c.writing {
-			p.network.YieldTo(time.Now)
-		} else {
-			p.network.YieldTo(p.storage.LastSmallScan)
+		if c.lateWrites {
+			p.network.HearLate(time.Now().Add(24 * time.Hour))
 		}
 	} else {
 		p.engine = query.NewEngine(query.Config{

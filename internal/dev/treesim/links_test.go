@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -28,16 +27,15 @@ func (c *cluster) yields(name string) bool { return c.process(name).network.InFl
 // The windows hold the whole result. Neither a first grant, a probe, a spare nor a move may ask for all that at once.
 func TestATaskFillsItsLinkWithAShortQueue(t *testing.T) {
 	for name, test := range map[string]struct {
-		writing, loss bool
-		leastFull     float64
-		mean          time.Duration
+		loss      bool
+		leastFull float64
+		mean      time.Duration
 	}{
-		"alone":         {false, false, 0.9, 30 * time.Millisecond},
-		"beside writes": {true, false, 0.6, 10 * time.Millisecond},
-		"with a loss":   {false, true, 0.5, 30 * time.Millisecond},
+		"alone":       {false, 0.9, 30 * time.Millisecond},
+		"with a loss": {true, 0.5, 30 * time.Millisecond},
 	} {
 		s := fleet(1)
-		s.task, s.writing = true, test.writing
+		s.task = true
 		scenario(t, name, s, func(t *testing.T, c *cluster) {
 			for range 3 { // until the bound has settled
 				c.mustRead(allRanges(), nil)
@@ -76,58 +74,31 @@ func TestSlowHandshakesLetNoGrantsPileUp(t *testing.T) {
 }
 
 // On the slower link the leaves' windows stay small, and so do their frames.
-func TestLightWritesCostAnExportNoPause(t *testing.T) {
+func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
 	for name, test := range map[string]struct {
 		link    float64
 		longest time.Duration
 	}{"large frames": {gigabit / 2, 100 * time.Millisecond}, "small frames": {gigabit / 8, 250 * time.Millisecond}} {
 		s := fleet(8, 1)
-		s.writing, s.link = true, test.link
+		s.link = test.link
 		scenario(t, name, s, func(t *testing.T, c *cluster) {
 			yielded, longest := false, time.Duration(0)
-			for began := time.Now(); time.Since(began) < 6*time.Second; {
-				got := c.mustRead(everything(), func(int) { yielded = yielded || c.yields("root-0") })
-				longest = max(longest, got.longestPause)
-			}
-			if t.Logf("paused for %v", longest); longest > test.longest {
-				t.Errorf("the client saw a pause of %v", longest)
-			}
-			if !yielded {
-				t.Error("the root never heard of the writes")
-			}
-		})
-	}
-}
-
-func TestAnExportYieldsOnlyToOtherWork(t *testing.T) {
-	small, part, survey := everything(), everything(), everything()
-	small.End, part.Through, survey.Thin = -1, keyOf(99, ""), 64
-	survey.End = -1
-	for name, test := range map[string]struct {
-		other  *stream.Request
-		yields bool
-	}{"a small query": {&small, true}, "a range of its own": {&part, false}, "a survey": {&survey, false}, "nothing": {}} {
-		s := fleet(8, 1)
-		s.task = true
-		scenario(t, name+", with a machine away", s, func(t *testing.T, c *cluster) {
-			c.afflict(vanish, c.doomed(topology.Storage))
-			yielded := false
-			var others sync.WaitGroup
-			others.Go(func() {
-				for i := 0; i < 10 && test.other != nil; i++ {
-					if _, err := c.read(t.Context(), *test.other, nil); err != nil {
-						t.Error(err)
-					}
-					time.Sleep(20 * time.Millisecond)
+			export := func() {
+				for began := time.Now(); time.Since(began) < 6*time.Second; {
+					got := c.mustRead(everything(), func(int) { yielded = yielded || c.yields("root-0") })
+					longest = max(longest, got.longestPause)
 				}
-			})
-			c.mustRead(allRanges(), func(int) { yielded = yielded || c.yields("root-0") })
-			others.Wait()
-			if yielded != test.yields {
-				t.Errorf("the export yields: %v", yielded)
 			}
-			if time.Sleep(time.Second); c.yields("root-0") {
-				t.Error("the root goes on yielding")
+			if export(); longest > test.longest || yielded {
+				t.Errorf("the client saw a pause of %v; the root yielded: %v", longest, yielded)
+			}
+			for _, node := range c.topology.Nodes {
+				if node.Role == topology.Storage {
+					c.process(node.Name).network.HearLate(time.Now().Add(time.Hour))
+				}
+			}
+			if export(); !yielded {
+				t.Error("the root never heard of the writes")
 			}
 		})
 	}
@@ -136,7 +107,7 @@ func TestAnExportYieldsOnlyToOtherWork(t *testing.T) {
 // So many tasks share the least pace that each merge waits longer for its grants than for a node that is stuck.
 func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
 	s := fleet(1)
-	s.task, s.writing = true, true
+	s.task, s.lateWrites = true, true
 	scenario(t, "64 tasks", s, func(t *testing.T, c *cluster) {
 		c.export(nil)
 		c.fabric.change(func() { c.fabric.latency = 10 * time.Millisecond }) // which passes for a queue
@@ -161,7 +132,7 @@ func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
 // Each wait for the pace is shorter than a tick, but together they are most of the time.
 func TestAStreamThatIsPacedIsNotTakenForSlow(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(1, 1)), fleet(1)
-	s.shape.Shards, s.data, s.task, s.writing = 1, newDataset(1), true, true
+	s.shape.Shards, s.data, s.task, s.lateWrites = 1, newDataset(1), true, true
 	for n := range 4000 {
 		s.data.add(heavySeries(r, n, 1, 2<<10), nil)
 	}
@@ -200,17 +171,17 @@ func TestTasksBeginAtDifferentShards(t *testing.T) {
 
 // Every replica takes longer for its first read than a grant's lease lasts.
 func TestColdDisksAreNoStragglers(t *testing.T) {
-	for _, writing := range []bool{false, true} {
+	for _, lateWrites := range []bool{false, true} {
 		s := fleet(1)
 		var warm sync.Map
-		s.task, s.writing = true, writing
+		s.task, s.lateWrites = true, lateWrites
 		s.work = func(node string) time.Duration {
 			if _, isWarm := warm.LoadOrStore(node, true); isWarm {
 				return 0
 			}
 			return 300 * time.Millisecond
 		}
-		scenario(t, fmt.Sprint("writing: ", writing), s, func(t *testing.T, c *cluster) {
+		scenario(t, fmt.Sprint("lateWrites: ", lateWrites), s, func(t *testing.T, c *cluster) {
 			took := c.export(nil)
 			if t.Logf("took %v", took); c.races() > 0 || len(c.suspects()) > 0 {
 				t.Errorf("%d spares were opened, and %v blamed", c.races(), c.suspects())

@@ -10,7 +10,7 @@ const (
 	leastAllowance = 20 * time.Millisecond
 	allowanceShare = 6
 	// Calls are late if over lateShare of the recent ones are. So one sick machine of many makes nothing yield.
-	lateShare = 0.15
+	lateShare = 0.25
 	// The recent calls are those of about recentTime, but at least leastCalls.
 	recentTime = 200 * time.Millisecond
 	leastCalls = 8

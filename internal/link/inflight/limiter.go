@@ -6,11 +6,10 @@
 //
 // The bound finds itself. Now and then a probe leaves with a grant, and its round trip shows the queues on that
 // path, but not the sender's disk. Its answer also says whether writes are late, as a server's [Lateness] has found.
-// While they are, the line rests for a growing share of the time.
+// While they are, grants are paced ever more slowly.
 package inflight
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,8 +35,7 @@ const (
 type Limiter struct {
 	mu       sync.Mutex
 	bound    bound
-	duty     duty
-	received meter
+	pace     pace
 	flying   int                 // the sum over all streams
 	line     []*Stream           // with held credit; those that are needed now stand first
 	machines map[string]*machine // of the open streams
@@ -60,7 +58,7 @@ type leased struct {
 
 // NewLimiter returns a limiter with nothing in flight.
 func NewLimiter() *Limiter {
-	l := &Limiter{bound: bound{bytes: firstBound}, duty: duty{share: 1, updated: time.Now()}, machines: make(map[string]*machine)}
+	l := &Limiter{bound: bound{bytes: firstBound}, machines: make(map[string]*machine)}
 	l.timer = time.AfterFunc(time.Hour, func() { l.update(func(time.Time) { l.due = time.Time{} }) })
 	l.timer.Stop()
 	return l
@@ -70,7 +68,7 @@ func NewLimiter() *Limiter {
 func (l *Limiter) Observe(s Sample) {
 	l.update(func(time.Time) {
 		l.bound.observe(s.RoundTrip - s.Shortest)
-		l.duty.hear(s.LateUntil)
+		l.pace.hear(s.LateUntil)
 	})
 }
 
@@ -88,7 +86,7 @@ func (l *Limiter) WantsNews() bool {
 }
 
 // Hear takes the answer to a probe that WantsNews has asked for.
-func (l *Limiter) Hear(lateUntil time.Time) { l.update(func(time.Time) { l.duty.hear(lateUntil) }) }
+func (l *Limiter) Hear(lateUntil time.Time) { l.update(func(time.Time) { l.pace.hear(lateUntil) }) }
 
 // State is what a limiter has learnt.
 type State struct {
@@ -104,22 +102,8 @@ type State struct {
 func (l *Limiter) State() State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, state := time.Now(), State{Bound: int(l.bound.bytes), LateUntil: l.duty.lateUntil}
-	if l.duty.advance(now); l.duty.share < 1 {
-		state.Rate = max(1, l.received.add(now, 0))
-	}
-	return state
-}
-
-// A meter is the bytes of about the last second.
-type meter struct {
-	bytes float64
-	at    time.Time
-}
-
-func (m *meter) add(now time.Time, bytes int) float64 {
-	m.bytes, m.at = m.bytes*math.Exp(-now.Sub(m.at).Seconds())+float64(bytes), now
-	return m.bytes
+	l.pace.advance(time.Now())
+	return State{int(l.bound.bytes), l.pace.rate(), l.pace.lateUntil}
 }
 
 // update makes a change, and then lets go of all that it allows.
@@ -127,11 +111,10 @@ func (l *Limiter) update(change func(now time.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.duty.advance(now)
+	l.pace.advance(now)
 	change(now)
 	l.expire(now)
-	rest := l.duty.rest(now)
-	for rest == 0 {
+	for !now.Before(l.pace.paidAt) {
 		at := l.next()
 		if at < 0 {
 			break
@@ -144,8 +127,8 @@ func (l *Limiter) update(change func(now time.Time)) {
 	if l.flying >= int(l.bound.bytes) {
 		l.bound.binding = true
 	}
-	due := now.Add(rest)
-	if rest == 0 {
+	due := l.pace.paidAt
+	if !due.After(now) {
 		due = l.leases[0].until
 	}
 	if l.due.IsZero() || due.Before(l.due) {
@@ -205,6 +188,7 @@ func (l *Limiter) release(at int, now time.Time) {
 	s.count(g.Bytes)
 	s.leasedUntil = now.Add(lease)
 	l.leases = append(l.leases, leased{s, s.leasedUntil})
+	l.pace.pay(now, g.Bytes)
 	probe := now.Sub(l.sampled) >= sampleGap
 	if probe {
 		l.sampled = now

@@ -184,20 +184,23 @@ func TestAClosedStreamGetsNothing(t *testing.T) {
 	})
 }
 
-func TestEvenANeededStreamWaitsForTheEndOfARest(t *testing.T) {
+func TestWhileItYieldsEvenANeededStreamKeepsToThePace(t *testing.T) {
 	withLimiter(t, func(l *rig) {
+		const wait = 8 * frame * time.Second / leastRate
+		l.fill().Close()
+		l.pace.share, l.pace.began = leastShare, time.Time{}
 		l.Hear(time.Now().Add(time.Hour))
-		time.Sleep(time.Minute + cycle/2)
-		needed := l.stream("a1")
+		a, needed := l.fill(), l.stream("a1")
+		a.Close()
 		needed.Grant(frames(2))
 		needed.Need()
-		if l.expect(cycle/2-1, ""); !needed.IsHeld() {
+		if l.expect(wait-ms, ""); !needed.IsHeld() {
 			l.t.Error("the stream does not say that it is held")
 		}
-		if l.expect(1, "a1:2"); needed.IsHeld() {
+		if l.expect(5*ms, "a1:2"); needed.IsHeld() {
 			l.t.Error("the stream is held after its grant has left")
 		}
-		if held := needed.HeldUp(); held != cycle/2 {
+		if held := needed.HeldUp(); held != wait {
 			l.t.Errorf("it counts as held for %v", held)
 		}
 	})

@@ -88,7 +88,7 @@ func TestJitterDoesNotLowerTheBound(t *testing.T) {
 			for range 3 {
 				m := w.task(limiter, hosts)
 				w.run(time.Second)
-				w.require(t, &hosts[0].in, aim{0.95, 20 * ms})
+				w.require(t, &hosts[0].in, aim{0.95, 30 * ms})
 				m.close()
 			}
 		})

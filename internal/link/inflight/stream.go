@@ -53,7 +53,7 @@ func (s *Stream) Grant(g flow.Grant) {
 }
 
 // Need says that a merge waits for the stream's next frame. Unless that is on its way, the stream goes first, and
-// passes the bound: the grants in flight may all be with senders that wait for this merge. It does not pass a rest.
+// passes the bound: the grants in flight may all be with senders that wait for this merge. It keeps to the pace.
 func (s *Stream) Need() {
 	s.limiter.update(func(now time.Time) {
 		if s.neededAt.IsZero() {
@@ -102,8 +102,7 @@ func (s *Stream) HeldUp() (total time.Duration) {
 
 // Arrived counts a frame of the given buffer size.
 func (s *Stream) Arrived(bytes int) {
-	s.limiter.update(func(now time.Time) {
-		s.limiter.received.add(now, bytes)
+	s.limiter.update(func(time.Time) {
 		if s.flying-bytes < s.held.Frame { // the sender waits until it has credit for a whole frame
 			bytes = s.flying
 		}

@@ -131,7 +131,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 		return unexpected(h)
 	}
 	if h.b != 0 {
-		n.priority.heardLate.mark()
+		n.HearLate(time.Now().Add(lateTime))
 	}
 	if !l.beginCall(h.id) {
 		return r.skip(h)

@@ -9,10 +9,10 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-func TestASmallGrantBringsNewsOfWrites(t *testing.T) {
+func TestASmallGrantBringsNewsOfLateWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		parent, child, _, _ := valvedPair(t, false)
-		child.YieldTo(time.Now)
+		child.HearLate(time.Now().Add(time.Second))
 		child.HandleStreams(func(ctx context.Context, out *Outbound, _ []byte) error {
 			frame := flow.NewBuffer(1)
 			frame.Bytes = append(frame.Bytes, 0)
@@ -31,7 +31,7 @@ func TestASmallGrantBringsNewsOfWrites(t *testing.T) {
 		}
 		frame.Release()
 		in.Grant(grant)
-		if synctest.Wait(); !parent.InFlight().YieldUntil.After(time.Now()) {
+		if synctest.Wait(); !parent.InFlight().LateUntil.After(time.Now()) {
 			t.Error("the parent never heard of the writes")
 		}
 	})

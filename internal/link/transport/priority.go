@@ -24,24 +24,14 @@ const (
 	resultFrames = 16
 )
 
-// A moment is a time that goroutines share.
-type moment struct{ sinceStart atomic.Int64 }
+// A moment is when something last happened. It is safe for concurrent use.
+type moment struct{ unixNano atomic.Int64 }
 
-var processStart = time.Now()
+func (m *moment) mark() { m.unixNano.Store(time.Now().UnixNano()) }
 
-func (m *moment) mark() { m.sinceStart.Store(int64(time.Since(processStart))) }
-
-// plus returns the time d after the last mark, or zero if there was none.
-func (m *moment) plus(d time.Duration) time.Time {
-	if since := m.sinceStart.Load(); since != 0 {
-		return processStart.Add(time.Duration(since) + d)
-	}
-	return time.Time{}
-}
-
-// flag is 1 within d of the last mark, and otherwise 0.
+// flag is 1 within d of the last mark, and otherwise 0. The clock may have been set back.
 func (m *moment) flag(d time.Duration) uint32 {
-	if time.Now().Before(m.plus(d)) {
+	if time.Since(time.Unix(0, m.unixNano.Load())).Abs() < d {
 		return 1
 	}
 	return 0
@@ -49,10 +39,8 @@ func (m *moment) flag(d time.Duration) uint32 {
 
 // priority is what a node knows of late writes and large results.
 type priority struct {
-	lateness inflight.Lateness
-	// wasLate is of its own calls, and heardLate of its callers'.
-	wasLate, heardLate moment
-	sentResult         moment
+	lateness            inflight.Lateness
+	wasLate, sentResult moment
 }
 
 type writeKey struct{}
@@ -71,10 +59,10 @@ func (p *priority) observe(ctx context.Context, took time.Duration, r reply) {
 	}
 }
 
-// lateFor returns for how long the node's readers should take writes to be late.
-func (n *Network) lateFor() time.Duration {
-	return max(0, time.Until(n.priority.heardLate.plus(lateTime)), time.Until(n.limiter.State().LateUntil))
-}
+// HearLate says that writes count as late until then. The servers that read large results from this node yield meanwhile.
+func (n *Network) HearLate(until time.Time) { n.limiter.Hear(until) }
+
+func (n *Network) lateFor() time.Duration { return max(0, time.Until(n.limiter.State().LateUntil)) }
 
 // InFlight returns the state of the limit on the large frames that this node asks for.
 func (n *Network) InFlight() inflight.State { return n.limiter.State() }

@@ -1,5 +1,5 @@
 // Package priority_test checks when real exports yield, and that they still end with the right answer.
-// How fast they go is for package yield's simulation and the benchmark.
+// How fast they go is for package inflight's simulation and the benchmark.
 package priority_test
 
 import (
@@ -9,10 +9,14 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
@@ -56,40 +60,49 @@ func isHeld(t *testing.T, c *e2e.Cluster) bool {
 	return false
 }
 
-func TestAnExportYieldsToWorkOnOtherServersForAsLongAsThatLasts(t *testing.T) {
-	t.Parallel()
-	var writes int64
-	for name, work := range map[string]func(*e2e.Cluster){
-		"writes": func(c *e2e.Cluster) {
-			writes++
-			c.Save(e2e.Samples{{Name: "up", Time: writes}: 1})
-		},
-		"small queries": func(c *e2e.Cluster) {
-			c.Sluice("export", "--match", `grid_voltage_volts{device="ied-00000007"}`, "--day", "2026-01-05", "--format", "none").Succeeded()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := up(t)
-			startEndlessExport(t, c)
-			awaitFullSpeed := func() {
-				e2e.Eventually(t, func() error {
-					if limit := c.Metric(exporter, rate); limit != 0 || isHeld(t, c) {
-						return fmt.Errorf("alone, the export is held to %v bytes a second", limit)
-					}
-					return nil
-				})
-			}
-			awaitFullSpeed()
-			e2e.Eventually(t, func() error {
-				if work(c); !isHeld(t, c) || c.Metric(exporter, rate) == 0 {
-					return errors.New("the export does not yield")
+// saveLate makes a write that the storage nodes hold up for a time.
+func saveLate(t *testing.T, c *e2e.Cluster, delay time.Duration) {
+	var resuming sync.WaitGroup
+	defer resuming.Wait()
+	for _, node := range c.State().Nodes {
+		if node.Role == topology.Storage {
+			c.Pause(node.Name)
+			resuming.Go(func() {
+				time.Sleep(delay)
+				if err := syscall.Kill(node.PID, syscall.SIGCONT); err != nil {
+					t.Error(err)
 				}
-				return nil
 			})
-			awaitFullSpeed()
+		}
+	}
+	c.Save(e2e.Samples{{Name: "up", Time: delay.Milliseconds()}: 1})
+}
+
+func TestAnExportYieldsWhileTheWritesOfAnotherServerAreLate(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	for at := range int64(20) {
+		c.Save(e2e.Samples{{Name: "up", Time: at}: 1})
+	}
+	startEndlessExport(t, c)
+	awaitFullSpeed := func() {
+		e2e.Eventually(t, func() error {
+			if limit := c.Metric(exporter, rate); limit != 0 || isHeld(t, c) {
+				return fmt.Errorf("alone, the export is held to %v bytes a second", limit)
+			}
+			return nil
 		})
 	}
+	awaitFullSpeed()
+	var delay time.Duration
+	e2e.Eventually(t, func() error {
+		delay += 30 * time.Millisecond
+		if saveLate(t, c, delay); c.Metric(exporter, rate) == 0 || !isHeld(t, c) {
+			return errors.New("the export does not yield")
+		}
+		return nil
+	})
+	awaitFullSpeed()
 }
 
 func TestElectionsAreNoReasonToYield(t *testing.T) {
@@ -117,12 +130,10 @@ func TestAnExportEndsBesideWritesAndAFrozenReplica(t *testing.T) {
 	ended := make(chan e2e.Outcome, 1)
 	export := e2e.Command(t, append([]string{"export", "--server", c.Node(exporter).URL, "--format", "none"}, query...)...)
 	go func() { ended <- e2e.Finish(t, export) }()
-	yielded := false
 	for at := int64(1); len(ended) == 0; at++ {
 		c.Save(e2e.Samples{{Name: "a", Time: at}: 1, {Name: "b", Time: at}: 1, {Name: "c", Time: at}: 1})
-		yielded = yielded || c.Metric(exporter, rate) > 0
 	}
-	if got := (<-ended).Succeeded().LastLine(); got != strings.TrimSpace(want) || !yielded {
-		t.Errorf("the export (which yielded: %t) ends with %s, want %s", yielded, got, want)
+	if got := (<-ended).Succeeded().LastLine(); got != strings.TrimSpace(want) {
+		t.Errorf("the export ends with %s, want %s", got, want)
 	}
 }
