@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 16 are open in whole or in part, and 559 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 9 are open in whole or in part, and 568 are fixed or closed.
 
 ## Open
 
@@ -12,14 +12,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
-- [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
-- [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
-- [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
-- [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md) (promise)
-- [On a full server, a sudden herd keeps its own large writes out](a-sudden-herd-keeps-its-large-writes-out.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
-- [The passes of nested joins multiply](the-passes-of-nested-joins-multiply.md) (promise)
-- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
 ## Fixed
 
@@ -446,8 +439,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
 - [A second try silenced a loss](a-second-try-silenced-a-loss.md)
+- [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md)
 - [A shard that saved nothing showed a quorum](a-shard-that-saved-nothing-showed-a-quorum.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
+- [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md)
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
@@ -484,6 +479,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
+- [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md)
 - [Empty old days failed a minimum that was set later](empty-old-days-failed-a-later-minimum.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
@@ -497,7 +493,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
+- [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md)
 - [On a full server, a small query's operators found no memory](a-small-querys-operators-found-no-memory.md)
+- [On a full server, a sudden herd keeps its own large writes out](a-sudden-herd-keeps-its-large-writes-out.md)
 - [On a full server, a write that cannot fit holds up small ones](a-write-that-cannot-fit-holds-up-small-ones.md)
 - [On a full server, a write waited for the memory of its own body](a-write-waited-for-its-own-body.md)
 - [On a full server, writers took the slots of small queries](writers-took-the-slots-of-small-queries.md)
@@ -511,6 +509,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
 - [Periods were refused beside `CET` in summer](periods-refused-a-zones-winter-name.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
+- [Probes waited behind a herd of writers](probes-waited-behind-a-herd.md)
 - [Remarks of several lines were refused as stray quotes](remarks-of-several-lines-were-refused.md)
 - [Replaced disks lost an override's time](replaced-disks-lost-an-overrides-time.md)
 - [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
@@ -538,6 +537,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The operators `</` and `>/` ended in a 500, or in a 503 that blamed the servers](trim-operators-ended-in-a-panic.md)
 - [The order of a query's selectors chose its cutoff](the-order-of-selectors-chose-the-cutoff.md)
 - [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md)
+- [The passes of nested joins multiply](the-passes-of-nested-joins-multiply.md)
 - [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
 - [The probe of a killed export stayed open on MinIO](a-killed-runs-probe-stayed-on-minio.md)
 - [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
@@ -545,6 +545,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The way back to copies of all disks named only the roots](the-way-back-to-copies-named-only-the-roots.md)
 - [Things that report on change needed a flag](things-that-report-on-change-needed-a-flag.md)
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
+- [Too many queries stopped all writes, and then all queries](too-many-queries-stopped-all-writes.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
 - [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md)
 - [Verify refused a folder of backups if one was split](verify-refused-a-folder-of-several-jobs.md)
@@ -552,6 +553,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
+- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md)
 - [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
 - [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
 - [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)

@@ -1,6 +1,6 @@
 # Writes and small queries slow down beside many exporting servers
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed for writes.
 
 **Found by** the model that ran [the night in a bucket](../the-night-in-a-bucket.md).
 
@@ -10,6 +10,7 @@ others take 1.6 times as long beside one exporting server, 2.5 beside 8, and 4.8
 
 **Cause.** Each server's target for the delay rises as its bound falls, so that servers share a queue evenly. Many servers with small bounds then tolerate a long queue together.
 
-**Fix.** None. A target that stops rising gave 2.0 to 2.3, but only at the least bound, where the night would take half an hour. The servers would need one budget among them.
+**Fix.** The servers that take writes [say when those are late](../yielding-to-late-writes.md), and all exporting servers then slow down by the same share. Calls take 1.3, 1.5 and 1.6 times as long in those three cases.
+Small queries have no such signal, and [what a night costs them](../../docs/performance.md) is a stated miss.
 
-**Test.** `TestWritesComeFirstBesideManyExportingServers` in `internal/link/inflight`, which is expected to fail.
+**Test.** `TestResultsTakeWhatWritesLeaveOfTheCores` in `internal/link/inflight`. Its calls take 10 ms on idle cores, where the old test's took 1: a call that is under 20 ms late now holds nothing back, on purpose.

@@ -2,7 +2,6 @@ package inflight
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -15,12 +14,12 @@ const (
 	usualBound = 1 << 20
 	firstBound = 2 * usualBound
 	// gain is how much a sample without any delay raises the bound. However late one is,
-	// it weighs only as much as lateWeight of those.
+	// it weighs only as much as lateWeight of those, so a few sick nodes slow nothing down.
 	gain, lateWeight = 0.03, 3
 )
 
-// target is the standing queue at which the bound settles.
-const target = 15 * time.Millisecond
+// target is the queuing delay at which the bound settles. It fills a link whose senders are many, and answer unevenly.
+const target = 40 * time.Millisecond
 
 // A Sample is the answer to a probe that left with a grant.
 type Sample struct {
@@ -34,17 +33,13 @@ type Sample struct {
 // is below a target, and shrinks while it is above. It has no clock, and does no I/O.
 type bound struct {
 	bytes float64
-	// delays are the last few. A standing queue is in each of them, and jitter only in some, so the least counts.
-	delays [4]time.Duration
 	// binding says that a grant has had to wait for the bound since the last sample.
 	binding bool
 }
 
 func (b *bound) observe(delay time.Duration) {
-	copy(b.delays[1:], b.delays[:])
-	b.delays[0] = delay
-	lateness := float64(slices.Min(b.delays[:])) / float64(target) * math.Sqrt(b.bytes/usualBound)
-	room := max(-lateWeight, 1-lateness)
+	excess := float64(delay) / float64(target) * math.Sqrt(b.bytes/usualBound)
+	room := max(-lateWeight, 1-excess)
 	if room < 0 || b.binding { // a larger bound would go untested, and be far too large once it is used
 		b.bytes = max(leastBound, b.bytes*math.Exp(gain*room))
 	}

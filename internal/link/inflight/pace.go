@@ -22,10 +22,10 @@ const (
 // A pace holds grants to a share of the rate that they had when writes became late.
 // Nothing of it is left for the next night.
 type pace struct {
-	share     float64
-	full      float64 // bytes a second
+	share          float64
+	full           float64 // bytes a second
 	began, updated time.Time
-	lateUntil time.Time
+	lateUntil      time.Time
 	// paidAt is when the next grant may leave.
 	paidAt time.Time
 }

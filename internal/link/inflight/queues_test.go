@@ -29,8 +29,8 @@ var links = []struct {
 	aim
 }{
 	{"100 Mbit/s", 100 * megabit, near, aim{0.95, 80 * ms}}, // one frame takes 10 ms
-	{"1 Gbit/s", gigabit, near, aim{0.95, 20 * ms}},
-	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 10 * ms}},
+	{"1 Gbit/s", gigabit, near, aim{0.95, 30 * ms}},
+	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 15 * ms}},
 	{"1 Gbit/s and 40 ms", gigabit, 40 * ms, aim{0.95, 20 * ms}},
 	// Grants leave in bursts, with one probe each, so the bound takes more than ten seconds to find this link.
 	{"1 Gbit/s and 150 ms", gigabit, 150 * ms, aim{0.3, 100 * ms}},
@@ -88,7 +88,7 @@ func TestJitterDoesNotLowerTheBound(t *testing.T) {
 			for range 3 {
 				m := w.task(limiter, hosts)
 				w.run(time.Second)
-				w.require(t, &hosts[0].in, aim{0.95, 30 * ms})
+				w.require(t, &hosts[0].in, aim{0.95, 40 * ms})
 				m.close()
 			}
 		})

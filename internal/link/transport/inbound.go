@@ -258,3 +258,10 @@ func (in *Inbound) end(outcome error) {
 	in.outcome = outcome
 	flow.Signal(in.ready)
 }
+
+// IsDrained reports whether Poll has returned the last frame of a stream that has ended whole.
+func (in *Inbound) IsDrained() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.next >= in.last && errors.Is(in.outcome, io.EOF)
+}
