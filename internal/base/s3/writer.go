@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/crc"
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -51,6 +53,10 @@ type Writer struct {
 	sign    Signer
 	buffers Buffers
 
+	// waiting counts the time that Write has waited for the store, since began.
+	waiting atomic.Int64
+	began   time.Time
+
 	next    int32        // the number of the part being filled
 	filling *flow.Buffer // nil between parts
 	sent    []*sentPart
@@ -71,7 +77,7 @@ type sentPart struct {
 
 // NewWriter returns a Writer whose first part has the given number, from 1. The caller discards it in the end.
 func NewWriter(ctx context.Context, link Link, sign Signer, buffers Buffers, first int32) *Writer {
-	w := &Writer{link: link, sign: sign, buffers: buffers, next: first}
+	w := &Writer{link: link, sign: sign, buffers: buffers, next: first, began: time.Now()}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	return w
 }
@@ -92,6 +98,9 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), context.Cause(w.ctx)
 }
 
+// IsHeldUp reports whether w has waited for the store for over half of its time. Any goroutine may call it.
+func (w *Writer) IsHeldUp() bool { return time.Duration(w.waiting.Load()) > time.Since(w.began)/2 }
+
 func (w *Writer) partBytes() int {
 	if w.next <= equalParts || w.link.equalPartsOnly {
 		return w.buffers.partBytes
@@ -106,8 +115,10 @@ func (w *Writer) takeBuffer() error {
 	case w.next > MaxParts:
 		return fault.New(fault.BadRequest, "the file is too large for the %d parts of one upload", MaxParts)
 	}
+	asked := time.Now()
 	select {
 	case w.buffers.inUse <- struct{}{}:
+		w.waiting.Add(int64(time.Since(asked)))
 		w.filling = idle.Get(w.partBytes())
 		return nil
 	case <-w.ctx.Done():

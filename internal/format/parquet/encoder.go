@@ -28,6 +28,9 @@ const (
 // An Encoder makes blocks of one row group. It works by the run of samples and
 // not by the row: only timestamps and values cost anything for each sample.
 type Encoder struct {
+	// HasTime, if set, is asked before each block whether that should be as small as it can be, in about three times the time.
+	HasTime func() bool
+
 	labelColumns table.Columns
 	blockSamples int
 	micros       bool
@@ -97,6 +100,9 @@ func EncoderBytes(blockSamples int) int {
 	return fixed + (perSample+textCopies*textPerSample)*blockSamples
 }
 
+// ThoroughBytes is what such an Encoder holds besides, if it ever HasTime.
+func ThoroughBytes(blockSamples int) int { return 2<<20 + 3*blockSamples }
+
 // Add appends samples of a series to the block, as result.Decoder.DecodeScaled returns them.
 func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 	if s.Len() == 0 {
@@ -104,6 +110,9 @@ func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 	}
 	if e.space == nil {
 		e.setSpace(make([]byte, 0, sampleBytes*e.blockSamples), e.blockSamples/2)
+	}
+	if e.runs.Rows() == 0 {
+		e.values.thorough = e.HasTime != nil && e.HasTime()
 	}
 	e.runs.Add(key, s.Len())
 	if e.runs.Len() > e.labels.count {

@@ -89,6 +89,9 @@ func randomFile(t *testing.T, e *Encoder, seed uint64, groups int) (content []by
 	var file bytes.Buffer
 	w := NewWriter(&file, nil, table.Layout{})
 	for range groups {
+		if e.HasTime != nil && r.IntN(groups) < 4 {
+			addWandering(t, e, r, &all)
+		}
 		addRandom(t, e, r, 1+r.IntN(3*indexPageRows>>(r.IntN(2)*r.IntN(12))), &all)
 		if err := w.Add(e.Flush()); err != nil {
 			t.Fatal(err)
@@ -106,13 +109,18 @@ func sameBits(a, b []float64) bool {
 
 // The Reader leaves times, values and staleness to the library.
 func FuzzTheLibraryReadsRowGroups(f *testing.F) {
-	for seed := range uint64(40) {
+	for seed := range uint64(64) {
 		f.Add(seed, seed%8 == 0)
 	}
 	encoders := map[bool]*Encoder{false: NewEncoder(nil), true: NewPlainEncoder(nil)}
 	encoders[true].Limit(BlockSamples / 64) // which these row groups outgrow
+	thorough := newThoroughEncoder()
 	f.Fuzz(func(t *testing.T, seed uint64, plain bool) {
-		content, want := randomFile(t, encoders[plain], seed, 1)
+		e := encoders[plain]
+		if seed%64 >= 56 {
+			e = thorough
+		}
+		content, want := randomFile(t, e, seed, 1)
 		file, err := OpenFile(bytes.NewReader(content), int64(len(content)))
 		if err != nil {
 			t.Fatal(err)
@@ -136,7 +144,7 @@ func TestOtherReadersGetEveryBit(t *testing.T) {
 		t.Skip("it takes seconds, and needs Python's readers")
 	}
 	dir := t.TempDir()
-	for name, e := range map[string]*Encoder{"default": NewEncoder(nil), "plain": NewPlainEncoder(nil)} {
+	for name, e := range map[string]*Encoder{"default": NewEncoder(nil), "plain": NewPlainEncoder(nil), "thorough": newThoroughEncoder()} {
 		content, want := randomFile(t, e, 1, 60)
 		for ending, data := range map[string][]byte{
 			".parquet": content, ".timestamp": unsafecast.Slice[byte](want.Times), ".value": unsafecast.Slice[byte](want.Values),

@@ -28,6 +28,10 @@ type valueColumn struct {
 	// pieceRows is the length of the last piece in pending.
 	pieceRows int
 
+	// thorough says that this row group tries a band.
+	thorough bool
+	band     band
+
 	frame zstdframe.Writer
 	// codes has one for each plane. Pages that are not split use the first.
 	codes [planes]zstdframe.Huffman
@@ -81,6 +85,9 @@ func (c *valueColumn) addIndexPage(rows int) {
 	if c.rows == 0 {
 		c.known.rank(c.indices)
 	}
+	if c.thorough {
+		c.band.rows = append(c.band.rows, c.indices[:rows]...)
+	}
 	c.scratch = appendIndices(c.scratch[:0], c.indices[:rows], c.known.width())
 	c.frame.Begin(len(c.scratch))
 	c.frame.AddCoded(c.scratch, &c.codes[0])
@@ -93,7 +100,8 @@ func (c *valueColumn) endDictionary() {
 		c.addIndexPage(len(c.indices))
 	}
 	c.seen.observe(c.known.values())
-	c.scratch = appendPlain(c.scratch[:0], c.known.values())
+	values := c.tryBand()
+	c.scratch = appendPlain(c.scratch[:0], values)
 	c.codes[0].Forget()
 	c.setDictionary(len(c.scratch)/8, len(c.scratch), c.compressFloats(c.scratch))
 	c.codes[0].Forget()

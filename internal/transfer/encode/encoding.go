@@ -73,11 +73,12 @@ func Parquet(columns table.Columns, plainValues bool, layout table.Layout) Encod
 }
 
 // BoundedParquet is Parquet for a server, which must know its memory: an Encoder
-// holds parquet.EncoderBytes(blockSamples), and a batch ends after batchBytes.
-func BoundedParquet(columns table.Columns, plainValues bool, layout table.Layout, blockSamples, batchBytes int) Encoding {
+// holds parquet.EncoderBytes(blockSamples), and a batch ends after batchBytes. hasTime is its HasTime.
+func BoundedParquet(columns table.Columns, plainValues bool, layout table.Layout, blockSamples, batchBytes int, hasTime func() bool) Encoding {
 	e := inRows(columns, blockSamples, func() (rows, adder) {
 		encoder := newParquetEncoder(columns, plainValues)
 		encoder.Limit(blockSamples)
+		encoder.HasTime = hasTime
 		return fromIntegers(encoder, layout, blockSamples)
 	})
 	e.Batch.Bytes, e.Batch.KeyBytes, e.batchRoom = batchBytes, blockSamples/4, batchBytes

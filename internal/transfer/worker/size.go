@@ -72,6 +72,9 @@ func sizeTask(ledger *flow.Ledger, cores int) taskSize {
 	return s
 }
 
+// isRoomy reports whether a task has memory for what it can do without.
+func (s taskSize) isRoomy() bool { return s.blockSamples >= parquet.BlockSamples/2 }
+
 func (s taskSize) batchBytes() int { return batchBytesPerSample * s.blockSamples }
 
 // bytes returns the memory that a task of this size holds at most.
@@ -80,6 +83,9 @@ func (s taskSize) bytes() int64 {
 	const run = runBytes + stream.MaxRecordBytes
 	batch := (s.batchBytes() + run) * 5 / 4
 	encoders := s.encoders * (batch + parquet.EncoderBytes(s.blockSamples))
+	if s.isRoomy() {
+		encoders += s.encoders * parquet.ThoroughBytes(s.blockSamples)
+	}
 	list := 0
 	if s.lists {
 		list = parquet.ListerBytes(s.blockSamples) + backlogBytes

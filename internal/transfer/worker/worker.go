@@ -55,7 +55,7 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	size := sizeTask(w.Ledger, w.Cores)
-	size.lists = t.List && size.blockSamples >= parquet.BlockSamples/2 // a smaller task has no memory to spare
+	size.lists = t.List && size.isRoomy()
 	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
 	running.abandoned = time.AfterFunc(driverSilence, func() {
 		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
@@ -145,7 +145,8 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	}
 
 	p := &encode.Pipeline{State: t.State}
-	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes())
+	hasTime := func() bool { return size.isRoomy() && parts.IsHeldUp() }
+	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes(), hasTime)
 	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
 	defer p.Batcher.Close()
 	p.Write = upload.File.Add

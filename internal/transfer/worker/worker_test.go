@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
@@ -70,6 +72,40 @@ func TestAWorkerChecksEachSignedAddress(t *testing.T) {
 	}
 	if _, err := runTask(t, options, nil, "http://127.0.0.1:1/lake/part", store); err != nil || sent.Load() != 1 {
 		t.Errorf("%d parts were sent, and the error is %v", sent.Load(), err)
+	}
+}
+
+func TestASlowStoreGetsFewerBytes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encodes 170 million samples")
+	}
+	random, data := rand.New(rand.NewPCG(1, 2)), make(apitest.Data, 60_000)
+	for i := range data {
+		data[i].Key = apitest.Key("__name__", "m", "serial", fmt.Sprintf("%07d", i))
+		if i >= 1000 {
+			data[i].Samples = data[i%1000].Samples
+			continue
+		}
+		level := random.IntN(30_000)
+		for minute := range int64(1440) {
+			level += random.IntN(7) - 3
+			data[i].Append(minute*60_000, float64(level)/100)
+		}
+	}
+	var parts [2]atomic.Int64
+	for i, delay := range []time.Duration{0, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			store := discardingStore{func() {
+				time.Sleep(delay)
+				parts[i].Add(1)
+			}}
+			if _, err := runTask(t, apitest.Options{Data: data, Memory: 2 << 30}, nil, "http://127.0.0.1:1/lake/part", store); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if fast, slow := parts[0].Load(), parts[1].Load(); slow > fast*7/8 {
+		t.Errorf("a slow store gets %d parts, and a fast one %d", slow, fast)
 	}
 }
 

@@ -1,4 +1,4 @@
-"""Checks that each reader gets the times and values that lie beside default.parquet and plain.parquet.
+"""Checks that each reader gets the times and values that lie beside each of three Parquet files.
 
 Usage: readers.py FOLDER
 """
@@ -22,14 +22,14 @@ READERS = {
     "fastparquet": lambda path: fastparquet.ParquetFile(path).to_pandas(COLUMNS),
 }
 
-for name in ["plain", "default"]:
+for name in ["plain", "default", "thorough"]:
     base = f"{sys.argv[1]}/{name}"
     times, bits = np.fromfile(base + ".timestamp", "i8"), np.fromfile(base + ".value", "u8")
     for reader, read in READERS.items():
         try:
             table = read(base + ".parquet")
         except NotImplementedError:  # it says that it lacks split values, and does not crash
-            assert (reader, name) == ("fastparquet", "default"), (reader, name)
+            assert reader == "fastparquet" and name != "plain", (reader, name)
             rest = fastparquet.ParquetFile(base + ".parquet").to_pandas(["timestamp", "stale"])
             assert np.array_equal(rest["timestamp"].values.astype("datetime64[ms]").view("i8"), times), "timestamp"
             continue
