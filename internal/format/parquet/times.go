@@ -8,6 +8,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
@@ -35,7 +36,40 @@ type timeColumn struct {
 	costly      []int64
 }
 
+// add cuts a run at a few gaps that are too wide for a page, as five minutes are in microseconds.
 func (c *timeColumn) add(s *chunk.Scaled) {
+	rest := *s
+	for _, rows := range findCuts(s.Times) {
+		head := rest
+		head.Keep(0, rows)
+		c.addRun(&head)
+		c.endPage()
+		rest.Keep(rows, rest.Len())
+	}
+	c.addRun(&rest)
+}
+
+// findCuts returns the rows before each such gap, since the last. It returns none if a plain page would serve readers better.
+func findCuts(times []int64) (cuts []int) {
+	if len(times) < longRun || uint64(times[len(times)-1]-times[0])>>safeWidth == 0 {
+		return nil
+	}
+	least, most := vector.DeltaRange(times[1:], times[0], 0)
+	if uint64(most-least)>>safeWidth == 0 {
+		return nil
+	}
+	for i, last := 1, 0; i < len(times); i++ {
+		if uint64(times[i]-times[i-1]-least)>>safeWidth == 0 {
+			continue
+		}
+		if cuts, last = append(cuts, i-last), i; len(cuts) > len(times)/blockDeltas {
+			return nil
+		}
+	}
+	return cuts
+}
+
+func (c *timeColumn) addRun(s *chunk.Scaled) {
 	first, last := s.Time(0), s.Time(s.Len()-1)
 	c.bounds.add(first)
 	c.bounds.add(last)
