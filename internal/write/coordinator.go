@@ -189,6 +189,11 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 
 	c.intake.Lock()
 	defer c.intake.Unlock()
+	for shard, size := range s.sizes {
+		if err := queues[shard].checkBacklog(); err != nil && size > 0 {
+			return err
+		}
+	}
 	var from uint32
 	for shard, size := range s.sizes {
 		if size > 0 {

@@ -120,6 +120,9 @@ func TestABacklogOnANarrowLinkGoesInCallsThatDoNotTimeOut(t *testing.T) {
 		}
 		link := make(chan struct{}, 1)
 		f.onCall = func(bytes int) {
+			if bytes > minCallBytes+100 {
+				t.Errorf("a call has %d bytes", bytes)
+			}
 			link <- struct{}{}
 			time.Sleep(time.Duration(bytes) * time.Second / bytesASecond)
 			<-link

@@ -9,7 +9,7 @@ import (
 
 // A call takes all that has gathered during the last, so on a narrow link calls would grow until they timed out. And what
 // the leader cannot compare in a turn is sent in vain. So a call holds no more than has lately fit a turn.
-// A late queue that is many turns behind refuses new requests.
+// A queue that is many turns behind refuses new requests.
 const (
 	turnTime = wire.TurnTime
 	// maxBacklog is how much work may wait in a queue, if requests have been waiting there for patience.
@@ -92,7 +92,7 @@ func (q *queue) checkBacklog() error {
 // trimBacklog fails the newest requests, if their senders would give up before their turn. A queue admits
 // all that comes before it knows of an overload, and that can be minutes of work. It needs the intake lock.
 func (q *queue) trimBacklog() {
-	if !q.isBehind(callTimeout) {
+	if !q.isLate || !q.isBehind(callTimeout) { // a narrow link may have carried most of those requests to other shards
 		return
 	}
 	kept, bytes := 0, 0
