@@ -14,7 +14,7 @@ const (
 	busyPeriods = 4
 	// A leader waits a lingerShare-th of the period for the calls of other servers.
 	lingerShare = 6
-	// slotShards have one slot. A core that wakes for a single call spends most of its time on cache misses.
+	// slotShards have one slot, so that a server wakes once for them all.
 	slotShards = 16
 )
 
