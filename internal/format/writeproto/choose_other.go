@@ -4,4 +4,4 @@ package writeproto
 
 const hasAssembly = false
 
-func copyPlainLabels(_, _ []byte, _ int) (keyBytes, labelBytes int) { return 0, 0 }
+func copyPlainLabels(_, _ []byte) (keyBytes, labelBytes int) { return 0, 0 }
