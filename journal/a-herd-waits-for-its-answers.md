@@ -40,3 +40,5 @@ With 1,500 senders the root saved 2.3 to 3.4 million samples a second, against 1
 ## What is left
 
 A herd that connects all at once is in the backlog before any answer can be held. Probes wait as before until each sender has had one turn: up to 3 s in the first 5 for 1,500 senders, and up to 11 s in the first 15 for 6,000.
+
+A root of 64 MiB can hold only about 770 answers. Behind 1,500 senders its small queries took 1.5 s, and behind 200, 0.02 s. None was refused.
