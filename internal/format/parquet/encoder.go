@@ -101,7 +101,7 @@ func EncoderBytes(blockSamples int) int {
 }
 
 // ThoroughBytes is what such an Encoder holds besides, if it ever HasTime.
-func ThoroughBytes(blockSamples int) int { return 2<<20 + 3*blockSamples }
+func ThoroughBytes(blockSamples int) int { return 1<<20 + 2*blockSamples }
 
 // Add appends samples of a series to the block, as result.Decoder.DecodeScaled returns them.
 func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
@@ -112,7 +112,9 @@ func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 		e.setSpace(make([]byte, 0, sampleBytes*e.blockSamples), e.blockSamples/2)
 	}
 	if e.runs.Rows() == 0 {
-		e.values.thorough = e.HasTime != nil && e.HasTime()
+		if e.values.thorough = e.HasTime != nil && e.HasTime(); e.values.thorough && e.values.band.rows == nil {
+			e.values.band.rows = make([]uint16, 0, e.blockSamples+chunk.MaxSamples)
+		}
 	}
 	e.runs.Add(key, s.Len())
 	if e.runs.Len() > e.labels.count {

@@ -184,7 +184,7 @@ func TestAnEncoderHoldsNoMoreThanItSays(t *testing.T) {
 	}
 	const blockSamples = BlockSamples / 16
 	for _, newEncoder := range []func() *Encoder{
-		func() *Encoder { return NewEncoder(nil) }, func() *Encoder { return NewPlainEncoder(nil) },
+		func() *Encoder { return NewEncoder(nil) }, func() *Encoder { return NewPlainEncoder(nil) }, newThoroughEncoder,
 	} {
 		before, r := heap(), rand.New(rand.NewPCG(3, 4))
 		e := newEncoder()
@@ -193,10 +193,13 @@ func TestAnEncoderHoldsNoMoreThanItSays(t *testing.T) {
 			addRandom(t, e, r, blockSamples, new(chunk.Samples))
 			e.Flush()
 		}
-		held := heap() - before
-		t.Logf("%d of %d KiB", held>>10, EncoderBytes(blockSamples)>>10)
-		if runtime.KeepAlive(e); held > EncoderBytes(blockSamples) {
-			t.Errorf("it holds %d bytes, want at most %d", held, EncoderBytes(blockSamples))
+		held, most := heap()-before, EncoderBytes(blockSamples)
+		if e.HasTime != nil {
+			most += ThoroughBytes(blockSamples)
+		}
+		t.Logf("%d of %d KiB", held>>10, most>>10)
+		if runtime.KeepAlive(e); held > most {
+			t.Errorf("it holds %d bytes, want at most %d", held, most)
 		}
 	}
 }
