@@ -65,7 +65,7 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 	doubts := of.doubts
 	c.begin(of, reading)
 	defer c.end()
-	isCold, prefetched := false, 0
+	isCold, prefetched, group := false, 0, -warmItems
 	for i := range doubts {
 		if i > 0 && !reading.GoesOn() {
 			for _, d := range doubts[i:] {
@@ -73,17 +73,19 @@ func (c *fileComparison) run(of *comparison, reading *Reading) error {
 			}
 			return nil
 		}
-		if isCold = isCold || c.located.Cold() || c.pool.Cold(); isCold && i >= prefetched && i%warmItems == 0 {
+		if isCold = isCold || c.located.Cold() || c.pool.Cold(); isCold && i >= prefetched {
 			prefetched = min(i+prefetchItems, len(doubts))
 			c.prefetch(doubts[i:prefetched])
+			group = i - warmItems // it has changed c.candidates
 		}
 		if i%prefetchItems == 0 || isCold {
 			c.core.renew(c.store.spareCores, !isCold && len(doubts)-i > warmItems)
 		}
-		if i%warmItems == 0 {
+		if i == group+warmItems {
+			group = i
 			c.findCandidates(doubts[i:min(i+warmItems, len(doubts))])
 		}
-		if err := c.settle(&doubts[i], c.candidates[i%warmItems]); err != nil {
+		if err := c.settle(&doubts[i], c.candidates[i-group]); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites(t *testing.T) {
 	}
 	c.Up()
 	for range 50 { // until the log is longer than the copy's
-		c.Save(late)
+		c.Save(early)
 	}
 	c.Kill(replicaA)
 	must(t, os.RemoveAll(store))
