@@ -64,7 +64,7 @@ func (in *intake) fill(ctx context.Context) {
 
 func (in *intake) read(ctx context.Context) (*flow.Buffer, error) {
 	if in.splitter != nil {
-		return in.splitter.next(ctx, in.stream)
+		return in.splitter.next(ctx)
 	}
 	return in.stream.Next(ctx)
 }

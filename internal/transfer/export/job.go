@@ -336,7 +336,7 @@ func (r *run) runLanes(ctx context.Context) error {
 		group.Go(func() error { return l.run(ctx, encoders) })
 	}
 	if len(lanes) == 1 && len(r.checkpoint.Lanes) == 1 && r.checkpoint.Stems == nil && r.splitsLater() {
-		s := &splitter{job: r, began: time.Now(), start: func(i int, state laneState) { start(r.newLane(i, state), r.Parallel) }}
+		s := newSplitter(lanes[0], func(i int, state laneState) { start(r.newLane(i, state), r.Parallel) })
 		lanes[0].intake.splitter = s
 		defer s.surveying.Wait()
 	} else {
