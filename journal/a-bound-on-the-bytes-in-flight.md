@@ -1,3 +1,5 @@
+Replaced by [Yielding to late writes](yielding-to-late-writes.md) in its second target and its pace. The rest holds.
+
 # A bound on the bytes in flight
 
 **Problem.** On [the reference night](the-roofline-of-the-night.md), commit 3d8839f took 25 s where plain TCP moved its bytes in 7.4, and a third of the cores were idle. Beside writes it took 93 s, and a query for one device
