@@ -24,12 +24,13 @@ import (
 
 // The calls.
 const (
-	prepareCall = "map.prepare" // prepareRequest → register.Promise
-	acceptCall  = "map.accept"  // register.Value → nothing
-	pingCall    = "map.ping"    // nothing → nothing
-	nudgeCall   = "map.nudge"   // nothing → nothing, from a placer that wants to be sure
-	quorumCall  = "map.quorum"  // nothing → whether the node reaches one
-	requestCall = "map.request" // Request → Reply
+	prepareCall  = "map.prepare"  // prepareRequest → register.Promise
+	acceptCall   = "map.accept"   // register.Value → nothing
+	pingCall     = "map.ping"     // nothing → nothing
+	nudgeCall    = "map.nudge"    // nothing → nothing, from a placer that wants to be sure
+	identifyCall = "map.identify" // nothing → the incarnation
+	quorumCall   = "map.quorum"   // nothing → whether the node reaches one
+	requestCall  = "map.request"  // Request → Reply
 )
 
 type prepareRequest struct {
@@ -90,14 +91,20 @@ func Open(cfg Config) (*Placer, error) {
 	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
 		return members{p}.prepareHere(req.Ballot, req.Have)
 	})
-	wire.HandleJSON(cfg.Network, acceptCall, func(_ *topology.Node, v register.Value) (struct{}, error) {
+	wire.HandleJSON(cfg.Network, acceptCall, func(from *topology.Node, v register.Value) (struct{}, error) {
 		before, _ := p.member.Accepted()
+		if named, isMember := v.Incarnations[from.Name]; isMember && named != before.Incarnations[from.Name] {
+			if err := p.recognise(from.Name, named); err != nil {
+				return struct{}{}, err
+			}
+		}
 		err := members{p}.acceptHere(v)
 		if err == nil && !slices.Equal(before.Everyone(), v.Everyone()) {
 			p.interrupt(register.ErrOvertaken)
 		}
 		return struct{}{}, err
 	})
+	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
 		return struct{}{}, p.checkDisk(callTimeout)
 	})
@@ -157,6 +164,21 @@ func (p *Placer) checkDisk(patience time.Duration) error {
 		return fault.New(fault.Unavailable, "its disk fails")
 	}
 	return nil
+}
+
+// recognise fails unless an incarnation answers at its node's address. A proposer counts its own member without a call,
+// so a replaced machine that boots would otherwise bring a second disk of that name into quorums.
+func (p *Placer) recognise(name string, incarnation uint64) error {
+	if p.Topology.Snapshot().Node(name) == nil { // it has only just been added
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, moveAfter)
+	defer cancel()
+	answering, err := call[uint64](ctx, p.Network, p.Topology, name, identifyCall, struct{}{})
+	if err == nil && answering != incarnation {
+		return wire.ErrTwin
+	}
+	return err
 }
 
 // members is the register's network.

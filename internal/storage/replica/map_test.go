@@ -77,6 +77,17 @@ func TestAPlacerLacksTheMapUntilItHasAcceptedOne(t *testing.T) {
 	})
 }
 
+func TestAReplacedMachineThatBootsDoesNotKeepTheMap(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.awaitPlacers(4)
+		twin := s.startTwin(A, s.backup(A))
+		if _, err := twin.placer.Change(s.t.Context(), func(m *placer.Map) { m.Drained = []string{"x"} }); err == nil {
+			s.t.Error("its disk has counted for a round")
+		}
+		s.standIn() // which needs the map
+	})
+}
+
 // replaceMaps cuts the power, and gives every copy of the map the place of that on another disk, or of none.
 func (s *story) replaceMaps(disks [raft.Size]*vfs.MemFS) {
 	s.crash(A, B, C)

@@ -182,6 +182,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"no pair is fixed":    {"TestAReplicaThatReturnsIsReadOnThreeMachines", "raft/roster.go", "n.fixesPairs && !full", "false"},
 		"a scrub that hangs shows nothing": {"TestAnIdleLeaderWhoseStoreHangsKeepsNoPeerOut", "lead.go",
 			"scrubStuckAfter = 2 * time.Minute", "scrubStuckAfter = time.Hour"},
+		"a twin keeps the map": {"TestAReplacedMachineThatBootsDoesNotKeepTheMap", "../placer/placer.go",
+			"return wire.ErrTwin", "return nil"},
 		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leadership/leave.go",
 			" && m.fenceAbsent()", ""},
 		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",

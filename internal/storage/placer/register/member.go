@@ -103,3 +103,6 @@ func (m *Member) Accepted() (_ Value, isSure bool) {
 	v := m.state.Load().Accepted
 	return v, m.isIn(v)
 }
+
+// Incarnation returns the one that NewMember was given.
+func (m *Member) Incarnation() uint64 { return m.incarnation }
