@@ -101,7 +101,11 @@ func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
 // readFile gives zeros for the pages that the disk has lost.
 func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
 	const pageBytes = 4 << 10
-	_, err := f.sequential().Fetch(p, offset, len(p))
+	// The kernel may read 8 MiB ahead of a sequential reader, and the log's syncs would wait behind those.
+	const aheadBytes = 256 << 10
+	source := f.disk.EndingAt(f.sequential().Size)
+	_ = source.Prefetch(offset, int64(len(p))+aheadBytes) // only advice
+	_, err := source.Fetch(p, offset, len(p))
 	if !errors.Is(s.store.notice(err), ErrCorrupt) {
 		return err
 	}
