@@ -128,6 +128,3 @@ func (d *durable) Trim(index uint64) {
 		d.state.Base = d.log.base
 	}
 }
-
-// logsAhead reports whether the log goes on while the store is copied. An empty store has nothing to lose by that.
-func (d *durable) logsAhead() bool { return d.stored == 0 && d.state.Lost }

@@ -49,7 +49,7 @@ func (e *elector) SetRoom(fits bool) { e.noRoom = !fits }
 
 func (e *elector) mayLead() bool {
 	// A log that lacks a committed roster would ask other nodes than its own voters.
-	return e.role != Recovering && e.Excluded() != e.self && !e.state.Lost && !e.noRoom && (e.newest.Index <= e.commit || !e.newest.isNamed())
+	return e.role != Recovering && e.Excluded() != e.self && !e.noRoom && (e.newest.Index <= e.commit || !e.newest.isNamed())
 }
 
 // askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.

@@ -104,7 +104,7 @@ func (n *Node) Request(to int) (Message, bool) {
 		return n.message(TakeOver), true
 	case n.fetchesFrom(to):
 		return n.fetchRequest(to), true
-	case p.hello, n.state.Lost, n.role == Recovering: // also with a target, since the peers may have dropped its entry
+	case p.hello, n.role == Recovering: // also with a target, since the peers may have dropped its entry
 		return n.message(Hello), true
 	default:
 		return Message{}, false

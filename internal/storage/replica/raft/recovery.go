@@ -171,14 +171,14 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 // recover ends the role Recovering, once the log and the store are whole.
 func (n *Node) recover() {
 	r := &n.recovery
-	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index && !n.logsAhead() {
+	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index {
 		return
 	}
 	if n.outcome != GoesOn {
 		return
 	}
 	n.role = Follower
-	n.state.Lost, n.state.Joined[n.self] = n.stored < n.log.base.Index, max(r.term, n.state.Joined[n.self])
+	n.state.Lost, n.state.Joined[n.self] = false, max(r.term, n.state.Joined[n.self])
 	r.undecided = n.log.last
 	if f := n.lastRoster(); f.Out() == n.self {
 		r.undecided = n.log.At(max(f.Index, n.commit)) // it has helped to commit nothing after the fence

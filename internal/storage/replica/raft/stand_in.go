@@ -17,7 +17,7 @@ func (n *Node) StandIn() int {
 		return None
 	}
 	s, heard := n.candidate(seat)
-	if !heard || s.Commit.Index < n.commit || s.Role == Recovering && n.NeedsFrozenLearner() {
+	if !heard || s.Refills || s.Commit.Index < n.commit || s.Role == Recovering && n.NeedsFrozenLearner() {
 		return None
 	}
 	return seat
