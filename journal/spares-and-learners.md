@@ -44,9 +44,14 @@ One busy machine of 32 cores, with loopback addresses for hosts and a light load
 - A shard of 254 MB was copied in 0.68 s, and its learner voted 1.7 s later.
 - A rack that was lost for 20 s, or cut off for 15 s, started no copy.
 
+An upgrade was run on six machines in network namespaces, with TLS and four shards. Commit fd531f7c made the cluster, and overrode two shards after a power cut. All nodes were then upgraded in turn under writes, deletions and exports,
+a seventh machine was added, and one of the six fell silent. With no file edited, its two shards had three voters again after the default 15 minutes and 6 s. No write waited over 0.3 s, and each of 254 exports had the right count.
+
 ## What is left
 
-- Nothing limits the copies out of one machine, and nothing slows a copy for the sake of writes.
-- With under nine machines, the default spares can put two replicas of a shard into one rack. The status says so, and nothing moves one back.
+- With under nine machines, the default spares can put two replicas of a shard into one rack. Keeping the racks would take a spare for each replica, and two in a rack are still better than a pair.
+- A retired voter that is the only spare does not fill another seat of its shard. A pair's word does not release it, since it may hold the only sound copy of something.
 - A retired node supplies no mends, and an override takes no learner in place of a dead replica.
-- Three first nodes of a shard on disks from before version 5 ask no map before they serve.
+- Three first nodes of a shard on disks from before version 5 wait only 2 s for the map, since their cluster may have none.
+
+[Copies that yield](copies-that-yield.md) has the figures on shaped links.

@@ -92,6 +92,22 @@ In the earlier series, before the fixes, the return held a write for 4.9\* s aga
 **The return is slower, and that is not fixed.** Each returning replica stands beside a pair, and so must ask the map. Meanwhile the map moves back to the returning placers, which have the least time for it: rounds then took 0.2 to 0.8 s.
 That would explain the later readiness. No write passes through the map, so it does not explain the writes' wait, whose cause was not traced. On one machine the 800 starts also take the cores of the nodes that serve, as they would not in a fleet.
 
+A later run with 130 shards on 4 cores and tmpfs did not show it. Over three returns, the longest write took 0.15, 0.22 and 0.53 s, and at fd531f7c 0.22, 0.17 and 0.43. All were ready after 1.0 to 2.0 s, against 0.9 to 1.1.
+
+## Beside silent machines
+
+Four shards in network namespaces on one busy host, one run each. The dead machines' packets were dropped.
+
+| Seconds | fd531f7c | Version 5 at first | Now |
+|---|---|---|---|
+| An override after a power cut, with a rack of nine machines dead | 6.0 | 11.1 | 3.1 |
+| The same with six machines, and the first placer dead | 6.0 | 9.6 | 4.6 |
+| With one of three machines dead, so that the map has no quorum | 6.0 | 23.0 | 7.5 |
+| Restarting eight replicas in turn beside a dead rack | 13.0 | 16.3 | 14.8 |
+
+An override waited for the same dead machines up to six times in a row. It now surveys the shards while it looks at the map, waits only half as long for a node that has been silent once, and judges the map's quorum by a look in place of a round.
+That left 13 s, since the forced round stood in line behind rounds that were bound to fail. It now ends those. A node that stops now prepares the map and its shard at the same time.
+
 ## Placers of 64 MiB
 
 With `--storage-memory 64MiB` under cgroups, no node was killed at its cap in two runs. The largest peaked at 54 MiB resident, the program's own pages included, and had 18 to 23 MiB of anonymous memory afterwards.

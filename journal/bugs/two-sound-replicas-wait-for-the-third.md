@@ -12,6 +12,6 @@
 
 The map ended the first two cases. A holds all that the pair has saved, so it reseeds the shard with C, and B can no longer recover in the history that has ended. The third case stays.
 
-So do the first two on three machines that also run the roots. There the map must become a pair with the shards, or no replica could restart beside a dead machine, and that pair has lost B too. Reads then wait as well, since a fenced replica no longer answers them. A root on a fourth machine mends this, but has no disk: the map then keeps counting C, and cannot start without it after a power cut.
+So do the first two on three machines that also run the roots. There the map must become a pair with the shards, or no replica could restart beside a dead machine, and that pair has lost B too. Reads go on, since [such a pair is fixed](../fixed-pairs.md). A root on a fourth machine mends this, but has no disk: the map then keeps counting C, and cannot start without it after a power cut.
 
 **Test.** `TestAFencedReplicaThatReturnsStandsInForOneThatDies`, `TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp` and `TestAReplicaThatStandsInLosesNothing` in `internal/storage/replica`. `TestAReplicaRestartsOnItsOwnDiskBesideADeadOne` and `TestAReplicaThatReturnsStandsInOnThreeMachines` are expected to fail.
