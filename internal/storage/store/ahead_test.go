@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // A mend from a peer that is ahead, or a job on a full disk, leaves a part of an entry in the files.
@@ -140,5 +142,17 @@ func TestADeletionFreesAFullDiskThatHasAReplacementToPurge(t *testing.T) {
 		if v := s.view.Load(); s.Durable() != s.Applied() || v.Segments[0].Times.Start < epoch+day {
 			t.Errorf("index %d is durable, of %d, and the segments begin at %d", s.Durable(), s.Applied(), v.Segments[0].Times.Start)
 		}
+	})
+}
+
+func TestADeletionOnAFullDiskFreesTheSegmentOfAReplacement(t *testing.T) {
+	knownbug.Expect(t, "a segment without samples stays", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			s, _, _ := fullWithAReplacement(t)
+			must(apply(s, deletion(s, `{id="meter-0000000"}`, epoch, epoch)))
+			if synctest.Wait(); len(s.view.Load().Segments) > 1 {
+				t.Error("a segment without samples stays")
+			}
+		})
 	})
 }

@@ -104,7 +104,9 @@ func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
 	// The kernel may read 8 MiB ahead of a sequential reader, and the log's syncs would wait behind those.
 	const aheadBytes = 256 << 10
 	source := f.disk.EndingAt(f.sequential().Size)
-	_ = source.Prefetch(offset, int64(len(p))+aheadBytes) // only advice
+	if source.File != nil { // or the disk has lost it
+		_ = source.Prefetch(offset, int64(len(p))+aheadBytes) // only advice
+	}
 	_, err := source.Fetch(p, offset, len(p))
 	if !errors.Is(s.store.notice(err), ErrCorrupt) {
 		return err
