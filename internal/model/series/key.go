@@ -242,57 +242,37 @@ func (k Key) AppendJSON(dst []byte) []byte {
 	return k.appendAnyJSON(dst)
 }
 
-// appendPlainJSON takes a short key with nothing to escape.
+// appendPlainJSON takes a short key with nothing to escape, and copies it eight bytes at a time.
 // In an export of short series, the labels cost more than the samples.
 func (k Key) appendPlainJSON(dst []byte) (_ []byte, ok bool) {
-	var ends [maxPlainKey / 64]uint64
-	if !k.findTerminators(&ends) {
+	const word, ones, highBits = 8, 0x0101010101010101, 0x8080808080808080
+	var padded [256 + word]byte
+	if len(k) < 2 || len(k) > len(padded)-word {
 		return nil, false
 	}
-	var padded [maxPlainKey + copyBytes]byte
 	copy(padded[:], k)
-	dst = append(slices.Grow(dst, 3*len(k)+2*copyBytes), '{', '"')
-	text, end, from, fields := dst[:cap(dst)], len(dst), 0, 0
-	for i, mask := range ends {
-		for ; mask != 0; mask &= mask - 1 {
-			to := 64*i + bits.TrailingZeros64(mask)
-			if *(*[copyBytes]byte)(text[end:]) = [copyBytes]byte(padded[from:]); to-from > copyBytes {
-				copy(text[end:], k[from:to])
-			}
-			end += to - from
-			binary.LittleEndian.PutUint32(text[end:], '"'|uint32(":,"[fields%2])<<8|'"'<<16)
-			from, end, fields = to+1, end+3, fields+1
+	dst = append(slices.Grow(dst, 3*len(k)+2*word), '{', '"')
+	text, end, fields := dst[:cap(dst)], len(dst), 0
+	for i := 0; i < len(k); {
+		w := binary.LittleEndian.Uint64(padded[i:])
+		binary.LittleEndian.PutUint64(text[end:], w)
+		// The lowest bit that is set marks the first control character, quote or backslash.
+		special := ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w & highBits
+		plain := bits.TrailingZeros64(special) / 8
+		i, end = i+plain, end+plain
+		if special == 0 {
+			continue
 		}
+		if i >= len(k) || k[i] != terminator {
+			return nil, false
+		}
+		text[end], text[end+1], text[end+2] = '"', ":,"[fields%2], '"'
+		i, end, fields = i+1, end+3, fields+1
 	}
-	if fields%2 == 1 || from != len(k) {
+	if fields%2 == 1 || k[len(k)-1] != terminator {
 		return nil, false
 	}
 	return append(text[:end-2], '}'), true
-}
-
-const (
-	maxPlainKey = 256
-	// copyBytes covers most names and values in one move.
-	copyBytes = 16
-)
-
-// findTerminators sets a bit for each zero byte of k. It reports whether k is short, and has no other byte that JSON escapes.
-// No word waits for the one before, as it would in a walk from field to field.
-func (k Key) findTerminators(ends *[maxPlainKey / 64]uint64) bool {
-	if len(k) < wordBytes || len(k) > maxPlainKey {
-		return false
-	}
-	const ones, gather = 0x0101010101010101, 0x0002040810204081
-	var special uint64
-	for i := 0; i < len(k); i += wordBytes {
-		at := min(i, len(k)-wordBytes)
-		w := binary.LittleEndian.Uint64(k[at:])
-		zeros := zeroBytes(w)
-		w |= zeros
-		special |= ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w
-		ends[i/64%len(ends)] |= zeros * gather >> (56 + (i-at)&7) << (i % 64)
-	}
-	return special&(0x80*ones) == 0
 }
 
 func (k Key) appendAnyJSON(dst []byte) []byte {
