@@ -33,6 +33,8 @@ type Head struct {
 	folded        []*folded
 	foldedBytes   int64
 	mostFragments int
+	// overtaken says that some tail may end before its series' fragments do. Live samples leave it false.
+	overtaken bool
 }
 
 // New returns an empty head, which makes room for so many series at its first write.
@@ -111,8 +113,12 @@ func (h *Head) reserve(count int) {
 }
 
 func (h *Head) addToTail(number uint64, tail *uint32, t int64, v value.Scaled, scratch *Scratch) error {
-	if *tail == 0 && h.folds.get(number) == 0 {
-		h.count(number)
+	if *tail == 0 {
+		if f := h.foldedOf(number); f == nil {
+			h.count(number)
+		} else if t < f.newest {
+			h.overtaken = true
+		}
 	}
 	h.lines.add(tail, t, v, scratch)
 	if h.lines.at(*tail).tailLen() < foldLength(number) {

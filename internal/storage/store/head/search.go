@@ -19,7 +19,9 @@ func (h *Head) foldedOf(number uint64) *folded {
 func (h *Head) newest(number uint64, tail uint32) int64 {
 	t := int64(math.MinInt64)
 	if tail != 0 {
-		t = h.lines.at(tail).time()
+		if t = h.lines.at(tail).time(); !h.overtaken {
+			return t
+		}
 	}
 	if f := h.foldedOf(number); f != nil {
 		t = max(t, f.newest)
@@ -71,17 +73,16 @@ const WarmSeries = 64
 
 // Warm loads up to WarmSeries series into the processor's cache: what MayHold needs, or if whole, all that Load does.
 func (h *Head) Warm(numbers []uint64, whole bool) {
-	for _, number := range numbers {
-		h.tails.prefetch(number)
-		h.folds.prefetch(number)
-	}
 	h.warmTails(numbers, whole)
-	if len(h.folded) > 0 {
+	if len(h.folded) > 0 && (whole || h.overtaken || h.tails.used == 0) {
 		h.warmFragments(numbers, whole)
 	}
 }
 
 func (h *Head) warmTails(numbers []uint64, whole bool) {
+	for _, number := range numbers {
+		h.tails.prefetch(number)
+	}
 	var room [WarmSeries]*line
 	lines := room[:0]
 	warm := func(ref uint32) {
@@ -103,6 +104,9 @@ func (h *Head) warmTails(numbers []uint64, whole bool) {
 }
 
 func (h *Head) warmFragments(numbers []uint64, whole bool) {
+	for _, number := range numbers {
+		h.folds.prefetch(number)
+	}
 	var room [WarmSeries]*folded
 	all := room[:0]
 	for _, number := range numbers {
