@@ -16,6 +16,9 @@ const nearBytes = 8 << 10
 // beyond what it is asked for, which a scan of a short range of keys has no use for.
 const bulkBytes = 4 << 20
 
+// maxRuns is enough for two batches of a walk.
+const maxRuns = 512
+
 // cacheTime is more than a read takes from the page cache, and less than from a disk.
 func cacheTime(size int64) time.Duration { return 20*time.Microsecond + time.Duration(size/2) }
 
@@ -27,9 +30,10 @@ type Reader struct {
 	offset          int64        // of buf
 	end             int64        // of the last block read
 	ahead, maxAhead int64
-	slowReads       int   // in a row
-	shared          *int  // counts them in its place, if it is set
-	run             int64 // the bytes of blocks that have followed one another closely
+	slowReads       int    // in a row
+	shared          *int   // counts them in its place, if it is set
+	run             int64  // the bytes of blocks that have followed one another closely
+	runs            []span // of the announced blocks that lie close together, and are yet to be read
 	expected        span
 	announced       int64 // the end of the last block that was given to a Prefetcher
 }
@@ -62,6 +66,9 @@ func (r *Reader) CountWith(slowReads *int) { r.shared = slowReads }
 // no further ahead than that, since anything beyond would wait for the disk.
 func (r *Reader) Announce(p *Prefetcher, b Block) {
 	p.Add(b)
+	if len(r.runs) < maxRuns {
+		r.runs = join(r.runs, span{b.Offset, b.Offset + int64(b.Size)}, nearBytes)
+	}
 	r.announced = max(r.announced, b.Offset+int64(b.Size))
 }
 
@@ -77,6 +84,9 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 	at, size := b.Offset-r.offset, int64(b.Size)
 	adjoins := b.Offset == r.end
 	r.follow(b)
+	for len(r.runs) > 0 && r.runs[0].start <= b.Offset {
+		r.expected, r.runs = r.runs[0], r.runs[1:]
+	}
 	if r.buf == nil || at < 0 || at > int64(len(r.buf.Bytes))-size {
 		ahead := min(r.ahead, r.file.Size-b.Offset)
 		if r.expected.start <= b.Offset && b.Offset < r.expected.end {
