@@ -149,6 +149,18 @@ func TestANightReadsOnlyWhatItSends(t *testing.T) {
 	})
 }
 
+func TestAnExcerptServesOnlyScansOfItsOwnSeries(t *testing.T) {
+	withNights(t, 100, func(n *nights) {
+		for _, match := range []string{`{zone=~"1|2"}`, `{zone="1"}`, `metric1{zone="2"}`, `{zone=~"1|3"}`, `{zone!="1",id!=""}`, "*"} {
+			n.learn()
+			want, _ := n.read(lastNight, match)
+			n.learn(dailyJob(`metric1{zone=~"1|2"}`, oslo, 1), dailyJob(`metric2{zone="1"}`, oslo, 1))
+			got, _ := n.read(lastNight, match)
+			check(n, compare(got, want))
+		}
+	})
+}
+
 func TestEachRangeOfANightTakesFewReads(t *testing.T) {
 	withNights(t, 1500, func(n *nights) {
 		n.learn(dailyJob(tenth, oslo, 1))
@@ -173,7 +185,9 @@ func TestAJobOfMostSeriesKeepsOnlyTheirSummaries(t *testing.T) {
 		want, cut := n.read(digestsOf(shortNight), "*")
 		n.learn(dailyJob("*", oslo, 2))
 		got, witness := n.read(digestsOf(shortNight), "*")
+		samples, _ := n.read(shortNight, "*")
 		check(n, compare(got, want))
+		check(n, compare(samples, want))
 		if stats := n.Stats(); witness.bytes() > cut.bytes()/10 || stats.ExcerptBytes > stats.DiskBytes/30 {
 			n.Errorf("the witness reads %d bytes, and before %d; the store has %+v", witness.bytes(), cut.bytes(), stats)
 		}
@@ -197,7 +211,10 @@ func TestADamagedExcerptIsMadeAgainAndFailsNothing(t *testing.T) {
 		want, _ := n.read(lastNight, tenth)
 		n.learn(dailyJob(tenth, oslo, 1))
 		for name, find := range map[string]func(){
-			"a scan":    func() { must(drain(n.Scan(stream.Request{End: series.MaxTime}, filterFor(tenth)))) },
+			"a scan": func() {
+				_, err := drain(n.Scan(stream.Request{End: series.MaxTime}, filterFor(tenth)))
+				check(n, err)
+			},
 			"the scrub": func() { scrubAll(n, n.Store) },
 			"a start": func() {
 				for _, path := range n.excerptFiles() {
