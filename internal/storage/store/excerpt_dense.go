@@ -30,8 +30,13 @@ func (h *handle) takeAnnouncement() bool {
 	return time.Duration(now-last).Abs() >= announceEvery && h.announced.CompareAndSwap(last, now)
 }
 
-// prepareDense marks the dense segments of a new reader for req.
-func (in standIns) prepareDense(r *reader, req *stream.Request) error {
+// prepareDense marks the dense segments of a walk that has just found its first series.
+// One without any fetches nothing: each quiet night of --last opens such a scan.
+func (in standIns) prepareDense(w *walk) error {
+	if in.exact == nil || w.row.Key == nil {
+		return nil
+	}
+	r, req := w.reader, w.req
 	dense := where(r.segments, func(f *segmentReader) bool { return in.isDenseIn(f.excerpt) })
 	if len(dense) > maxDenseParts {
 		return nil
@@ -53,7 +58,10 @@ func (in standIns) prepareDense(r *reader, req *stream.Request) error {
 		f.isDense = req.Content == stream.Samples
 		r.hasDense = f.isDense
 	}
-	return nil
+	if !r.hasDense {
+		return nil
+	}
+	return w.startBatch()
 }
 
 // expect tells the dense segments which series are read next.

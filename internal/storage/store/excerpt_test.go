@@ -175,6 +175,10 @@ func TestEachRangeOfANightTakesFewReads(t *testing.T) {
 		if disk.reads > 4*ranges*files || disk.waits > files || disk.bytes() > whole.bytes() {
 			n.Errorf("%d reads, of which %d wait, fetch %d bytes; one scan %d", disk.reads, disk.waits, disk.bytes(), whole.bytes())
 		}
+		must(drain(n.Scan(stream.Request{End: series.MaxTime, Through: series.Key{0}}, filterFor(tenth))))
+		if all := n.view.Load().Excerpts; all[len(all)-1].Parts[0].announced.Load() != 0 {
+			n.Error("a scan of no series has fetched pages")
+		}
 	})
 }
 

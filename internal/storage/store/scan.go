@@ -118,9 +118,6 @@ func (s *scan) open() (err error) {
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
 	s.reader = newReaderOf(s.view, files.segments(s.span, s.req.Content), s.span, readAheadBytes)
-	if err := files.prepareDense(s.reader, &s.req); err != nil {
-		return err
-	}
 
 	after := s.req.After
 	if s.record != nil {
@@ -129,6 +126,9 @@ func (s *scan) open() (err error) {
 	s.census = census{reader: s.reader}
 	s.walk = newWalk(s.reader, &s.req)
 	if err := s.walk.seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
+		return err
+	}
+	if err := files.prepareDense(s.walk); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false

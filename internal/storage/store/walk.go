@@ -83,9 +83,12 @@ func (w *walk) close() {
 
 func (w *walk) seek(parts []table.Cursor, from, through series.Key) error {
 	err := w.rows.Seek(parts, from, through)
-	if w.row = w.rows.Row(); err != nil || w.row.Key == nil || !w.reader.hasDense {
-		return err
-	}
+	w.row = w.rows.Row()
+	return err
+}
+
+// startBatch follows seek. It has the first series fetched with those after it, and not alone.
+func (w *walk) startBatch() error {
 	w.isRowUnused = true
 	return w.next()
 }
