@@ -22,6 +22,9 @@ the generated fleet's, and those of a real Prometheus with labels like a Kuberne
 In three turns the whole root went from 607, 684 and 764 to 556, 597 and 492. The first two old runs were catching up, with larger calls, which flatters them.
 The senders' 99th percentile went from 1.6 to 1.8 s to between 0.6 and 1.6.
 
+Before one real shard at full speed, the root went from 433 to 328 on four cores that were all busy (once). On eight that mostly idled, it went only from 703 to 661, and the replicas from 952 to 939
+(medians of three turns, 1.9 million series for 48 minutes, with the new memtable and the leader's verdicts). I guess that waking idle cores for small rounds hides the gain there, but did not profile it.
+
 ## What failed
 
 | Attempt | Finding |
