@@ -119,25 +119,12 @@ func (c *comparison) warm(items []command.Item) {
 	}
 	c.near = c.near[:0]
 	for _, m := range c.memtables {
-		if h := m.samples; !c.replaces && h.Times.Overlaps(times) && !areNewest(m.newest, items) {
+		if h := m.samples; !c.replaces && h.Times.Overlaps(times) {
 			// Late samples come in rows, so the first tells whether more than the newest times will be needed.
 			h.Warm(numbers, items[0].Value != nil && h.MayHold(items[0].Number, items[0].Time))
 			c.near = append(c.near, h)
 		}
 	}
-}
-
-// areNewest reports whether all items are single samples that are known to follow all others of their series.
-func areNewest(newest *newestTimes, items []command.Item) bool {
-	if newest == nil {
-		return false
-	}
-	for i := range items {
-		if items[i].Value == nil || !newest.before(items[i].Number, items[i].Time) {
-			return false
-		}
-	}
-	return true
 }
 
 // mayBeUnsealed is false only if no memtable has a sample of the series from start on, in the times of its group.

@@ -60,17 +60,3 @@ func (n *newestTimes) before(number uint64, t int64) bool {
 	bound := *n.at(number)
 	return bound < math.MaxUint32 && int64(bound)*1000 < t
 }
-
-// growNewest makes m.newest reach the numbers below next, if it is wanted. It needs m.mu.
-func (m *memtable) growNewest(next uint64, maxBytes int64) {
-	switch {
-	case m.newest != nil:
-		m.newest.grow(next, maxBytes)
-	case m.wantsNewest.Load() && uint64(m.samples.Len()) > next/8:
-		m.newest = new(newestTimes)
-		m.newest.grow(next, maxBytes)
-		for number, t := range m.samples.Newest {
-			m.newest.raise(number, t)
-		}
-	}
-}

@@ -44,7 +44,6 @@ func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, read
 	}
 	if err == nil && len(unknown) == 0 {
 		w := verdict.Write{Command: bytes.Clone(p.command), IDs: p.ids, NewIDs: slices.Collect(maps.Keys(p.indexes)), MaxBytes: MaxCommandBytes}
-		v.active.wantsNewest.Store(true)
 		err = s.compare(v, judged, w, reading)
 	}
 	if err != nil || len(unknown) > 0 {

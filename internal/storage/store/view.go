@@ -34,11 +34,7 @@ type memtable struct {
 
 	mu      sync.RWMutex
 	samples *head.Head
-	// newest bounds the times of samples in a sixteenth of their memory, which spares a live write a miss
-	// in the processor's cache. Apply keeps it from when a leader wants it.
-	newest      *newestTimes
-	wantsNewest atomic.Bool
-	edit        uint64 // the last edit that samples reflect, together with the rest of their view
+	edit    uint64 // the last edit that samples reflect, together with the rest of their view
 
 	// These change under Store.applying, while the memtable is active.
 	changed    time.Time // when it took its first command, or zero

@@ -56,11 +56,7 @@ func (s *Store) newWriter() (*writer, error) {
 }
 
 func (w *writer) close() {
-	bytes := w.active.samples.Bytes() + w.active.series.Bytes()
-	if newest := w.active.newest; newest != nil {
-		bytes += newest.bytes.Load()
-	}
-	w.active.bytes.Store(bytes)
+	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes())
 	w.view.release()
 	writerScratches.Put(w.writerScratch)
 }
@@ -87,7 +83,6 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	w.active.mu.Lock()
 	defer w.active.mu.Unlock()
 	if !w.result.Stale {
-		w.active.growNewest(state.NextNumber, w.store.budget.newest()/4)
 		if err := w.addItems(); err != nil {
 			return Result{}, err
 		}
@@ -169,11 +164,6 @@ func (w *writer) addFirst(items []command.Item) (rest []command.Item, _ error) {
 	}
 	w.active.replayCost += int64(n)
 	w.count(day, n)
-	if newest := w.active.newest; newest != nil {
-		for i := range n {
-			newest.raise(items[i].Number, items[i].Time)
-		}
-	}
 	return items[n:], w.active.samples.AddSamples(items[:n], &w.head)
 }
 
@@ -189,9 +179,6 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 // addRun adds samples that fit one chunk. encoded is that chunk, or nil.
 func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) error {
 	w.count(samples.Times[0], samples.Len())
-	if newest := w.active.newest; newest != nil {
-		newest.raise(number, samples.Times[samples.Len()-1])
-	}
 	return w.active.samples.AddRun(number, samples, encoded, &w.head)
 }
 
