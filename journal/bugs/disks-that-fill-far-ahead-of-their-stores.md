@@ -1,6 +1,6 @@
 # Disks that fill far ahead of their stores stop reads
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that tested the replicas' fixes independently, in a simulated shard.
 
@@ -8,6 +8,7 @@
 
 **Cause.** A replica reads only once it has applied all that is saved. Those writes fit neither its memory nor its disk.
 
-**Fix.** None. [A bounded overdraft](disks-that-filled-under-full-memtables-stopped-reads.md) covers the writes under way, but the log may be far longer than memory. A file that holds the room for the seals would need to be as large as that log, and the other program could take it as soon as it is freed. That was not tried.
+**Fix.** While a seal is under way, a replica whose store is behind takes no more samples than its memory has room for, and a leader starts no round.
+[A bounded overdraft](disks-that-filled-under-full-memtables-stopped-reads.md) covers the writes under way. A replica that catches up while no seal runs, or whose seal has failed, may still get further ahead.
 
-**Test.** `TestDisksThatFillFarAheadOfTheirStoresStillServeReadsAndDeletions` in `internal/storage/replica`, which is expected to fail.
+**Test.** `TestDisksThatFillFarAheadOfTheirStoresStillServeReadsAndDeletions` in `internal/storage/replica`. It used to demand that all ten writes be saved, which is what the fix prevents. It now writes until they are, or until the shard confirms no more.

@@ -1,6 +1,6 @@
 # The onset of an overload on a server that has been running stops the shard for the others
 
-**Class:** promise. **State:** open. No data is lost.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the fix for overload](overload-lowers-what-a-shard-confirms.md) independently.
 
@@ -21,9 +21,8 @@ In the shard's simulation, 400 repeats at one instant failed all 30 writes of an
 | 3,000 | 100 | 0 | 0 | 0 |
 
 So a share that falls back helps only a server whose ordinary calls are small, and each of its cheap bursts would then pay some ten round trips to grow it again.
-Bytes say too little about cost. Only the leader can know which items meet saved samples, so a full fix has it weigh a call before it appends it, and take a part. That changes the protocol and the path of every write, for a fault that loses nothing and ends by itself.
+Bytes say too little about cost. Only the leader can know which items meet saved samples, so a full fix has it weigh a call before it appends it, and take a part.
 
-**A related case,** found by another model, has no test of its own. With `--storage-memory 64MiB` and repeats at twice a shard's capacity, 5 of about 14 runs admitted every request for 15 to 29 s, and then failed hundreds together.
-By reading, a share counts as used up only if the last call took over a second, so a queue of full but quicker calls neither refuses nor trims.
+That is what [verdicts](../the-leaders-verdict.md) do. The leader compares a call for one second, outside the log's order, and defers the rest.
 
-**Test.** `TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther` in `internal/storage/replica` is expected to fail.
+**Test.** `TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther` in `internal/storage/replica`.
