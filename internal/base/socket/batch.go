@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"io"
 	"net"
 	"sync/atomic"
 
@@ -67,13 +66,6 @@ func (b *Batching) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return len(p), b.flush()
-}
-
-// ReadFrom is for a request's body without TLS, which net/http would write 32 KiB at a time.
-func (b *Batching) ReadFrom(r io.Reader) (int64, error) {
-	buffer := flow.NewBuffer(2 * BatchBytes)
-	defer buffer.Release()
-	return io.CopyBuffer(struct{ io.Writer }{b}, r, buffer.Bytes[:cap(buffer.Bytes)])
 }
 
 func (b *Batching) flush() error {
