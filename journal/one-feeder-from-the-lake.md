@@ -1,3 +1,5 @@
+With `--in-cluster`, [the workers now make the list](the-workers-second-half.md#the-lake).
+
 # One feeder from the lake
 
 A planner's question about one feeder's week read all of the week's files, 41 times what it needed. Files are in label order, `device` sorts before `feeder`, and serial numbers say nothing about the feeder.
