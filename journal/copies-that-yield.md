@@ -32,6 +32,7 @@ One machine fell silent, and later another, whose copies ran beside an export of
 | From the end of a copy until its learner votes, s | 2 to 4 | under 1 |
 
 The 99th percentile without a copy is set by the deletions, and varied from 25 to 67 ms between runs. Until a learner fetched the log in eighths of a batch, the copies raised it from 36 to 57.
+A later run, on a commit whose nights were slower on these links, gave 34 and 36 ms, and nights of 30.3 and 34.9 s.
 The night lost nothing in the run before, since all three copies happened to leave the machine that served only digests. In another run on 60 Mbit/s it took 41 s in place of 27.
 
 With each machine's disk throttled to 10 MB/s, all on one busy device and file system:

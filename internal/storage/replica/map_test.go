@@ -47,7 +47,7 @@ func TestAColdStartWaitsForTheMap(t *testing.T) {
 // Its replica recovers without the map, and the next empty disk would leave that no quorum.
 func TestAPlacerIsEmptyUntilItHasTheMapAgain(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
-		s.awaitPlacers(4)
+		s.awaitPlacers()
 		heal := s.cutMap()
 		s.wipe(A)
 		s.start(A)
@@ -65,7 +65,7 @@ func TestAPlacerIsEmptyUntilItHasTheMapAgain(t *testing.T) {
 // Its disk may be an old copy, and readiness is leave to give the next placer one.
 func TestAPlacerLacksTheMapUntilItHasAcceptedOne(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
-		s.awaitPlacers(4)
+		s.awaitPlacers()
 		lift := s.impose(true, func(r route) bool { return r.method == "map.accept" && r.to == s.machines[B].node })
 		s.restore(B, s.first[B])
 		s.start(B)
@@ -79,7 +79,7 @@ func TestAPlacerLacksTheMapUntilItHasAcceptedOne(t *testing.T) {
 
 func TestAReplacedMachineThatBootsDoesNotKeepTheMap(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
-		s.awaitPlacers(4)
+		s.awaitPlacers()
 		twin := s.startTwin(A, s.backup(A))
 		if _, err := twin.placer.Change(s.t.Context(), func(m *placer.Map) { m.Drained = []string{"x"} }); err == nil {
 			s.t.Error("its disk has counted for a round")

@@ -174,8 +174,6 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a replica goes on after its release": {"TestAReplicaThatMayLeaveTakesNoFurtherPart", "guests.go",
 			"r.stop()", ""},
 		"a lost seed is awaited": {"TestASeedThatLosesItsLogIsNotWaitedFor", "salvager.go", " && !status.Lost", ""},
-		"a disk of version 4 ignores the map": {"TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe", "raft/history.go",
-			"if row.Mark.isNamed() {", "if false {"},
 		"a disk of version 4 does not wait for the map": {"TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe", "witness.go",
 			"_, _ = receive(ctx, s.loop, s.liaison.tried)", ""},
 		"an old map is ready": {"TestAPlacerLacksTheMapUntilItHasAcceptedOne", "../placer/tend.go", " || !p.tender.lacksQuorum", ""},

@@ -21,7 +21,7 @@ func (s *schedule) beginOnGoodDisks(move string) (first, second, third int, ok b
 	}
 	s.recover()
 	s.await("upgraded", func() bool { return s.status(A).Version+s.status(B).Version+s.status(C).Version == 3*newestVersion })
-	s.awaitPlacers(4)
+	s.awaitPlacers()
 	s.awaitEqual(func(*reading) bool { return true })
 	order := s.random.Perm(raft.Size)
 	s.note(move, letter(order[0]), letter(order[1]), "beside", letter(order[2]))
@@ -97,12 +97,12 @@ func (s *schedule) standIn() {
 	}
 }
 
-// awaitPlacers waits until so many nodes keep the map, and all the replicas that run count for it.
-func (s *shard) awaitPlacers(count int) {
+// awaitPlacers waits until four nodes keep the map, and all the replicas that run count for it.
+func (s *shard) awaitPlacers() {
 	s.await("placed", func() bool {
 		reply, err := s.roots[0].Do(s.t.Context(), placer.Request{})
 		isUnsettled := func(m *machine) bool { return m.replica != nil && m.placer != nil && !m.placer.IsSettled() }
-		return err == nil && len(reply.Placers) == count && !slices.ContainsFunc(s.machines, isUnsettled)
+		return err == nil && len(reply.Placers) == 4 && !slices.ContainsFunc(s.machines, isUnsettled)
 	})
 }
 

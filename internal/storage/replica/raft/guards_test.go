@@ -74,3 +74,14 @@ func TestAStandInBeginsAfterItsLearnersTerm(t *testing.T) {
 		t.Errorf("accepted: %t; the history begins in term %d", ok, r.Roster.Term)
 	}
 }
+
+// After an override of version 4, the map's consent alone would raise the version only once the replica has recovered.
+func TestAMarkShowsThatTheShardHasLeftVersion4(t *testing.T) {
+	state, nodes := NewState(false), [Size]NodeID{1, 2, 3}
+	state.Version, state.History.ID = 4, FoundingHistory(1)
+	n := New(Config{Node: 1, Founders: nodes, Incarnation: 1, Knows: NamesNodes, State: state})
+	n.MayUpgrade()
+	if n.Placed(Question{Voids: true}, Row{Mark: Roster{Term: 2, Index: 9, Seat: None, Full: true, Nodes: nodes}}); n.State().Version != NamesNodes {
+		t.Errorf("it is at version %d", n.State().Version)
+	}
+}

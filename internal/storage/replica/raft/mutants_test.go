@@ -249,6 +249,8 @@ func TestGuardsCatchMutants(t *testing.T) {
 			" || m.Guest", ""},
 		"TestAVoteDoesNotPassToTheNextNodeInItsSeat": {"roster.go",
 			"n.state.Vote = n.self //", "//"},
+		"TestAMarkShowsThatTheShardHasLeftVersion4": {"history.go",
+			"if row.Mark.isNamed() {", "if false {"},
 		"TestAStandInBeginsAfterItsLearnersTerm": {"stand_in.go",
 			"r.Roster.Term = max(r.Roster.Term, leap(learner.Term, uint64(r.History.ID)))", ""},
 	} {
