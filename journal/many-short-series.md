@@ -20,6 +20,7 @@ That fits the bound on the bytes in flight, which then shrank with every late pr
 | Change | Before | After | Kept |
 |---|---|---|---|
 | The loser tree compares offset-value codes, and not keys: 800 inputs | 195 | 121 | Yes. It is on the one goroutine that a task cannot spread. |
+| The same with 40 inputs; 6; and 2 | 129; 68; 38 | 90; 80; 42 | One tree serves all, so narrow ones pay a little. |
 | Unpacking edits the last key in place, by the word, and makes the header in place; twice a series | 181 | 124 | Yes |
 | Packing finds differences by the word; twice a series, and again on a root | 169 | 134 | Yes |
 | A key's hash replaces its terminators while it copies; twice a series | 77 | 62 | Yes |
@@ -27,6 +28,18 @@ That fits the bound on the bytes in flight, which then shrank with every late pr
 
 The profile also showed that **a piece of several chunks was decoded twice,** and reached Parquet as bits with listed times. Just after midnight, that is every piece of the night.
 Joining the chunks' integers took a client's Parquet export of an Oslo day, of 13.9 million samples, from 0.20 CPU-s to 0.17, and 1.4% off its file.
+
+## The whole export
+
+Together those changes save about 0.3 µs of 5, which a busy machine hides. 5.8 million series on 120 shards, with the query servers on four cores, and storage on 20 that had a load of over 100. Three turns, in seconds:
+
+| | Commit fd531f7c | Now |
+|---|---|---|
+| In the cluster | 4.8, 5.9, 9.3 | 7.2, 7.4, 7.1 |
+| The worker's CPU | 13.8, 15.9, 18.0 | 14.6, 14.7, 13.3 |
+| Through one root | 4.7, 5.3, 5.7 | 9.1, 6.0, 5.8 |
+
+So at this size, where no file ends early, the export is no faster. The aim had been a third of the time.
 
 ## Where the rest goes
 

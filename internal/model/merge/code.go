@@ -35,5 +35,21 @@ func (p *prefix) codeAt(i int) code {
 	return code(uint64(prefixDigits-i)<<56 | p.digit(i))
 }
 
+// replace makes p the prefix of key, and returns key's code against what p was.
+// It reads a long key in place, since a read of the fresh copy would wait for the copying.
+func (p *prefix) replace(key []byte) (_ code, isEarlier bool) {
+	var next *prefix
+	if len(key) >= len(p) {
+		next = (*prefix)(key)
+	} else {
+		next = new(prefix)
+		copy(next[:], key)
+	}
+	i := differ(p, next, 0)
+	was, is := p.codeAt(i), next.codeAt(i)
+	*p = *next
+	return is, is < was
+}
+
 // known returns how many digits two keys with this code have in common for certain.
 func (c code) known() int { return max(prefixDigits-int(c>>56), 0) }

@@ -124,15 +124,12 @@ func (t *Tree) advance() (gap stream.Record, err error) {
 	if h.record == nil {
 		return nil, nil
 	}
-	last := h.prefix
 	if gap, err := t.load(winner.input); gap != nil || err != nil {
 		return gap, err
 	}
 	goesBack := false // as progress may, and then the codes on its path say nothing
 	if h.record != nil {
-		i := differ(&last, &h.prefix, 0)
-		winner.code = h.prefix.codeAt(i)
-		goesBack = winner.code < last.codeAt(i)
+		winner.code, goesBack = h.prefix.replace(h.first.Key)
 	}
 	for node := (len(t.inputs) + winner.input) / 2; node > 0; node /= 2 {
 		switch other := &t.losers[node]; {
@@ -206,7 +203,10 @@ func (t *Tree) noteMissing(err *fault.Error) {
 // play fills in the matches below node and returns their winner.
 func (t *Tree) play(node int) (winner player) {
 	if node >= len(t.inputs) {
-		return player{input: node - len(t.inputs)}
+		winner.input = node - len(t.inputs)
+		h := &t.heads[winner.input]
+		h.prefix.replace(h.first.Key)
+		return winner
 	}
 	winner, t.losers[node] = t.match(t.play(2*node), t.play(2*node+1), 0)
 	return winner
@@ -238,7 +238,6 @@ func (t *Tree) load(input int) (gap stream.Record, err error) {
 
 func (h *head) set(record stream.Record) {
 	h.record, h.first, h.kind, h.prefetched = record, record.First(), record.Kind(), false
-	clear(h.prefix[copy(h.prefix[:], h.first.Key):])
 }
 
 // prefetch starts loading what is read when h's record comes out.
