@@ -65,6 +65,9 @@ One shard of 1.9 million series as `sluice-bench load` leaves it at 00:15, with 
 
 In the first seconds after those corrections, storage read 290 to 650 MB during a night. That is about what the purge of the corrected segment reads, but we did not tell the two apart.
 
+With whole days of all of 500,000 series, a night of 35 MB read 864 to 908 MB before excerpts, at 127 to 141 ns a sample. In one run each, the first night now read 850 at 126 ns, and a later one 35 at 14.
+The stepped job's own first night, which lacked only its cuts, read 86. The excerpts took 2.1% of the disk.
+
 ## Where the rest goes
 
 A profile of the storage processes in a job of 128 ranges, with the floors of [short scans](short-scans.md#where-the-rest-goes):
