@@ -254,19 +254,21 @@ func TestAReplicaThatWaitsForARefillAnswersReads(t *testing.T) {
 		s.save(x.with(1))
 		s.expect(values{x: 1}, C)
 		s.flush(A, B, C)
-		s.machines[C].stickStore()
-		for range 2 * apply.MaxTasks {
-			s.save(x.with(1)) // which the store compares with its file
+		s.impose(true, func(r route) bool { return r.method == wire.Snapshot })
+		want, session := values{x: 1}, s.live(C).session.Load()
+		session.applier.SetNeedsCopy(true) // so that entries gather until those calls have failed
+		session.wakeLoop()
+		for i := range int64(2 * apply.MaxTasks) {
+			want[point{"gathered", i}] = 1
+			s.save(point{"gathered", i}.with(1))
 			time.Sleep(100 * time.Millisecond)
 		}
 		node := s.machines[C].node
 		heal := s.impose(false, func(r route) bool { return r.to == node })
-		s.impose(false, func(r route) bool { return r.method == wire.Snapshot })
 		s.fill("missed", 30)
 		s.flush(A, B)
 		heal()
 		s.await("in need of a refill", func() bool { return s.live(C).session.Load().view.Load().needed > 0 })
-		s.machines[C].resume()
-		s.expect(values{x: 1}, C)
+		s.expect(want, C)
 	})
 }
