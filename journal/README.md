@@ -28,6 +28,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md): large frames and short queues, so that exports are fast and writes come first.
 - [A roll call for a lost machine](a-roll-call-for-a-lost-machine.md): moving a hundred inputs in one timeout.
 - [Small queries ask few shards](small-queries-ask-few-shards.md): placing series by one label, and the directory of values that lost to it.
+- [Pools in place of classes](pools-in-place-of-classes.md): each use of memory owns some bytes, and has one queue.
+- [Forty queries at once](forty-queries-at-once.md): why memory alone let an overloaded cluster answer nothing.
+- [A herd waits for its answers](a-herd-waits-for-its-answers.md): keeping probes quick behind thousands of senders.
 
 ## PromQL
 
@@ -63,6 +66,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.
 - [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
 - [Matching with a table](matching-with-a-table.md): why patterns compile to a bounded DFA, and not to Prometheus's matcher or to a bitmap of series.
+- [Excerpts](excerpts.md): a copy of a nightly job's series, how the cluster learns the job, and what each range of keys still costs.
 
 ## Writes and recovery
 
@@ -100,6 +104,14 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Uniting the old stores](uniting-the-old-stores.md): the upgrade from the first release.
 - [Agreeing on a version](agreeing-on-a-version.md) †: how replicas of two releases work together, and when the way back closes.
 - [Old data stays, old programs go](only-the-last-release-runs-beside-us.md): which releases may run together, recorded test data, and typed reasons.
+- [A warm start](a-warm-start.md): why every replica loads its series' numbers before it is ready.
+- [Cheaper writes on the root](cheaper-writes-on-the-root.md): Snappy and labels in vectors, what failed, and where a round's time goes.
+- [Importing chunks](importing-chunks.md): a restore for a third of the CPU, which no old server can skip.
+- [The leader compares samples, and logs its verdict](the-leaders-verdict.md): why applying reads no file, how a verdict stays right while the log goes on, and what late samples cost.
+- [Copies that yield](copies-that-yield.md): how a copy fills a link without delaying writes or a night, and where disks still do.
+- [Fixed pairs](fixed-pairs.md): why three machines give up stand-ins, and get their reads back.
+- [Acknowledging writes during a copy](acknowledging-during-a-copy.md): an attempt that worked, and why it was taken out.
+- [Long runs of version 5](long-runs-of-version-5.md): a simulation at half the cost, and what it found.
 
 ## Clients and files
 
@@ -176,6 +188,12 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
 - [What version 5 costs](what-version-5-costs.md): exports, writes and queries against fd531f7c, and the map under 2,841 processes.
 - [What the fixes cost](what-the-fixes-cost.md): exports, small queries and writes, beside commit 3d8839f.
+- [The worker's half of the night](the-workers-second-half.md): a worker's CPU by stage, overlapping tasks and the tail, smaller pages for a slow store, and lists of series from the workers.
+- [Loading a night](loading-a-night.md): files as live writes leave them, without the writes; senders without state.
+- [Ranges only where they pay](ranges-only-where-they-pay.md): `--parallel` begins as one request.
+- [Many short series](many-short-series.md): what an export costs for each series, and where that goes.
+- [Yielding to late writes](yielding-to-late-writes.md): who knows that an export harms writes, and how it then slows down.
+- [The true night](the-true-night.md): 1.5 billion stored series beside 25 million samples a second, with each stage beside its floor.
 
 ## Checking
 

@@ -1,18 +1,19 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 9 are open in whole or in part, and 568 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 576 are fixed or closed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
-- [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
-- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
+- [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
+- [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
-- [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
+- [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
 ## Fixed
 
@@ -237,6 +238,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
+- [Retired founders served from disks of version 4](retired-founders-served-from-disks-of-version-4.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
@@ -307,6 +309,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Hangs and stalls
 
+- [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
@@ -330,6 +333,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
+- [A replaced machine forked the map](a-replaced-machine-forked-the-map.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md)
@@ -348,9 +352,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store from before an adoption halted its shard](a-store-from-before-an-adoption-halted-its-shard.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
+- [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
 - [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
+- [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
 - [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
@@ -358,6 +364,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
+- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
@@ -420,6 +427,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
+- [A placer was ready with an old map](a-placer-was-ready-with-an-old-map.md)
 - [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
@@ -534,6 +542,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
 - [The onset of an overload left senders without an answer](the-onset-of-an-overload-left-senders-without-an-answer.md)
 - [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
+- [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md)
 - [The operators `</` and `>/` ended in a 500, or in a 503 that blamed the servers](trim-operators-ended-in-a-panic.md)
 - [The order of a query's selectors chose its cutoff](the-order-of-selectors-chose-the-cutoff.md)
 - [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md)
