@@ -78,6 +78,20 @@ Fifteen replicas of 400,000 series each, and their query servers, shared 3 cores
 The cause of the remaining peaks is unknown. A lower priority for the thread was not tried, since it does nothing between cgroups.
 Freezing a memtable also walked all its series on the goroutine that applies. The seal does that now.
 
+## The total misses its aim
+
+One shard of 1.9 million series took 48 minutes from `sluice-bench send --churn 0`, at full speed and with TLS. The cluster and its senders shared 4 cores. Each commit ran once, and its export matched.
+
+| ns a sample | fd531f7c | Now |
+|---|---|---|
+| Root | 530 | 449 |
+| Three replicas, with their seals | 952 | 880 |
+| A day's merges: three times the figure above | 334 | 96 |
+| Sum | 1,820 | 1,430, or 0.78 |
+
+In 18 minutes without a seal, the replicas now take 650 ns. Applying is 166 of that, the leader's preparing 117, its comparing 70, and its check against entries under way 58. Most of the rest is the log, the links and the kernel.
+So the leader's verdict has taken back much of what applying gained. With 3% of the series new within 192 minutes, on 32 cores, the first 43 minutes cost the same as before: 1,740 to 1,950 ns then, and 1,690 to 2,020 now. They took 21 to 24 s then, and 25 to 31 now.
+
 ## What failed
 
 - **Prefetching was meant to hide the misses behind the work. It does not.** Plain loads, a link at a time for 256 samples, took 57 to 59 ns, and prefetches 16 samples ahead 51 to 62. Huge pages gained more than either, so walks of the page tables seem to be the limit.
