@@ -17,7 +17,15 @@ The profile is then flat. The tests that simulate whole days had each taken over
 
 ## What the runs found
 
-Over 60,000 schedules ran, each on a fresh seed, while the code changed.
+Four processes ran the seeds from 2000001, 3000001, 4000001 and 5000001 on, about 20,400 each, while the code changed. No schedule of healing failed.
+
+| At the commit | One shard | Failed | Healing |
+|---|---|---|---|
+| "Make the placers' calls and the simulation cheaper" | 22,500 | 1 | 480 |
+| 29de5df0 | 11,500 | 3 | 240 |
+| 98a893f0 | 19,000 | 2 | 420 |
+| 731e3675 | 11,500 | 0 | 240 |
+| 4c5450e7 | 15,500 | 0 | 360 |
 
 | Seed | Symptom | Outcome |
 |---|---|---|
