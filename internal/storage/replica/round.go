@@ -43,6 +43,8 @@ type proposal struct {
 	frees bool
 	// startBy is until when the command may wait for others to join its round.
 	startBy time.Time
+	// isRetry says that an earlier verdict on the request was stale.
+	isRetry bool
 
 	size     int // of either, before any recheck
 	position raft.Position

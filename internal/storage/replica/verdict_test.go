@@ -48,6 +48,25 @@ func TestADeferredSampleBringsNoDeletedOneBack(t *testing.T) {
 	})
 }
 
+// Two senders' requests may meet in one call, as the parts of this request do. A run with a gap takes more room than a whole one.
+func TestACallWhoseItemsCutOneAnotherIsSaved(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		at := func(minute int) point { return point{"meter", daysAgo(1) + int64(minute)*time.Minute.Milliseconds()} }
+		run := write.Series{Key: at(0).with(0).Key}
+		for minute := range 200 {
+			run.Append(at(minute).time, 1)
+		}
+		s.save(at(0).with(2))
+		result, err := s.writers[0].Write(s.t.Context(), []write.Series{at(100).with(2), run})
+		if err != nil || result.Saved != 199 || result.Refused != 2 {
+			s.t.Fatalf("the write gets %v, %v", result, err)
+		}
+		if got := s.read(s.leading(), 0).values; len(got) != 200 || got[at(0)] != 2 || got[at(100)] != 2 || got[at(199)] != 1 {
+			s.t.Errorf("the leader has %v", got)
+		}
+	})
+}
+
 func TestACutoffDuringAComparisonRefusesItsSamples(t *testing.T) {
 	inShard(t, options{retention: 10 * day}, func(s *shard) {
 		saved := s.costlyDay()

@@ -137,7 +137,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 	if req.Linger > 0 {
 		startBy = time.Now().Add(req.Linger)
 	}
-	for {
+	for isRetry := false; ; isRetry = true {
 		if refusal, refused := s.refuseLate(&req); refused {
 			return refusal.reply(), refusal.err
 		}
@@ -146,7 +146,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 				return wire.WriteReply{}, refusal(err)
 			}
 		}
-		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy}
+		p := &proposal{request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw, startBy: startBy, isRetry: isRetry}
 		reply, isStale, err := s.attempt(ctx, p)
 		if err != nil || !isStale {
 			return reply, err
@@ -211,6 +211,11 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 		return wire.WriteReply{}, false, s.refuseAsUnfit(err)
 	} else if err != nil {
 		return wire.WriteReply{}, false, err
+	}
+	if p.isRetry {
+		if err := v.DeferOverlaps(); err != nil {
+			return wire.WriteReply{}, false, err
+		}
 	}
 	isShort := v.Deferred > 0 && p.request.Comparison == wire.ToTheEnd
 	saved := result{outcome: wire.Saved}

@@ -200,21 +200,7 @@ func (r *recheck) run(v *Verdict) error {
 			return err
 		}
 	}
-	sheet, err := v.newSheet()
-	if err != nil {
-		return err
-	}
-	for {
-		items, first, err := sheet.Next()
-		if err != nil || len(items) == 0 {
-			return errors.Join(err, sheet.Finish())
-		}
-		for i := range items {
-			if err := r.compare(sheet, first+i, &items[i]); err != nil {
-				return err
-			}
-		}
-	}
+	return v.revise(r.compare)
 }
 
 // compare also indexes what it accepts of an item, for the later ones.

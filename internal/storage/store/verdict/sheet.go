@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -46,6 +47,25 @@ func (v *Verdict) newSheet() (*Sheet, error) {
 	s := sheets.Get().(*Sheet)
 	s.verdict, s.fates, s.growth, s.isChanged, s.refusals = v, s.fates[:0], 0, false, s.refusals[:0]
 	return s, s.items.reset(v.command)
+}
+
+// revise makes a further pass over the verdict's items.
+func (v *Verdict) revise(visit func(sheet *Sheet, index int, item *command.Item) error) error {
+	sheet, err := v.newSheet()
+	if err != nil {
+		return err
+	}
+	for {
+		items, first, err := sheet.Next()
+		if err != nil || len(items) == 0 {
+			return errors.Join(err, sheet.Finish())
+		}
+		for i := range items {
+			if err := visit(sheet, first+i, &items[i]); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // GroupItems is the most that Next returns.
@@ -191,7 +211,7 @@ func (s *Sheet) deferOvertakers() {
 // noteRefusals joins the sheet's refusals to the verdict's.
 func (s *Sheet) noteRefusals() {
 	v := s.verdict
-	all := v.Refusals
+	all := slices.DeleteFunc(v.Refusals, func(r batch.Refusal) bool { return s.defers(r.Item) }) // it will be refused again
 	for _, r := range s.refusals {
 		if s.fates[r.Item] != deferred {
 			r.Item = int(v.claims[r.Item].item)
@@ -213,6 +233,12 @@ func (s *Sheet) noteRefusals() {
 			v.Refusals = append(v.Refusals, r)
 		}
 	}
+}
+
+// defers reports whether the sheet defers an item of the batch.
+func (s *Sheet) defers(item int) bool {
+	i, found := slices.BinarySearchFunc(s.verdict.claims, item, func(c claim, item int) int { return int(c.item) - item })
+	return found && s.fates[i] == deferred
 }
 
 // rewrite leaves in the verdict's command and claims only what is accepted.

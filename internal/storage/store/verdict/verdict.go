@@ -123,6 +123,23 @@ func (v *Verdict) Size() int { return len(v.command) }
 
 func (v *Verdict) replaces() bool { return command.KindOf(v.command) == command.Replace }
 
+// DeferOverlaps defers the runs that an earlier item of the verdict could cut. Those may grow when they are cut,
+// which makes the verdict stale. Unlike other causes of that, no entry that the store applies would end it.
+func (v *Verdict) DeferOverlaps() error {
+	if v.replaces() {
+		return nil
+	}
+	var own marks
+	defer own.release()
+	own.reserve(len(v.claims))
+	return v.revise(func(sheet *Sheet, index int, item *command.Item) error {
+		if own.add(&v.claims[index]) && item.Value == nil {
+			sheet.Defer(index)
+		}
+		return nil
+	})
+}
+
 // SettleAlone compares the items with one another, as Pending.Admit would if no entry followed the base.
 func (v *Verdict) SettleAlone() error {
 	var own stretch
