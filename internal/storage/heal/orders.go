@@ -210,12 +210,15 @@ func Undrain(names []string) Order {
 // Irreplaceable returns the first of some replicas for which no spare would be left, or nil.
 func Irreplaceable(t *topology.Topology, leavers, spares []*topology.Node) *topology.Node {
 	spares, incoming := slices.Clone(spares), map[string]int{}
+	newHosts, isLocal := map[int][]string{}, t.IsLocal() // by shard
 	for _, leaver := range leavers {
-		spare := Successor(t, leaver, spares, incoming)
+		isTaken := func(n *topology.Node) bool { return !isLocal && slices.Contains(newHosts[leaver.Shard], n.Host()) }
+		spare := Successor(t, leaver, slices.DeleteFunc(slices.Clone(spares), isTaken), incoming)
 		if spare == nil {
 			return leaver
 		}
 		spares = slices.DeleteFunc(spares, spare.Is)
+		newHosts[leaver.Shard] = append(newHosts[leaver.Shard], spare.Host())
 		incoming[spare.Host()]++
 	}
 	return nil

@@ -168,6 +168,14 @@ func TestADrainNeedsASpareForEachReplica(t *testing.T) {
 	}
 }
 
+func TestADrainOfTwoReplicasOfAShardNeedsSparesOnTwoMachines(t *testing.T) {
+	f := newFleet(1, 2)
+	f.file.Node("spare-1").Address = "spare-0:9401"
+	if err := f.give(Drain([]string{"storage-0-a", "storage-0-b"})); err == nil || !strings.Contains(err.Error(), "none is left for storage-0-b") {
+		t.Errorf("the drain gives %v", err)
+	}
+}
+
 func TestAMachineIsAddedOnceAndGetsItsNodesBackAfterARemoval(t *testing.T) {
 	f, machine := newFleet(1, 1), Machine{Host: "new", Rack: "1", Nodes: 2}
 	requireNodes := func(want string, orders ...Order) {
