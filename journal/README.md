@@ -67,6 +67,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
 - [Matching with a table](matching-with-a-table.md): why patterns compile to a bounded DFA, and not to Prometheus's matcher or to a bitmap of series.
 - [Excerpts](excerpts.md): a copy of a nightly job's series, how the cluster learns the job, and what each range of keys still costs.
+- [A memtable of lines](a-memtable-of-lines.md): samples stay integers from the log to the day's chunk, seals come half as often, and they rest.
 
 ## Writes and recovery
 

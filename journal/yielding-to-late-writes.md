@@ -44,6 +44,10 @@ The pace's rate is measured over 0.2 s. A result that met cold disks then was he
 We also guessed that the bound needs a filter against jitter, the least of four delays as in LEDBAT ("Pace results while writes are late, and try a filter for jitter"). The first table shows that it does not at a target of 40 ms.
 The filter took the 99th percentile of the queue past 200 ms on a path of 150 ms, and with disks of 300 ms, where the tests allow 100.
 
+**The pace alone wasted a slow link.** A test on real links of 80 Mbit/s found a night at half its speed. The bound's own queue, 24 ms at 1 Gbit/s, makes quick writes late. A tenth less would empty it, but the news outlasts the queue,
+so the rate fell to a third, recovered, and filled the queue again. In the simulation the link was 0.61 to 0.73 full.
+So for a minute after any news the target is 8 ms, and only then does the filter apply. A link of 1 Gbit/s is now 1.00 full, with a queue of 9 ms, and 0.97 with the first table's worst jitter. One of 100 Mbit/s is 0.91 to 0.98 full. The runs below came before that.
+
 ## On a small fleet
 
 64 full shards lay on 15 virtual machines of 3 cores, with two workers' machines of 4 cores, TLS, and 1.9 million samples a second. The hosts were noisy: the same night took 17 and 28 s within minutes.

@@ -2,6 +2,7 @@ package inflight
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -9,7 +10,7 @@ import (
 const (
 	// leastBound lets an export end, whatever is wrong with the cluster.
 	leastBound = 64 << 10
-	// The target holds at usualBound. It falls with the square root of the bound, so that servers
+	// The targets hold at usualBound. They fall with the square root of the bound, so that servers
 	// which stand in one queue get equal shares. With one fixed target, the first to see it would lose all.
 	usualBound = 1 << 20
 	firstBound = 2 * usualBound
@@ -18,8 +19,13 @@ const (
 	gain, lateWeight = 0.03, 3
 )
 
-// target is the queuing delay at which the bound settles. It fills a link whose senders are many, and answer unevenly.
-const target = 40 * time.Millisecond
+// The targets are the queuing delays at which the bound settles.
+const (
+	// usualTarget fills a link whose senders are many, and answer unevenly.
+	usualTarget = 40 * time.Millisecond
+	// shortTarget holds for shortTime after writes were late. If they stood in this queue, that ends their wait, and the link stays full.
+	shortTarget, shortTime = 8 * time.Millisecond, time.Minute
+)
 
 // A Sample is the answer to a probe that left with a grant.
 type Sample struct {
@@ -33,11 +39,19 @@ type Sample struct {
 // is below a target, and shrinks while it is above. It has no clock, and does no I/O.
 type bound struct {
 	bytes float64
+	// delays are the last few. A standing queue is in all of them, and jitter only in some.
+	delays [4]time.Duration
 	// binding says that a grant has had to wait for the bound since the last sample.
 	binding bool
 }
 
-func (b *bound) observe(delay time.Duration) {
+func (b *bound) observe(delay time.Duration, wereLate bool) {
+	copy(b.delays[1:], b.delays[:])
+	b.delays[0] = delay
+	target := usualTarget
+	if wereLate {
+		target, delay = shortTarget, slices.Min(b.delays[:])
+	}
 	excess := float64(delay) / float64(target) * math.Sqrt(b.bytes/usualBound)
 	room := max(-lateWeight, 1-excess)
 	if room < 0 || b.binding { // a larger bound would go untested, and be far too large once it is used

@@ -36,7 +36,7 @@ type Lateness struct {
 	late  float64 // the share of the recent calls
 }
 
-// Observe takes a call that has just ended, and reports whether calls are late.
+// Observe takes a call that has just ended, and reports whether it is one of many late ones.
 func (l *Lateness) Observe(c Call) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -56,5 +56,5 @@ func (l *Lateness) Observe(c Call) bool {
 	}
 	l.usual += time.Duration(weight(span) * float64(c.Took-l.usual))
 	l.late += weight(recentTime) * (late - l.late)
-	return l.late > lateShare
+	return late > 0 && l.late > lateShare
 }

@@ -6,7 +6,7 @@
 //
 // The bound finds itself. Now and then a probe leaves with a grant, and its round trip shows the queues on that
 // path, but not the sender's disk. Its answer also says whether writes are late, as a server's [Lateness] has found.
-// While they are, grants are paced ever more slowly.
+// The queues are then kept shorter, and while it lasts, grants are paced ever more slowly.
 package inflight
 
 import (
@@ -66,9 +66,9 @@ func NewLimiter() *Limiter {
 
 // Observe takes the answer to a probe that the limiter has asked for.
 func (l *Limiter) Observe(s Sample) {
-	l.update(func(time.Time) {
-		l.bound.observe(s.RoundTrip - s.Shortest)
+	l.update(func(now time.Time) {
 		l.pace.hear(s.LateUntil)
+		l.bound.observe(s.RoundTrip-s.Shortest, now.Sub(l.pace.lateUntil) < shortTime)
 	})
 }
 
@@ -124,7 +124,7 @@ func (l *Limiter) update(change func(now time.Time)) {
 	if len(l.line) == 0 {
 		return
 	}
-	if l.flying >= int(l.bound.bytes) {
+	if l.flying >= int(l.bound.bytes) && !l.pace.paidAt.After(now) {
 		l.bound.binding = true
 	}
 	due := l.pace.paidAt

@@ -223,7 +223,7 @@ func TestProbesAreSpacedOut(t *testing.T) {
 func TestABoundThatIsNotUsedDoesNotGrow(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(0)
+		b.observe(0, false)
 	}
 	if b.bytes != usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -237,7 +237,7 @@ func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 		if b.binding = true; i%100 < 10 {
 			delay = 10 * time.Second
 		}
-		b.observe(delay)
+		b.observe(delay, false)
 	}
 	if b.bytes < usualBound {
 		t.Errorf("the bound is %v", b.bytes)
@@ -247,7 +247,7 @@ func TestAFewSickNodesDoNotLowerTheBound(t *testing.T) {
 func TestTheBoundNeverCloses(t *testing.T) {
 	b := bound{bytes: usualBound}
 	for range 1000 {
-		b.observe(10 * time.Second)
+		b.observe(10*time.Second, false)
 	}
 	if b.bytes != leastBound {
 		t.Errorf("the bound is %v", b.bytes)

@@ -1,6 +1,7 @@
 package inflight
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,11 +80,14 @@ func TestATaskFillsAnyLink(t *testing.T) {
 
 // A bound that took jitter for its own queue would sink further with each task.
 func TestJitterDoesNotLowerTheBound(t *testing.T) {
-	for _, jitter := range []time.Duration{10 * ms, 30 * ms} {
-		simulate(t, jitter.String(), func(t *testing.T, w *world) {
+	for _, wereLate := range []bool{false, true} {
+		simulate(t, fmt.Sprint("after late writes: ", wereLate), func(t *testing.T, w *world) {
+			if wereLate {
+				w.lateUntil = time.Now()
+			}
 			hosts, limiter := newHosts(101, gigabit, 2*ms), NewLimiter()
 			for _, h := range hosts[1:] {
-				h.jitter = jitter
+				h.jitter = 30 * ms
 			}
 			for range 3 {
 				m := w.task(limiter, hosts)

@@ -12,9 +12,8 @@ type cluster struct {
 	queue
 	writes float64
 	// service is what a call takes on idle cores, and sick the share of the calls that take a second more.
-	service  time.Duration
-	sick     float64
-	lateness Lateness
+	service time.Duration
+	sick    float64
 	// load is the results' share of the capacity in the last period, and bytes what they have sent since.
 	load  float64
 	bytes int
@@ -24,7 +23,7 @@ type cluster struct {
 func (w *world) startWrites(share float64, service time.Duration) *cluster {
 	c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: share, service: service}
 	c.review()
-	c.call()
+	w.call(ms, c.callTime)
 	w.run(settle)
 	return c
 }
@@ -35,15 +34,12 @@ func (c *cluster) review() {
 	c.after(period, c.review)
 }
 
-func (c *cluster) call() {
+func (c *cluster) callTime() time.Duration {
 	took := c.vary(c.delay(c.service))
 	if c.random.Float64() < c.sick {
 		took += time.Second
 	}
-	if c.lateness.Observe(Call{Took: took, MetResult: len(c.merges) > 0}) {
-		c.lateUntil = time.Now().Add(300 * ms)
-	}
-	c.after(ms, c.call)
+	return took
 }
 
 // delay is what a service takes on cores that are so busy.
@@ -127,4 +123,35 @@ func TestResultsDoNotYieldToWritesThatTheyDoNotMakeLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The calls stand in the queue of the link that a task fills. It must shorten that, and not leave the link idle.
+func TestWritesOnAFullLinkCostAResultLittle(t *testing.T) {
+	for rate, want := range map[float64]aim{100 * megabit: {0.9, 32 * ms}, gigabit: {0.95, 12 * ms}} { // on the first, a frame takes 10 ms
+		for _, gap := range []time.Duration{2 * ms, 100 * ms} {
+			simulate(t, fmt.Sprint(rate/megabit, " Mbit/s, a call each ", gap), func(t *testing.T, w *world) {
+				hosts := newHosts(9, rate, near)
+				w.call(gap, func() time.Duration { return 5*ms + hosts[0].in.backlog() })
+				w.run(settle)
+				w.task(NewLimiter(), hosts)
+				w.run(2 * settle)
+				w.require(t, &hosts[0].in, want)
+			})
+		}
+	}
+}
+
+// call makes a server's calls from now on, which take as long as took says.
+func (w *world) call(gap time.Duration, took func() time.Duration) {
+	var (
+		lateness Lateness
+		next     func()
+	)
+	next = func() {
+		if lateness.Observe(Call{Took: took(), MetResult: len(w.merges) > 0}) {
+			w.lateUntil = time.Now().Add(300 * ms) // as a storage node holds the news
+		}
+		w.after(gap, next)
+	}
+	next()
 }

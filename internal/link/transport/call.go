@@ -42,7 +42,7 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	id, c, began := l.newID(), make(pendingCall, 1), time.Now()
 	l.add(id, c)
 	defer l.remove(id)
-	h := header{kind: kindCall, id: id, a: uint32(len(method)), b: n.priority.wasLate.flag(lateTime)}
+	h := header{kind: kindCall, id: id, a: uint32(len(method)), b: argumentOf(n.priority.followsLate(ctx))}
 	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
@@ -181,7 +181,7 @@ func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservati
 		memory.Release()
 		memory = l.network.cfg.Ledger.Charge(flow.Background, size)
 	}
-	h := header{kind: kindReply, id: id, b: l.network.priority.sentResult.flag(resultTime)}
+	h := header{kind: kindReply, id: id, b: argumentOf(l.network.priority.sendsResult())}
 	m := message{header: h, payload: answer, memory: memory}
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)

@@ -48,7 +48,7 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 // Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	if cap(frame.Bytes) >= inflight.LargeFrame || out.frames >= resultFrames {
-		out.link.network.priority.sentResult.mark()
+		out.link.network.priority.noteResult()
 	}
 	out.sendNotes()
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}

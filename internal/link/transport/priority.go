@@ -24,23 +24,27 @@ const (
 	resultFrames = 16
 )
 
-// A moment is when something last happened. It is safe for concurrent use.
-type moment struct{ unixNano atomic.Int64 }
+// priority is what a node knows of late writes and large results.
+type priority struct {
+	lateness inflight.Lateness
+	// wasLate is of the last write that has ended.
+	wasLate    atomic.Bool
+	lastResult atomic.Int64 // in Unix nanoseconds
+}
 
-func (m *moment) mark() { m.unixNano.Store(time.Now().UnixNano()) }
+func (p *priority) noteResult() { p.lastResult.Store(time.Now().UnixNano()) }
 
-// flag is 1 within d of the last mark, and otherwise 0. The clock may have been set back.
-func (m *moment) flag(d time.Duration) uint32 {
-	if time.Since(time.Unix(0, m.unixNano.Load())).Abs() < d {
+// sendsResult allows for a clock that has been set back.
+func (p *priority) sendsResult() bool {
+	return time.Since(time.Unix(0, p.lastResult.Load())).Abs() < resultTime
+}
+
+// argumentOf returns a flag's form in a header.
+func argumentOf(flag bool) uint32 {
+	if flag {
 		return 1
 	}
 	return 0
-}
-
-// priority is what a node knows of late writes and large results.
-type priority struct {
-	lateness            inflight.Lateness
-	wasLate, sentResult moment
 }
 
 type writeKey struct{}
@@ -51,11 +55,15 @@ func ForWrite(ctx context.Context, queued time.Duration) context.Context {
 	return context.WithValue(ctx, writeKey{}, queued)
 }
 
+// followsLate reports whether a call is a write that follows a late one.
+func (p *priority) followsLate(ctx context.Context) bool {
+	return p.wasLate.Load() && ctx.Value(writeKey{}) != nil
+}
+
 // observe takes the reply to a call.
 func (p *priority) observe(ctx context.Context, took time.Duration, r reply) {
-	queued, isWrite := ctx.Value(writeKey{}).(time.Duration)
-	if isWrite && r.err == nil && p.lateness.Observe(inflight.Call{Took: took, Queued: queued, MetResult: r.metResult}) {
-		p.wasLate.mark()
+	if queued, isWrite := ctx.Value(writeKey{}).(time.Duration); isWrite && r.err == nil {
+		p.wasLate.Store(p.lateness.Observe(inflight.Call{Took: took, Queued: queued, MetResult: r.metResult}))
 	}
 }
 
