@@ -101,6 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 // run is the node's life in one seat.
 func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *heapLimit) (err error) {
 	if cfg.Self.Role == topology.Storage {
+		cfg.dataDir().Sync()
 		if cfg.Topology, cfg.Self, err = heal.Recall(cfg.dataDir(), cfg.Topology, cfg.Self); err != nil {
 			return err
 		}

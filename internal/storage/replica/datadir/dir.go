@@ -34,6 +34,32 @@ type Dir struct {
 // Path returns that of a file or folder in it.
 func (d Dir) Path(name string) string { return d.FS.PathJoin(d.Root, name) }
 
+// Sync makes the folder durable as it is. An operator may just have copied it in, and a replica syncs only what it writes.
+// A failure is only logged, since a replica must start to mend what it cannot read.
+func (d Dir) Sync() {
+	for _, folder := range []string{d.Path(StoreDir), d.Path(LogDir), d.Root} {
+		names, _ := d.FS.List(folder) // the replica reports one that is missing or unreadable
+		for _, name := range names {
+			d.sync(d.FS.PathJoin(folder, name))
+		}
+	}
+	d.sync(d.Root)
+	d.sync(d.FS.PathDir(d.Root))
+}
+
+func (d Dir) sync(path string) {
+	if info, err := d.FS.Stat(path); err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return
+	}
+	f, err := d.FS.Open(path)
+	if err == nil {
+		err = errors.Join(f.Sync(), f.Close())
+	}
+	if err != nil && !errors.Is(err, os.ErrPermission) { // as for lost+found
+		d.Log.Warn("a file cannot be synced", "path", path, "error", err)
+	}
+}
+
 // SetAside moves folders into another. What a replica cannot use may still be the only copy of something.
 func (d Dir) SetAside(into string, folders ...string) error {
 	for _, folder := range folders {
