@@ -91,7 +91,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 // send makes one attempt. A leader that is frozen or cut off gives no error for seconds,
 // so send gives up on it as soon as there is a better route.
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
-	if c.queue.kind == wire.Samples {
+	if c.queue.kind == wire.Samples && c.comparison() == wire.InMemory {
 		ctx = transport.ForWrite(ctx, c.server.pacer.period)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)

@@ -55,6 +55,12 @@ func ForWrite(ctx context.Context, queued time.Duration) context.Context {
 	return context.WithValue(ctx, writeKey{}, queued)
 }
 
+// WriteOf reports whether ctx comes from ForWrite, and what that was given.
+func WriteOf(ctx context.Context) (queued time.Duration, isWrite bool) {
+	queued, isWrite = ctx.Value(writeKey{}).(time.Duration)
+	return queued, isWrite
+}
+
 // followsLate reports whether a call is a write that follows a late one.
 func (p *priority) followsLate(ctx context.Context) bool {
 	return p.wasLate.Load() && ctx.Value(writeKey{}) != nil
@@ -62,7 +68,7 @@ func (p *priority) followsLate(ctx context.Context) bool {
 
 // observe takes the reply to a call.
 func (p *priority) observe(ctx context.Context, took time.Duration, r reply) {
-	if queued, isWrite := ctx.Value(writeKey{}).(time.Duration); isWrite && r.err == nil {
+	if queued, isWrite := WriteOf(ctx); isWrite && r.err == nil {
 		p.wasLate.Store(p.lateness.Observe(inflight.Call{Took: took, Queued: queued, MetResult: r.metResult}))
 	}
 }
