@@ -13,6 +13,8 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -207,17 +209,22 @@ func TestTheLogForAnAbsentPeerLeavesRoomForWritesOnADiskTooTightForMerges(t *tes
 	})
 }
 
-// They leave the memtable empty, so the store has no reason of its own to flush.
+// repeatBytes is the least that a repeated write adds to a log: an entry without samples.
+var repeatBytes = int64(wal.RecordBytes(raft.Entry{}))
+
+// They leave the memtable empty, so the store has no reason of its own to flush. Replacements would give it one.
 func TestRepeatedWritesFillNoDisk(t *testing.T) {
 	limits := sizedLimits
 	limits.unflushedBytes = 1 << 20
 	inShard(t, options{limits: limits}, func(s *shard) {
-		s.repeatWrites(10 << 10)
+		s.save(x.with(1))
 		s.flush(A, B, C)
 		for _, m := range s.machines {
 			m.leaveFree(400 << 10)
 		}
-		s.repeatWrites(1 << 20)
+		for range 1 << 20 / repeatBytes {
+			s.save(x.with(1))
+		}
 	})
 }
 

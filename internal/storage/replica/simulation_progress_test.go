@@ -283,10 +283,13 @@ func (s *schedule) fillBesideAnAbsence() {
 		return
 	}
 	s.recover()
-	const samples, sampleBytes = 300, 8
+	send, samples, entryBytes := s.writers[0].Replace, 300, int64(300*8)
+	if s.random.IntN(3) == 0 { // these take many more entries, but unlike edits they bring no flush
+		send, samples, entryBytes = s.writers[0].Write, 1, repeatBytes
+	}
 	filler := []write.Series{s.newFiller(daysAgo(0), samples)}
 	isSaved := func() bool {
-		_, err := s.writers[0].Write(s.t.Context(), filler)
+		_, err := send(s.t.Context(), filler)
 		return err == nil
 	}
 	s.await("written to", isSaved)
@@ -299,7 +302,7 @@ func (s *schedule) fillBesideAnAbsence() {
 		kept := s.freeBytes(i) - s.storeOf(i).SpareBytes()
 		s.machines[i].leaveFree(kept + spare)
 	}
-	for range 2 * spare / (samples * sampleBytes) {
+	for range 2 * spare / entryBytes {
 		s.await("written to beside an absent replica", isSaved)
 	}
 	s.note("outlasts an absence on tight disks")
