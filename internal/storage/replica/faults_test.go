@@ -127,17 +127,24 @@ func TestReadsNeverWaitForAnElection(t *testing.T) {
 	})
 }
 
+// makeStoresRead logs an entry that no store applies without reading its files: a replacement in a new series.
+func (s *shard) makeStoresRead(fresh write.Series) {
+	s.t.Helper()
+	_, err := s.writers[0].Replace(s.t.Context(), []write.Series{fresh})
+	s.must(err)
+}
+
 func TestAReadWaitsForASlowStore(t *testing.T) {
-	inShard(t, options{knows: version4}, func(s *shard) {
-		written := values{{"x", 0}: 0, {"x", 2}: 2}
-		s.save(point{"x", 0}.with(0), point{"x", 2}.with(2))
+	inShard(t, options{}, func(s *shard) {
+		written := s.fill("x", 3)
 		s.flush(A, B, C)
 		leader, second, third := s.leader()
 		s.crash(third)
 		s.machines[second].faults.slow.Store(true)
-		between := point{"x", 1} // in version 4, applying it reads the files
-		s.save(between.with(7))
-		written[between] = 7
+		s.makeStoresRead(y.with(2))
+		behind := point{"x", 3}
+		s.save(behind.with(7))
+		written[y], written[behind] = 2, 7
 		if s.status(second).Applied >= s.status(leader).Applied {
 			s.t.Fatal("the follower's store is not behind")
 		}

@@ -149,8 +149,7 @@ func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
 					s.t.Errorf("a write took %v, and %s leads", took, letter(s.leading()))
 				}
 				s.fill("later", 10)
-				_, err := s.writers[0].Replace(s.t.Context(), []write.Series{point{"other", 1}.with(1)}) // applying it reads the table
-				s.must(err)
+				s.makeStoresRead(y.with(1))
 				s.await("known to be stuck", func() bool { return s.status(leader).Waiting != "" })
 			})
 		})
@@ -159,9 +158,8 @@ func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
 
 func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 	for seed := range uint64(4) {
-		inShard(t, options{seed: seed, knows: version4}, func(s *shard) {
-			s.save(point{"x", 0}.with(0), point{"x", 100}.with(100))
-			s.expect(values{{"x", 0}: 0, {"x", 100}: 100}, A, B, C) // or a follower would have no file to read
+		inShard(t, options{seed: seed}, func(s *shard) {
+			s.expect(s.fill("x", 100), A, B, C) // or a follower would have no file to read
 			s.flush(A, B, C)
 			leader, lagging, other := s.leader()
 			if seed%2 == 0 {
@@ -169,7 +167,9 @@ func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 			}
 			s.machines[lagging].faults.slow.Store(true)
 			defer s.machines[lagging].faults.slow.Store(false)
-			s.fill("x", 100) // in version 4, applying these reads the files
+			for i := range 100 {
+				s.makeStoresRead(point{fmt.Sprint("new", i), 1}.with(1))
+			}
 			s.stop(leader)
 			if s.leading() != other {
 				s.t.Errorf("%s leads, and the store of %s lags", letter(s.leading()), letter(lagging))
