@@ -41,40 +41,45 @@ func TestModelOnFailingDisks(t *testing.T) { runHistories(t, true) }
 
 // TestModelOfVerdicts has few series and times, and many edits, so that most verdicts meet another entry.
 func TestModelOfVerdicts(t *testing.T) {
-	for seed := 0; seed < 2**seeds && !t.Failed(); seed++ {
-		synctest.Test(t, func(t *testing.T) {
-			h := newHistory(t, uint64(seed), false)
-			h.keys, h.days, h.longest, h.sizes = h.keys[:min(len(h.keys), pick(h, 2, 6))], 1, 70, []int{1, 2, 6}
-			h.isCrowded = true
-			for range 200 {
-				r := pick(h, h.replicas[:]...)
-				switch n := h.rand.IntN(100); {
-				case n < 76:
-					h.write(r, n < 6)
-				case n < 82:
-					h.delete()
-				case n < 85:
-					h.moveCutoff()
-				case n < 88:
-					h.sweep(r)
-				case n < 92:
-					check(t, r.Flush(t.Context()))
-				case n < 95:
-					h.changeLeader()
-				default:
-					h.scan(r)
-				}
+	forEachSeed(t, 2**seeds, func(t *testing.T, seed uint64) {
+		h := newHistory(t, seed, false)
+		h.keys, h.days, h.longest, h.sizes = h.keys[:min(len(h.keys), pick(h, 2, 6))], 1, 70, []int{1, 2, 6}
+		h.isCrowded = true
+		for range 200 {
+			r := pick(h, h.replicas[:]...)
+			switch n := h.rand.IntN(100); {
+			case n < 76:
+				h.write(r, n < 6)
+			case n < 82:
+				h.delete()
+			case n < 85:
+				h.moveCutoff()
+			case n < 88:
+				h.sweep(r)
+			case n < 92:
+				check(t, r.Flush(t.Context()))
+			case n < 95:
+				h.changeLeader()
+			default:
+				h.scan(r)
 			}
-			h.finish()
-		})
-	}
+		}
+		h.finish()
+	})
 }
 
 func runHistories(t *testing.T, failing bool) {
-	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { newHistory(t, uint64(seed), failing).run() })
+	forEachSeed(t, *seeds, func(t *testing.T, seed uint64) { newHistory(t, seed, failing).run() })
+}
+
+// forEachSeed runs so many histories side by side, until one fails.
+func forEachSeed(parent *testing.T, count int, run func(*testing.T, uint64)) {
+	for seed := range uint64(count) {
+		parent.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if t.Parallel(); parent.Failed() {
+				t.Skip("another history has failed")
+			}
+			synctest.Test(t, func(t *testing.T) { run(t, seed) })
 		})
 	}
 }
