@@ -10,3 +10,17 @@ func Prefetch(b []byte) { prefetch(b[:min(len(b), maxPrefetch)]) }
 
 // PrefetchAt is Prefetch for the first cache line of a value.
 func PrefetchAt[T any](p *T) { prefetch((*[1]byte)(unsafe.Pointer(p))[:]) }
+
+// FirstByte returns where a value begins, for Touch.
+func FirstByte[T any](p *T) *byte { return (*byte)(unsafe.Pointer(p)) }
+
+// Touch loads scattered bytes into the cache. Their walks of the page tables overlap only if nothing else
+// lies between them, since even a prefetch waits for its walk. The sum keeps the compiler from removing the loads.
+//
+//go:noinline
+func Touch(scattered []*byte) (sum byte) {
+	for _, p := range scattered {
+		sum += *p
+	}
+	return sum
+}

@@ -75,8 +75,8 @@ func (c *comparison) recycle() {
 	comparisons.Put(c)
 }
 
-// lockedSamples is about how many are compared before Apply gets a turn. Handing a lock over costs as much as a few hundred.
-const lockedSamples = 2048
+// lockedSamples is about how many are compared or added before the other side gets a turn. Handing a lock over costs as much as a few hundred.
+const lockedSamples = 1024
 
 // compareInMemory takes the next items, and reports whether more may follow.
 func (c *comparison) compareInMemory() (more bool, _ error) {

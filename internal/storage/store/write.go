@@ -36,7 +36,8 @@ type writer struct {
 
 type writerScratch struct {
 	commands command.Reader
-	items    [head.MaxSamples]command.Item
+	items    [head.WarmSeries]command.Item
+	numbers  [head.WarmSeries]uint64
 	ids      []series.ID
 	runs     batch.Decoder
 	head     head.Scratch
@@ -80,8 +81,10 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 		}
 	}
 
-	w.active.mu.Lock()
-	defer w.active.mu.Unlock()
+	if w.replace { // scans must see it whole or not at all
+		w.active.mu.Lock()
+		defer w.active.mu.Unlock()
+	}
 	if !w.result.Stale {
 		if err := w.addItems(); err != nil {
 			return Result{}, err
@@ -128,10 +131,9 @@ func (w *writer) addSeries(id series.ID, key series.Key) (number uint64) {
 	return number
 }
 
-// addItems runs with the active memtable locked. Scans get a turn now and then, unless this is
-// a replacement, which they must see whole or not at all.
+// addItems takes its cache misses before it locks the memtable, which nobody else changes. Scans and comparisons run meanwhile.
 func (w *writer) addItems() error {
-	for groups := 1; ; groups++ {
+	for {
 		items, err := w.commands.Read(w.items[:])
 		if err != nil || len(items) == 0 {
 			return err
@@ -141,16 +143,25 @@ func (w *writer) addItems() error {
 				marked.Remove(items[i].Number)
 			}
 		}
-		for len(items) > 0 {
-			if items, err = w.addFirst(items); err != nil {
-				return err
-			}
+		for i := range items {
+			w.numbers[i] = items[i].Number
 		}
-		if !w.replace && groups%4 == 0 {
-			w.active.mu.Unlock()
-			w.active.mu.Lock() // waiting readers go first
+		w.active.samples.Warm(w.numbers[:len(items)], false)
+		if err := w.addWarm(items); err != nil {
+			return err
 		}
 	}
+}
+
+func (w *writer) addWarm(items []command.Item) (err error) {
+	if !w.replace {
+		w.active.mu.Lock()
+		defer w.active.mu.Unlock()
+	}
+	for len(items) > 0 && err == nil {
+		items, err = w.addFirst(items)
+	}
+	return err
 }
 
 // addFirst adds a run, or else all single samples up to the next run or other day.

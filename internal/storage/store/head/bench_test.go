@@ -58,12 +58,13 @@ func addMinute(b *testing.B, h *Head, numbers []uint64, m int, scratch *Scratch)
 	for i := range readings {
 		readings[i] = value.Append(make([]byte, 0, 16), float64(23000+i)/100)
 	}
-	items := make([]command.Item, MaxSamples)
+	items := make([]command.Item, WarmSeries)
 	for part := range slices.Chunk(numbers, len(items)) {
 		for i, n := range part {
 			item := &items[i]
 			item.Number, item.Time, item.Value = n, midnight+int64(m)*minute, readings[uint8(series.Mix(n<<8+uint64(m)))]
 		}
+		h.Warm(part, false)
 		if err := h.AddSamples(items[:len(part)], scratch); err != nil {
 			b.Fatal(err)
 		}

@@ -12,7 +12,6 @@ import (
 	"math"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
@@ -64,34 +63,15 @@ func (h *Head) Add(number uint64, t int64, encoded []byte, scratch *Scratch) err
 	return h.addToTail(number, h.tails.place(number), t, value.ReadScaled(encoded), scratch)
 }
 
-// MaxSamples is the most that AddSamples takes.
-const MaxSamples = 256
-
-// ahead is how many samples are added in the time of a cache miss.
-const ahead = 16
-
-// AddSamples is Add for each of some items, none of which is a run.
+// AddSamples is Add for each of some items, none of which is a run. Their series should be warm.
 func (h *Head) AddSamples(items []command.Item, scratch *Scratch) error {
 	h.reserve(len(items))
-	var room [MaxSamples]*uint32
-	tails := room[:len(items)]
-	for i := -2 * ahead; i < len(items); i++ {
-		if j := i + 2*ahead; j < len(items) {
-			vector.PrefetchAt(h.tails.home(keyOf(items[j].Number)))
-		}
-		if j := i + ahead; uint(j) < uint(len(items)) {
-			tails[j] = h.tails.place(items[j].Number)
-			if last := *tails[j]; last != 0 {
-				vector.PrefetchAt(h.lines.at(last))
-			}
-		}
-		if i < 0 {
-			continue
-		}
+	for i := range items {
 		item := &items[i]
+		tail := h.tails.place(item.Number)
 		t, v := item.Time, value.ReadScaled(item.Value)
 		h.Times.End = max(h.Times.End, t)
-		if last := *tails[i]; last != 0 {
+		if last := *tail; last != 0 {
 			l := h.lines.at(last)
 			integer, ok := v.WithDecimals(l.places)
 			if ok && t > l.time() && l.tailLen()+1 < foldLength(item.Number) && l.push(t, integer) {
@@ -99,7 +79,7 @@ func (h *Head) AddSamples(items []command.Item, scratch *Scratch) error {
 			}
 		}
 		h.Times.Start = min(h.Times.Start, t)
-		if err := h.addToTail(item.Number, tails[i], t, v, scratch); err != nil {
+		if err := h.addToTail(item.Number, tail, t, v, scratch); err != nil {
 			return err
 		}
 	}

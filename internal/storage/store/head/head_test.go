@@ -127,7 +127,7 @@ func TestAHeadHoldsWhatAMapDoes(t *testing.T) {
 		}
 		pick := func() *source { return sources[r.IntN(1+r.IntN(len(sources)))] }
 		for range 1 + r.IntN(100) {
-			items := make([]command.Item, r.IntN(MaxSamples+1))
+			items := make([]command.Item, r.IntN(WarmSeries+1))
 			for i := range items {
 				s := pick()
 				time, v := s.next(r, false)

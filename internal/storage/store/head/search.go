@@ -80,25 +80,29 @@ func (h *Head) Warm(numbers []uint64, whole bool) {
 }
 
 func (h *Head) warmTails(numbers []uint64, whole bool) {
-	for _, number := range numbers {
-		h.tails.prefetch(number)
+	if h.tails.used == 0 {
+		return
 	}
-	var room [WarmSeries]*line
-	lines := room[:0]
-	warm := func(ref uint32) {
-		if ref != 0 {
-			lines = append(lines, h.lines.at(ref))
-			vector.PrefetchAt(h.lines.at(ref))
+	var starts [WarmSeries]*byte
+	for i, number := range numbers {
+		starts[i] = vector.FirstByte(h.tails.home(keyOf(number)))
+	}
+	vector.Touch(starts[:len(numbers)])
+	var room [WarmSeries]uint32
+	refs := room[:len(numbers)]
+	for i, number := range numbers {
+		refs[i] = h.tails.get(number)
+	}
+	for len(refs) > 0 {
+		refs = slices.DeleteFunc(refs, func(ref uint32) bool { return ref == 0 })
+		for i, ref := range refs {
+			starts[i] = vector.FirstByte(h.lines.at(ref))
 		}
-	}
-	for _, number := range numbers {
-		warm(h.tails.get(number))
-	}
-	for whole && len(lines) > 0 {
-		later := lines
-		lines = lines[:0]
-		for _, l := range later {
-			warm(l.previous)
+		if vector.Touch(starts[:len(refs)]); !whole {
+			return
+		}
+		for i, ref := range refs {
+			refs[i] = h.lines.at(ref).previous
 		}
 	}
 }
