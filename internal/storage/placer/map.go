@@ -110,7 +110,7 @@ func (m *Map) Apply(req Request) {
 	if req.Voids {
 		row.Revision++
 	}
-	if req.Report != nil {
+	if req.Report != nil && !m.isFromAnotherLog(req.Shard, *req.Report) {
 		row.report(*req.Report)
 	}
 	if req.Record != nil && req.Record.Revision == row.Revision {
@@ -124,6 +124,13 @@ func (m *Map) Apply(req Request) {
 		m.Rows = map[int]Row{}
 	}
 	m.Rows[req.Shard] = row
+}
+
+// isFromAnotherLog reports whether a roster has a later term than the shard's last move, but an earlier index.
+// No log has both. It is that of retired founders which were formatted again, and must not take their seats back.
+func (m *Map) isFromAnotherLog(shard int, rep Report) bool {
+	moved := m.Layout.SeatedAt[shard]
+	return rep.History.ID.IsFounding() && rep.Roster.Term > moved[0] && rep.Roster.Index < moved[1]
 }
 
 func (r *Row) record(rec Record) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -82,5 +83,24 @@ func TestARequestChangesOnlyItsOwnRow(t *testing.T) {
 	m.Apply(Request{Shard: 2, Voids: true})
 	if len(m.Rows) != 1 || m.Rows[2].Revision != 1 {
 		t.Errorf("the rows are %+v", m.Rows)
+	}
+}
+
+// A rebuilt map has the layout, but no marks. Founders that were formatted again draw their terms anew.
+func TestARebuiltMapSeatsNoRosterFromAShorterLog(t *testing.T) {
+	file := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}})
+	for index, want := range map[uint64]string{2: "spare-0", 20: "storage-0-a"} {
+		var m Map
+		m.Relayout(func(l *topology.Layout) {
+			l.Seats[0], l.SeatedAt[0] = [...]string{"spare-0", "spare-1", "spare-2"}, [...]uint64{100, 14}
+		})
+		roster := raft.Roster{Term: 200, Index: index}
+		for seat, founder := range file.Replicas(0) {
+			roster.Nodes[seat] = raft.NodeID(founder.ID())
+		}
+		m.Apply(Request{Report: &Report{Roster: roster}})
+		if m.followMarks(file); m.Layout.Seats[0][0] != want {
+			t.Errorf("after a roster at index %d, the seats are %v", index, m.Layout.Seats[0])
+		}
 	}
 }
