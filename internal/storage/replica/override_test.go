@@ -322,15 +322,24 @@ func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 func TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit(t *testing.T) {
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.write("x", 30, A, B, C)
-		maps.Copy(s.want, s.fill("y", 3))
-		s.expect(s.want, A, B, C)
 		m := s.machines[A]
-		m.intercept(func(op errorfs.Op) error {
-			if strings.HasSuffix(op.Path, "log/state") && op.Kind == errorfs.OpFileSyncData {
-				s.plug(m.node, nil)
-				m.faults.remains.CompareAndSwap(nil, survivors(m.disk, 0, 0))
-			}
-			return nil
+		onStateSync := func(do func()) {
+			m.intercept(func(op errorfs.Op) error {
+				if strings.HasSuffix(op.Path, "log/state") && op.Kind == errorfs.OpFileSyncData {
+					do()
+				}
+				return nil
+			})
+		}
+		var isSynced atomic.Bool // a trim or a probe does that, and leaves no commit to lose
+		onStateSync(func() { isSynced.Store(true) })
+		maps.Copy(s.want, s.fill("y", 3))
+		for s.expect(s.want, A, B, C); isSynced.Swap(false); s.expect(s.want, A, B, C) {
+			maps.Copy(s.want, s.fill(fmt.Sprint("y", len(s.want)), 1))
+		}
+		onStateSync(func() {
+			s.plug(m.node, nil)
+			m.faults.remains.CompareAndSwap(nil, survivors(m.disk, 0, 0))
 		})
 		s.must(s.storeOf(A).Flush(s.t.Context()))
 		time.Sleep(time.Second)
