@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-// The log holds a write, and not its outcome. These tests have one in it that was compared with samples which are
-// then lost everywhere. Replicas that crash apply it again.
+// These tests compare a write with samples which are then lost everywhere. Replicas that crash apply its entry again,
+// which in an earlier release's log holds the write, and not its outcome.
 
 func replayOverLostSamples(t *testing.T, o options, send func(s *shard, doomed write.Series)) {
 	for name, crashing := range map[string][]int{"none": nil, "all": {A, B, C}, "A": {A}, "B": {B}, "C": {C}} {
@@ -49,13 +51,25 @@ func (s *shard) sendRefused(doomed write.Series) {
 	}
 }
 
+// logUncompared puts a write into the log as release fd531f7c does, for each store to compare.
+func (s *shard) logUncompared(w write.Series) error {
+	leader, _, _ := s.leader()
+	session := s.live(leader).session.Load()
+	items := new(batch.Encoder).Append(nil, series.NewHasher(session.store.Identity.Cluster).ID(w.Key), w.Key, w.Samples)
+	command, _, err := session.store.Load().Prepare(items, false)
+	if err != nil {
+		return err
+	}
+	return session.proposeOwn(s.t.Context(), 0, command)
+}
+
 func TestAnOverrideOfDamageSavesNoValueThatWasRefused(t *testing.T) {
 	replayOverLostSamples(t, options{}, (*shard).sendRefused)
 }
 
 func TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused(t *testing.T) {
 	replayOverLostSamples(t, options{knows: version4}, func(s *shard, doomed write.Series) {
-		s.sendRefused(doomed)
+		s.must(s.logUncompared(rivalOf(doomed)[0]))
 		for i, m := range s.machines {
 			s.crash(i) // and so seals nothing
 			m.knows = 0

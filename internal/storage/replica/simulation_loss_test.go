@@ -24,6 +24,7 @@ func (s *schedule) loseASample() {
 		result, err := s.writers[0].Write(s.t.Context(), []write.Series{doomed.with(666)})
 		return err == nil && len(result.Refusals) == 1
 	})
+	s.await("logged uncompared", func() bool { return s.logUncompared(doomed.with(666)) == nil })
 	for range s.random.IntN(8) {
 		pick(s.random, s.write, s.write, s.replace, s.remove)()
 		time.Sleep(s.pause())
