@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -30,6 +31,11 @@ func (s *schedule) loseASample() {
 		time.Sleep(s.pause())
 	}
 	s.clients.Wait()
+	for i := range paths {
+		if strings.HasPrefix(s.status(i).Waiting, "copying") { // so there may be a fourth copy, which would mend the others
+			return
+		}
+	}
 	for i, path := range paths {
 		if s.random.IntN(2) == 0 {
 			s.crashOne(i)
