@@ -8,7 +8,7 @@ We used three clusters of real processes, with TLS, and counted the CPU and the 
 - **Warm:** 16 shards with a day of 37,500 series each, all exported, on 8 cores with `GOMAXPROCS=1`. That is a node of the reference night.
 - **Plain** and **colocated:** one shard as `sluice-bench night` leaves it. The export is 2% of an Oslo day, from an empty page cache.
 
-[Performance](../docs/performance.md#the-night-on-a-full-node) has the cold figures against commit 3d8839f. In the same turns, on a quiet machine:
+Cold, a colocated shard took 1.2 s and read 0.35 GB, against 2.5 s and 0.73 for commit 3d8839f. A plain one of half the size took 1.7 s and read 1.50 GB, against 3.0 and 2.72. In the same turns, on a quiet machine:
 
 | Median (range) | Commit 3d8839f | Now | Aim | Floor |
 |---|---|---|---|---|

@@ -38,6 +38,8 @@ The simulated cluster's cores are one queue, of which writes take two thirds. Th
 | Rest for a share of each 50 ms ("Try resting while writes are late") | 3.0 (0.21) | 17 (0.85) | 17 (1.00) |
 | **Pace to a share of the rate at the first news** | 1.3 (0.08) | 1.5 (0.11) | 1.6 (0.13) |
 
+With the old test's calls of 1 ms, the new rule lets them take 3.6, 4.5 and 4.3 times as long, since that stays within 20 ms. And a root that starts during an export takes the late time for the usual one: its calls then take 2.5 times as long.
+
 Resting needs no estimate of any rate, which is why we tried it first. But each server still grants one bound in each cycle, and a few of those are all that the cluster can do.
 The pace's rate is measured over 0.2 s. A result that met cold disks then was held to a fortieth of its speed, so the old floor of 3 MB/s stays.
 

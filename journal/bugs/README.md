@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 576 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 580 are fixed or closed.
 
 ## Open
 
@@ -310,10 +310,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Hangs and stalls
 
 - [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
+- [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
+- [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
@@ -412,6 +414,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
+- [A folder that was copied in was not synced](a-copied-folder-was-not-synced.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
@@ -432,6 +435,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
+- [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
