@@ -40,14 +40,29 @@ func queryShare(ledger *flow.Ledger) int64 { return ledger.Size() * 2 / 5 }
 func (gs *guests) enter(ctx context.Context, j job, floor int64) (*guest, *flow.Reservation, error) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	id := guestID{j.Lineage[0], j.Tier}
+	id, floors, limit := guestID{j.Lineage[0], j.Tier}, floor*int64(max(j.Streams, 1)), queryShare(gs.ledger)
+	if j.Streams <= 2 || floors <= limit { // a ratio of two cannot be asked for in parts
+		return gs.join(ctx, id, j, floor, floors)
+	}
+	// Too many to be open at once. But streams with little to send end before the later ones begin.
+	if g := gs.open[id]; g == nil || g.inUse+floor <= limit {
+		j.Place = 0 // nobody is to wait for a query that may never fit
+		if g, memory, err := gs.join(ctx, id, j, floor, floor); err == nil {
+			return g, memory, nil
+		}
+	}
+	return nil, nil, tooManySelectors(j.Streams, floors, limit)
+}
+
+// join takes a stream's floor from its guest. A new guest is first admitted with floors.
+func (gs *guests) join(ctx context.Context, id guestID, j job, floor, floors int64) (*guest, *flow.Reservation, error) {
 	g := gs.open[id]
 	if g == nil {
-		floors, err := gs.admit(ctx, j, floor*int64(max(j.Streams, 1)))
+		memory, err := gs.admit(ctx, j, floors)
 		if err != nil {
 			return nil, nil, err
 		}
-		g = &guest{id: id, floors: floors.Bytes(), unused: floors}
+		g = &guest{id: id, floors: floors, unused: memory}
 		gs.open[id] = g
 	}
 	// This grows for a longer selector, or if the server also stands in for another.
@@ -61,9 +76,7 @@ func (gs *guests) enter(ctx context.Context, j job, floor int64) (*guest, *flow.
 // admit never waits, so that no tier queues while another holds memory for it. But a client
 // that it refuses keeps its place here, before the later ones of every root.
 func (gs *guests) admit(ctx context.Context, j job, floors int64) (*flow.Reservation, error) {
-	switch limit := queryShare(gs.ledger); {
-	case j.Streams > 2 && floors > limit: // a ratio of two cannot be asked for in parts
-		return nil, tooManySelectors(j.Streams, floors, limit)
+	switch {
 	case j.Brief && floors <= gs.ledger.Own(flow.Small): // a larger one would take what is kept for an earlier client
 		return gs.ledger.Reserve(flow.Small, floors)
 	case j.Place == 0:

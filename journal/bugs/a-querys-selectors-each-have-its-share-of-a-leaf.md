@@ -20,6 +20,8 @@ Neither keeps the limit, because floors alone pass it: each is 1.1 MiB for one s
 Nor does the number of selectors show that a query never fits. A short stream ends before the next one opens, so 96 selectors of one series each pass that leaf.
 
 **Fix.** A request states how many streams its query may open, and the first reserves the floors of all (`internal/query/guests.go`). They may take 40% of the ledger, and the operators of all streams another 40% together.
-We accept what the attempts above showed: such a leaf now refuses more than 10 selectors, and each selector's tables are smaller. Two selectors are exempt from the limit on floors. A ratio cannot be asked for in parts, and the simulation's leaves of five shards refused one.
+Each selector's tables are smaller now. A query whose floors pass the share is admitted stream by stream, and refused for good once its open streams pass it, or find no room.
+Refusing it at once was simpler, but a leaf of 64 MiB with two shards then took no sum of ten selectors of two series each, where fd531f7c answered sixty.
+Two selectors are exempt from the limit on floors. A ratio cannot be asked for in parts, and the simulation's leaves of five shards refused one.
 
-**Test.** `TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf` and `TestAQueryThatNeverFitsIsToldSoByABusyLeaf` in `internal/dev/treesim`, and `TestTheOperatorsOfAQuerysStreamsShareOneLimit` in `internal/query`.
+**Test.** `TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf`, `TestSelectorsWithLittleToSendNeedNoRoomOnALeafAtOnce` and `TestAQueryThatNeverFitsIsToldSoByABusyLeaf` in `internal/dev/treesim`, and `TestTheOperatorsOfAQuerysStreamsShareOneLimit` in `internal/query`.

@@ -253,6 +253,12 @@ func TestASmallQueryWithManySelectorsPassesAFullServer(t *testing.T) {
 	})
 }
 
+func TestSelectorsWithLittleToSendNeedNoRoomOnALeafAtOnce(t *testing.T) {
+	inBubble(t, smallLeaf(), func(c *cluster) {
+		c.mustRead(promQL(`max(m{n="000007"})`+strings.Repeat(` + max(m{n="000007"})`, 29)), nil)
+	})
+}
+
 func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
 	for selectors := 4; selectors <= 6; selectors++ {
 		inBubble(t, smallLeaf(), func(c *cluster) {
