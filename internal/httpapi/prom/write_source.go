@@ -62,10 +62,15 @@ func (m *messageSource) Shrink(bytes int64, mayReread bool) {
 	}
 }
 
-func (m *messageSource) CanReread() bool { return m.reads == 0 && len(m.body.bytes) > 0 }
+// CanReread counts only on memory that queries cannot take.
+func (m *messageSource) CanReread() bool {
+	return m.reads == 0 && len(m.body.bytes) > 0 && m.rereadBytes() <= m.ledger.Own(flow.Calls)
+}
+
+func (m *messageSource) rereadBytes() int64 { return blockSize(m.messageBytes) + m.decodingBytes }
 
 func (m *messageSource) Reread(add func(series.Key)) error {
-	memory, err := m.ledger.Reserve(flow.Calls, blockSize(m.messageBytes)+m.decodingBytes)
+	memory, err := m.ledger.Reserve(flow.Calls, m.rereadBytes())
 	if err != nil {
 		return err
 	}

@@ -267,6 +267,23 @@ func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
 	}
 }
 
+func TestAWriteOffersNoSecondReadThatAFullServerWouldRefuse(t *testing.T) {
+	f := newIdleFixture(t)
+	defer f.fillWithReaders().Release()
+	f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
+		canReread := source.CanReread()
+		source.Read(func(series.Key, *chunk.Samples) bool { return true })
+		if source.Shrink(0, canReread); !canReread {
+			return write.Result{}, nil
+		}
+		return write.Result{}, source.Reread(func(series.Key) {})
+	}
+	body, _ := writeBody(7000, 10)
+	if status := f.serve(body); status != 204 {
+		t.Errorf("got %d", status)
+	}
+}
+
 func TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
