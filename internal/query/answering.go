@@ -34,7 +34,8 @@ func (r *Result) awaitCores() (*delivery, error) {
 	share, small, err := awaitOrRun(ctx, e.answering, shards, r.tryAsSmall)
 	if err != nil {
 		return nil, fault.New(fault.MemoryBudget,
-			"the cluster gets more queries than it can answer, and this server runs %d at once; retry later, or add machines", maxAnswering)
+			"this server runs %d queries at once, and more are waiting; retry later, "+
+				"and see in `sluice status` whether they wait for a shard, or the cluster needs more machines", maxAnswering)
 	}
 	release := sync.OnceFunc(share.Release)
 	timer := time.AfterFunc(answerTime, release)
