@@ -68,6 +68,16 @@ func (l *Ledger) Reserved() (bytes int64) {
 	return bytes
 }
 
+// Borrowed returns how many of the common bytes some pools hold.
+func (l *Ledger) Borrowed(pools ...Pool) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, pool := range pools {
+		bytes += l.pools[pool].borrowed()
+	}
+	return bytes
+}
+
 // Free returns the most that Reserve could take now.
 func (l *Ledger) Free(pool Pool) int64 {
 	l.mu.Lock()

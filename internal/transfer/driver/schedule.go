@@ -27,6 +27,8 @@ const (
 	suspectFor = 10 * time.Second
 	// budgetPatience is how long a worker is asked again that has no memory to spare.
 	budgetPatience = 30 * time.Minute
+	// maxTooSmall is how often a worker is asked that has too little by itself. Other work may just have ended.
+	maxTooSmall = 3
 	// maxBreaks is how often a file may be begun and not finished, since it may be what breaks the workers.
 	maxBreaks = 8
 )
@@ -61,6 +63,8 @@ type workerState struct {
 	failing, failed, restsUntil time.Time
 	rest                        time.Duration
 	retired                     bool
+	// tooSmall counts its refusals with that reason, since it last won.
+	tooSmall int
 	// shunnedUntil makes it the last resort, after a report that no other worker has confirmed.
 	shunnedUntil time.Time
 }
@@ -338,8 +342,11 @@ func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) 
 func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	s.drop(a)
 	failure, w, patience := fault.From(err), a.worker, s.patience
+	if failure.Reason == fault.TooSmall && s.tasksOn(w) == 0 { // whose messages could be the cause
+		w.tooSmall++
+	}
 	switch {
-	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
+	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes, w.tooSmall >= maxTooSmall:
 		patience = 0
 	case failure.Code == fault.MemoryBudget:
 		patience = budgetPatience
@@ -380,10 +387,13 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 // limitToRunning gives a worker no more tasks at once than it has now. Otherwise two would
 // compete for its memory whenever one ends, and a large early lane could lose to all later ones.
 func (s *schedule) limitToRunning(w *workerState) {
-	others := slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.worker != w })
-	if len(others) > 0 {
-		w.slots = min(w.slots, len(others))
+	if others := s.tasksOn(w); others > 0 {
+		w.slots = min(w.slots, others)
 	}
+}
+
+func (s *schedule) tasksOn(w *workerState) int {
+	return len(slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.worker != w }))
 }
 
 // recall asks the retired workers again, with a patience that begins at the last sign of life: while one

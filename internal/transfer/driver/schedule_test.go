@@ -68,6 +68,20 @@ func TestAJobGivesUpOnlyWhenNoWorkerHasAnsweredForItsPatience(t *testing.T) {
 	}
 }
 
+func TestAJobEndsSoonIfEveryWorkerIsTooSmall(t *testing.T) {
+	refusal := &fault.Error{Code: fault.MemoryBudget, Reason: fault.TooSmall}
+	s, began := newSchedule(fleet(2, 8, 1, 8), inTurn(make([]Range, 16)), 4, 30*time.Second), time.Unix(1, 0)
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(time.Second) {
+		for a := s.next(now); a != nil; a = s.next(now) {
+			a.heard = began.Add(time.Hour)
+		}
+		if len(s.running) > 0 && s.failed(s.running[0], refusal, now) != nil {
+			return
+		}
+	}
+	t.Error("the job still waits for memory after a minute")
+}
+
 // fleet returns the workers of equal machines.
 func fleet(machines, machineCores, workersEach, cores int) (workers []task.Worker) {
 	for i := range machines * workersEach {

@@ -66,6 +66,7 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 	}
 	defer w.tasks.Delete(t.ID)
 
+	defer func() { err = w.explain(err) }() // once the source has freed its memory
 	source, err := open(ctx, size.bytes(), running.noteEnding)
 	if err == nil {
 		defer source.Close()
@@ -76,6 +77,22 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 		err = context.Cause(ctx)
 	}
 	return outcome, err
+}
+
+// explain marks this server's refusal of memory if no query or write is in the way. A task may fit
+// its pool's limit and still never get in, since its own message takes some of the common bytes.
+func (w *Worker) explain(err error) error {
+	if !fault.Is(err, fault.MemoryBudget) {
+		return err
+	}
+	refusal := *fault.From(err)
+	if refusal.Node != "" || refusal.NeverFits() || w.Ledger.Borrowed(flow.Large, flow.Small, flow.Saving, flow.Background) > 0 {
+		return err
+	}
+	refusal.Reason = fault.TooSmall
+	refusal.Message = "the server has too little memory for the task, even with no other work; " +
+		"raise the server's memory, shorten the query, or leave out --in-cluster"
+	return &refusal
 }
 
 // Poll hands a task its signatures, and returns its status.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
@@ -60,6 +61,20 @@ func runTask(t *testing.T, options apitest.Options, labels []string, url string,
 		t.Errorf("the task has left %d queries and frames", tree.Held())
 	}
 	return reserved, err
+}
+
+func TestARefusalSaysWhetherOtherWorkIsInTheWay(t *testing.T) {
+	for holder, want := range map[flow.Pool]fault.Reason{flow.Forms: fault.TooSmall, flow.Large: "", flow.Saving: ""} {
+		w := &Worker{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Cores: 1}
+		w.Ledger.Charge(holder, 12<<20)
+		_, err := w.Run(t.Context(), task.Task{ID: "1"}, func(_ context.Context, bytes int64, _ func()) (Source, error) {
+			_, err := w.Ledger.Reserve(flow.Large, bytes)
+			return nil, err
+		})
+		if !fault.Is(err, fault.MemoryBudget) || fault.From(err).Reason != want {
+			t.Errorf("beside pool %d: got %v, want the reason %q", holder, err, want)
+		}
+	}
 }
 
 // The root's check of a job's address is only a courtesy, since a driver can sign any other.
