@@ -30,6 +30,15 @@ const (
 	pollCall  = "task.poll"
 )
 
+// poolOf returns where a call's message is kept until its answer. A task's stays for minutes, so it
+// must leave Forms to the polls that keep the task alive, and to other clients' parameters.
+func poolOf(method string) flow.Pool {
+	if method == runCall {
+		return flow.Overdraft
+	}
+	return flow.Forms
+}
+
 // answerBytes is reserved for a worker's answer, beyond the size of the message. An outcome lists 200 parts.
 const answerBytes = 32 << 10
 
@@ -60,9 +69,9 @@ func Register(mux *http.ServeMux, config Config) {
 	for method, handle := range s.calls {
 		config.Network.Handle(method, handle)
 	}
-	mux.HandleFunc("POST "+task.WorkersPath, s.serve(native.HeartbeatInterval, s.findWorkers))
+	mux.HandleFunc("POST "+task.WorkersPath, s.serve(native.HeartbeatInterval, offerCall, s.findWorkers))
 	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
-		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
+		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, method, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
 			to := s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
@@ -77,7 +86,7 @@ func Register(mux *http.ServeMux, config Config) {
 }
 
 // serve returns the handler of a path whose answer comes from ask.
-func (s *server) serve(heartbeats time.Duration,
+func (s *server) serve(heartbeats time.Duration, method string,
 	ask func(ctx context.Context, worker string, message []byte) ([]byte, error),
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
@@ -91,7 +100,7 @@ func (s *server) serve(heartbeats time.Duration,
 			return err
 		}
 		form.Release() // only the message stays, and a copy to send
-		memory, err := s.Ledger.Reserve(flow.Forms, answerBytes+2*int64(len(message)+len(worker)))
+		memory, err := s.Ledger.Reserve(poolOf(method), answerBytes+2*int64(len(message)+len(worker)))
 		if err != nil {
 			return err
 		}

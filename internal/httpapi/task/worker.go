@@ -46,7 +46,9 @@ func newServer(config Config) *server {
 		}),
 	}
 	s.calls = map[string]transport.CallHandler{
-		offerCall: inJSON(s.Ledger, s.offer), runCall: inJSON(s.Ledger, s.run), pollCall: inJSON(s.Ledger, s.poll),
+		offerCall: inJSON(s.Ledger, offerCall, s.offer),
+		runCall:   inJSON(s.Ledger, runCall, s.run),
+		pollCall:  inJSON(s.Ledger, pollCall, s.poll),
 	}
 	factory := promauto.With(config.Metrics)
 	s.tasks = factory.NewCounterVec(prometheus.CounterOpts{
@@ -62,7 +64,7 @@ func newServer(config Config) *server {
 }
 
 func inJSON[Message, Answer any](
-	ledger *flow.Ledger, handle func(context.Context, *topology.Node, Message) (Answer, error),
+	ledger *flow.Ledger, method string, handle func(context.Context, *topology.Node, Message) (Answer, error),
 ) transport.CallHandler {
 	return func(ctx context.Context, root *topology.Node, text []byte) ([]byte, error) {
 		memory, err := params.ReserveJSON(ledger, text)
@@ -75,6 +77,13 @@ func inJSON[Message, Answer any](
 			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
 		}
 		params.ShrinkJSON(memory, text) // a small server needs the room for the task
+		bytes := memory.Bytes()
+		memory.Release()
+		kept, err := ledger.Reserve(poolOf(method), bytes)
+		if err != nil {
+			return nil, err
+		}
+		defer kept.Release()
 		answer, err := handle(ctx, root, message)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,4 +23,15 @@ func TestSmallServersExportTheLongestLabels(t *testing.T) {
 			"--server", r.URL, "--server", r.Node("root-1").URL)...)
 	}
 	r.RequireAlive()
+}
+
+// The root relays the task to itself, so it holds the message three times.
+func TestATaskWithALongSelectorLeavesRoomForItsPolls(t *testing.T) {
+	r := newRig(t, "--shards", "8", "--leaves", "0", "--mids", "0", "--memory", "64MiB", "--synthetic-series", "5000")
+	names := make([]string, 9000)
+	for i := range names {
+		names[i] = fmt.Sprintf("ied-%08d", i)
+	}
+	r.run("export", "--match", `{device=~"`+strings.Join(names, "|")+`"}`, "--day", "2027-01-03",
+		"--out", r.url("night"), "--in-cluster").Exited(0, `"series":5000,`)
 }
