@@ -36,8 +36,6 @@ func scheduleFor(role topology.Role, nodes, cores int) schedule {
 		return schedule{procs: 2 * leastProcs, slack: time.Millisecond}
 	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
-	case role == topology.Storage: // each write wakes it, for about as long as the monitor then polls
-		return schedule{procs: max(leastProcs, 2*cores/nodes), slack: time.Millisecond}
 	default:
 		return schedule{procs: max(leastProcs, 2*cores/nodes)}
 	}
