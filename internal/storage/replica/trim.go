@@ -104,7 +104,7 @@ func (t *trimmer) isPastHelp(peer int) bool {
 // outgrowsRoom reports whether so many bytes, which could be freed, are more than the room that is left for writes.
 // Whatever is freed then is gone before the disk counts as full.
 func (t *trimmer) outgrowsRoom(bytes int64) bool {
-	return bytes > 0 && bytes > t.store.Load().SpareBytes()
+	return bytes > 0 && !t.store.Load().CanSpare(bytes)
 }
 
 // keepsTooMuch reports whether so many bytes, which only peers need, take room that writes or merges need.

@@ -65,6 +65,7 @@ func (s *Store) spareRoom() int64 {
 		// Samples take less on disk than in memory. Keys are also written as postings, and sorted in scratch files.
 		spare -= m.bytes.Load() + 2*m.series.Bytes()
 	}
+	s.lastRoom.Store(spare)
 	return spare
 }
 

@@ -5,6 +5,12 @@ package store
 // SpareBytes returns how much more can be put on the disk before the store is Full.
 func (s *Store) SpareBytes() int64 { return s.spareRoom() }
 
+// CanSpare reports whether SpareBytes is at least so many. It asks the disk only if that had less when
+// it was last asked, as by Full. So it is cheap enough for every step of a replica.
+func (s *Store) CanSpare(bytes int64) bool {
+	return bytes <= s.lastRoom.Load() || bytes <= s.spareRoom()
+}
+
 // MergeBytes returns the most that a merge of the present files may write: all tables, or the segments of one period.
 func (s *Store) MergeBytes() (most int64) {
 	v := s.view.Load()

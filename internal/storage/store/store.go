@@ -83,6 +83,7 @@ type Store struct {
 	dirLock  io.Closer
 	reserve  reserve
 	lastFile atomic.Int64 // the last number given to a file
+	lastRoom atomic.Int64 // what spareRoom has last found
 
 	life   context.Context // ends with ErrClosed
 	end    context.CancelCauseFunc
