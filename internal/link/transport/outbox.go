@@ -150,6 +150,13 @@ func (o *outbox) take(dst []message, w *writer, first bool) []message {
 	return dst
 }
 
+// beginsWithCall reports whether the next urgent message is a call or a reply. Those seldom have company.
+func (o *outbox) beginsWithCall() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.urgent) > 0 && (o.urgent[0].kind == kindCall || o.urgent[0].kind == kindReply)
+}
+
 // finish lets go of a batch that w has written, or has failed to.
 func (o *outbox) finish(batch []message, w *writer) {
 	o.mu.Lock()
@@ -179,7 +186,9 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 		if len(batch) == 0 {
 			select {
 			case <-wakeFirst:
-				runtime.Gosched() // so that other streams can add their small messages to the batch
+				if !o.beginsWithCall() {
+					runtime.Gosched() // so that other streams can add their small messages to the batch
+				}
 			case <-o.wakeAny:
 			case <-ctx.Done():
 				return context.Cause(ctx)
