@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/model/vector"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
 // newestTimes bounds, for each series, the time of its newest sealed sample. A sample that is
@@ -39,11 +40,16 @@ func (n *newestTimes) grow(next uint64, maxBytes int64) {
 
 func (n *newestTimes) at(number uint64) *uint32 { return &n.seconds[number&uint64(len(n.seconds)-1)] }
 
-// warm starts loading the bounds of some series into the processor's cache.
+// warm loads the bounds of a group of series into the processor's cache.
 func (n *newestTimes) warm(numbers []uint64) {
-	for i := 0; i < len(numbers) && len(n.seconds) > 0; i++ {
-		vector.PrefetchAt(n.at(numbers[i]))
+	if len(n.seconds) == 0 {
+		return
 	}
+	var bounds [verdict.GroupItems]*byte
+	for i, number := range numbers {
+		bounds[i] = vector.FirstByte(n.at(number))
+	}
+	vector.Touch(bounds[:len(numbers)])
 }
 
 func (n *newestTimes) raise(number uint64, t int64) {

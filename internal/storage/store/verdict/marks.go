@@ -31,11 +31,16 @@ func (m *marks) home(key uint64) uint64 {
 	return i
 }
 
-// warm starts loading the slots of some claims into the processor's cache.
+// warm loads the slots of a group of claims into the processor's cache.
 func (m *marks) warm(claims []claim) {
-	for i := 0; i < len(claims) && m.slots != nil; i++ {
-		vector.PrefetchAt(&(*m.slots)[m.home(claims[i].key())])
+	if m.slots == nil {
+		return
 	}
+	var homes [GroupItems]*byte
+	for i := range claims {
+		homes[i] = vector.FirstByte(&(*m.slots)[m.home(claims[i].key())])
+	}
+	vector.Touch(homes[:len(claims)])
 }
 
 // probe returns the slot of a key, or the free one that it would take.
