@@ -36,6 +36,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A disk that was given up returned with a higher era, and undid all later writes](a-disk-that-was-given-up-returned-with-a-higher-era.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
 - [A folder and its copy that started at once took each other's nodes for their own](two-starts-on-the-same-ports-took-each-others-nodes.md)
+- [A folder that was copied in was not synced](a-copied-folder-was-not-synced.md)
 - [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
@@ -44,6 +45,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
@@ -414,7 +416,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
-- [A folder that was copied in was not synced](a-copied-folder-was-not-synced.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
@@ -435,7 +436,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
-- [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)

@@ -1,6 +1,6 @@
 # A folder that was copied in was not synced
 
-**Class:** data loss. **State:** fixed.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that had not written the code. In its run of random faults, a power cut followed the return of a machine on an old disk, and that machine's nodes would not start again.
 

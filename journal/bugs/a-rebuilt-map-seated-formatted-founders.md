@@ -1,6 +1,6 @@
 # A rebuilt map seated founders that had been formatted again
 
-**Class:** data loss. **State:** fixed before any release.
+**Class:** loss. **State:** fixed before any release.
 
 **Found by** a model that had not written the code, when `TestRetiredFoundersThatAreFormattedAndStartedAloneLeaveTheirShardAlone` failed once.
 
