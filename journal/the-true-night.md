@@ -62,5 +62,6 @@ Only two copies ran at once, since [one leaves a machine at a time](copies-that-
 - **The first stepped night took 58 s.** Workers and leaves spent 58 ns a sample, and twice the bytes reached their machines: storage sends to a leaf, and the leaf to a worker.
 - **Eleven minutes of all series** did not end in 100 s. A task merges about 200,000 series a second, so it would need 375 s, which is no better than before.
   In a trace of 3 s, one merge waited 2.6 s for its inputs, while its machine and storage were nearly idle. So the cost of a series is [not the limit](many-short-series.md) at this size.
-  Our guess is the witness's window. It has two frames, and a digest of a short series is as large as its data.
+  All of those waits were for witnesses, whose digests are as large as such series: 450 round trips of 4 ms. Their window holds two frames. After a short frame, or once it had grown by less than a frame,
+  it granted only when both were used up. It now grants while one is still on its way. **What that gains has not been measured,** since one machine has no such round trips.
 - A mid on these machines has four threads, and each machine ran one task. So half of the workers' cores stayed idle in both cases.

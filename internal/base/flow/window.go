@@ -77,7 +77,9 @@ func (w *Window) Begin(bytes int) {
 func (w *Window) Consume(bytes int, starved bool, now time.Time) {
 	w.outstanding -= bytes
 	w.consumed += bytes
-	if w.consumed < w.burst() {
+	// A sender begins only whole frames. With credit for under two, none would be on its way when the next is used up.
+	isLast := w.limits.ReadsAhead && w.outstanding < 2*w.frame
+	if w.consumed < w.burst() && !isLast {
 		return
 	}
 	interval, moreComing := now.Sub(w.granted), w.outstanding >= w.frame

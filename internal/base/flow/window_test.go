@@ -36,3 +36,30 @@ func TestAWindowThatReadsAheadAsksForFramesOfHalfItsSize(t *testing.T) {
 		t.Errorf("the first grant is %+v, %v; want %+v", first, err, want)
 	}
 }
+
+// Short frames, and a reader whose speed changes, leave it with a size or a rest that is not whole frames.
+func TestAWindowThatReadsAheadAlwaysHasAFrameOnItsWay(t *testing.T) {
+	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Large)), time.Unix(0, 0)
+	limits := flow.WindowLimits{Floor: 128 << 10, Max: 4 << 20, MaxFrame: 128 << 10, Horizon: time.Second, Siblings: 1, ReadsAhead: true}
+	window, credit, err := flow.NewWindow(account, limits, now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	window.Grant = func(g flow.Grant) { credit = flow.Grant{Bytes: credit.Bytes + g.Bytes, Frame: g.Frame} }
+	var sent []int
+	for i := range 1000 {
+		for credit.Bytes >= credit.Frame {
+			size := credit.Frame
+			if (i+len(sent))%7 == 0 {
+				size /= 4
+			}
+			sent, credit.Bytes = append(sent, size), credit.Bytes-size
+		}
+		if len(sent) < 2 {
+			t.Fatalf("frame %d is the last that the sender has credit for", i)
+		}
+		now = now.Add(time.Duration(4+i/100) * 100 * time.Millisecond)
+		window.Consume(sent[0], false, now)
+		sent = sent[1:]
+	}
+}
