@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 580 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 581 are fixed or closed.
 
 ## Open
 
@@ -461,6 +461,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
+- [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
