@@ -1,12 +1,14 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 581 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 581 are fixed or closed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md) (loss)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
+- [A damaged seat note stops its node](a-damaged-seat-note-stops-its-node.md) (crash)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md) (hang)

@@ -9,6 +9,6 @@
 **Cause.** The override rebuilt the map with the true id and layout, and then applied the replicas' reports. Those included the false shard's. Its terms are drawn anew, so its roster could pass for later than the last move, and the layout followed it.
 
 **Fix.** The map ignores a roster of a founding history that has a later term than the last move, but an earlier index. One log cannot have both.
-A false shard that has taken more entries than the real one had at its last move would still pass. Only an id for each founding history would tell those apart.
+A false shard that has taken more entries than the real one had at its last move [still passes](formatted-founders-with-a-longer-log-take-their-shard-back.md). Only an id for each founding history would tell those apart.
 
 **Test.** `TestARebuiltMapSeatsNoRosterFromAShorterLog` in `internal/storage/placer`.

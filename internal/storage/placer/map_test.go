@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -94,13 +95,31 @@ func TestARebuiltMapSeatsNoRosterFromAShorterLog(t *testing.T) {
 		m.Relayout(func(l *topology.Layout) {
 			l.Seats[0], l.SeatedAt[0] = [...]string{"spare-0", "spare-1", "spare-2"}, [...]uint64{100, 14}
 		})
-		roster := raft.Roster{Term: 200, Index: index}
-		for seat, founder := range file.Replicas(0) {
-			roster.Nodes[seat] = raft.NodeID(founder.ID())
-		}
-		m.Apply(Request{Report: &Report{Roster: roster}})
+		m.Apply(foundersReport(file, index))
 		if m.followMarks(file); m.Layout.Seats[0][0] != want {
 			t.Errorf("after a roster at index %d, the seats are %v", index, m.Layout.Seats[0])
 		}
 	}
+}
+
+func TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog(t *testing.T) {
+	knownbug.Expect(t, "the shard has gone to [storage-0-a", func(t *testing.T) {
+		file := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}})
+		holders := [...]string{"spare-0", "spare-1", "spare-2"}
+		var m Map
+		m.Relayout(func(l *topology.Layout) { l.Seats[0], l.SeatedAt[0] = holders, [...]uint64{100, 14} })
+		m.Apply(foundersReport(file, 20)) // a report cannot yet say that it is of a second founding
+		if m.followMarks(file); m.Layout.Seats[0] != holders {
+			t.Errorf("the shard has gone to %v", m.Layout.Seats[0])
+		}
+	})
+}
+
+// foundersReport says that an entry of term 200 has seated shard 0's founders.
+func foundersReport(file *topology.Topology, index uint64) Request {
+	roster := raft.Roster{Term: 200, Index: index}
+	for seat, founder := range file.Replicas(0) {
+		roster.Nodes[seat] = raft.NodeID(founder.ID())
+	}
+	return Request{Report: &Report{Roster: roster}}
 }
