@@ -94,6 +94,6 @@ So the leader's verdict has taken back much of what applying gained. With 3% of 
 
 ## What failed
 
-- **Prefetching was meant to hide the misses behind the work. It does not.** Plain loads, a link at a time for 256 samples, took 57 to 59 ns, and prefetches 16 samples ahead 51 to 62. Huge pages gained more than either, so walks of the page tables seem to be the limit.
+- **Prefetching was meant to hide the misses behind the work. It does not.** Plain loads, a link at a time for 256 samples, took 57 to 59 ns, and prefetches 16 samples ahead 51 to 62. Huge pages gained more than either, so walks of the page tables seem to be the limit. On real nodes [plain loads won](where-a-live-sample-waits.md).
 - **Applying is still over twice its floor.** With no misses at all it takes over 30 ns, and reading the command 16 more.
 - Joining chunks without encoding them anew would make merges nearly free. It was not built, because the night reads the day before its last merge.

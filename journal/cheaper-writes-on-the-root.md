@@ -35,7 +35,7 @@ Before one real shard at full speed, the root went from 433 to 328 on four cores
 | Call 16 shards at one moment | No gain in CPU beyond the noise, which was its purpose. It stays because the 99th percentile was 0.54 and 0.60 s, against 1.58 and 0.84. |
 | Let each sender of a herd keep its connection for six requests | Handshakes were why a root saved only 79% of its capacity beside 1,500 senders: 1,000 a second, at a third of a request each. But holding back answers, which came meanwhile, ended them too. With both, it saved less. |
 
-Storage nodes now have timer slack outside a crowd too. The runtime's monitor took 90 to 170 ns a sample there. That change was not timed alone.
+Storage nodes were given timer slack outside a crowd too. The runtime's monitor took 90 to 170 ns a sample there. It cost throughput, and was [taken back](where-a-live-sample-waits.md).
 
 ## Where the rest goes
 
