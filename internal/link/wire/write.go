@@ -297,7 +297,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	} else {
 		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, positionBytes/unknownBytes))
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
-		dst = le.AppendUint32(dst, 0)
+		dst = le.AppendUint32(dst, 0) // release fd531f7c sends its load here, which is ignored
 	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)

@@ -51,9 +51,21 @@ func FuzzWriteReply(f *testing.F) {
 		}
 		f.Add(want.Append(nil))
 	}
+	saved := WriteReply{Outcome: Saved, Position: Position{Term: 1, Index: 2}}
+	withLoad := saved.Append(nil)
+	withLoad[len(withLoad)-1] = 9
+	if got, err := ParseWriteReply(withLoad); err != nil || !reflect.DeepEqual(got, saved) {
+		f.Fatalf("a reply of release fd531f7c reads as %+v: %v", got, err)
+	}
+	f.Add(withLoad)
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reply, err := ParseWriteReply(encoded)
+		if reply.Position != (Position{}) { // the load follows it, and is dropped
+			end := len(encoded) - len(reply.Refusals)*refusalBytes
+			encoded = bytes.Clone(encoded)
+			clear(encoded[end-4 : end])
+		}
 		if err == nil && !bytes.Equal(reply.Append(nil), encoded) {
 			t.Fatalf("%x reads as %+v, which is written differently", encoded, reply)
 		}
