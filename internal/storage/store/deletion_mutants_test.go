@@ -41,6 +41,7 @@ func TestDeletionsCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
+			t.Parallel()
 			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go")[0])
 		})
 	}

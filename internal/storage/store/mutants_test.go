@@ -105,6 +105,7 @@ func TestMendingCatchesMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
+			t.Parallel()
 			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go")[0])
 		})
 	}

@@ -63,6 +63,7 @@ func TestTestsCatchMutants(t *testing.T) {
 			if m[0] == simulated {
 				symptom = "broken promise"
 			}
+			t.Parallel()
 			t.Log(planted.Failures(t, m[0], symptom, "-schedules", "50000")[0])
 		})
 	}
