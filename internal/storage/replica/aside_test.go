@@ -23,6 +23,7 @@ func (s *shard) giveUpWhatAHasSetAside() {
 }
 
 func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		s.giveUpWhatAHasSetAside()
 		time.Sleep(time.Hour)
@@ -34,6 +35,7 @@ func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
 
 // A's next store is empty, so only its peers know of the override.
 func TestAStoreThatWasSetAsideBeforeAnOverrideOfDamageMakesNoRoomForARefill(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		s.giveUpWhatAHasSetAside()
 		s.sealDay(newMeterDay(daysAgo(9), 100, 1000), A, B, C)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		// The first step ends inside the last of these days.
 		for n := scrub.StepSlices; n > 1; n-- {

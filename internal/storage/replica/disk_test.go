@@ -87,6 +87,7 @@ func TestAPassingReadErrorInARunningLogIsNoDamage(t *testing.T) {
 }
 
 func TestALogThatCannotBeReadIsKept(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(s *shard, replica int){
 		"its state cannot be read": func(s *shard, i int) { s.machines[i].failReads("data/log/state", 4) },
 		"its state is gone":        func(s *shard, i int) { s.must(s.machines[i].disk.Remove("/data/log/state")) },
@@ -113,6 +114,7 @@ func TestALogThatCannotBeReadIsKept(t *testing.T) {
 }
 
 func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		written := s.fill("x", 30)
 		s.flush(A, B, C)

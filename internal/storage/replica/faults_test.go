@@ -34,6 +34,7 @@ func (s *shard) fill(name string, count int) values {
 }
 
 func TestAWritePausesBrieflyWhenItsLeaderFails(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(s *shard, leader int){
 		"killed":  func(s *shard, leader int) { s.crash(leader) },
 		"frozen":  func(s *shard, leader int) { s.freeze(leader) },
@@ -100,12 +101,14 @@ func slowDown(t *testing.T) (forSlowness, others int) {
 }
 
 func TestALeaderThatSlowsDownIsKept(t *testing.T) {
+	t.Parallel()
 	if _, elections := slowDown(t); elections > 0 {
 		t.Errorf("the shards have had %d elections", elections)
 	}
 }
 
 func TestALeaderWhosePingsAreSlowByChanceIsKept(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "leaders were deposed for a slow link", func(t *testing.T) {
 		if elections, _ := slowDown(t); elections > 0 {
 			t.Errorf("%d leaders were deposed for a slow link", elections)
@@ -199,11 +202,13 @@ func TestAFollowerThatHasJustCaughtUpIsCalledAtOnceWhenTheOtherStops(t *testing.
 
 // Beside deletions, a write fails if the outcome of any of its attempts is unknown.
 func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
+	t.Parallel()
 	restartBesideDeletions(t, func(i int64) write.Series { return point{"x", i}.with(1) })
 }
 
 // The record of a conflict is a second entry, for which a leader that hands over takes no round.
 func TestRestartsInGoodOrderFailNoWriteWithAConflict(t *testing.T) {
+	t.Parallel()
 	restartBesideDeletions(t, func(i int64) write.Series { return x.with(float64(i)) })
 }
 

@@ -70,6 +70,7 @@ func (f *fabric) healAll() {
 // The writers, which would know, cannot be asked. Both histories may have had as many starts and elections,
 // and either may be the longer.
 func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		restarts, later := seed&1 > 0, []int{1, 20}[seed>>1&1]
 		inShard(t, options{seed: seed, limits: []limits{{}, tinyLimits}[seed>>2]}, func(s *shard) {

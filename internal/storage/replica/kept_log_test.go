@@ -28,6 +28,7 @@ func TestAReplicaThatHasRestartedOnItsIndexesCatchesAPeerUpByItsLog(t *testing.T
 }
 
 func TestNoLogIsKeptForADeadPeerThatNeedsARefillAnyway(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: sizedLimits}, func(s *shard) {
 		s.saveMergedDays(2)
 		s.stop(C)

@@ -55,6 +55,7 @@ func (s *sender) stop() {
 }
 
 func TestTheLeadLeavesASlowReplicaAndReturns(t *testing.T) {
+	t.Parallel()
 	slowSyncs := func(d time.Duration) func(*shard, bool) {
 		return func(s *shard, on bool) { s.machines[B].faults.slowSync.Store(map[bool]int64{true: int64(d)}[on]) }
 	}

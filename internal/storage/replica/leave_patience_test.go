@@ -8,6 +8,7 @@ import (
 
 // Without the fence, the replica that has stopped would wait for the absent one, or for an operator.
 func TestAStopFencesAnAbsentPeerBesideASlowOne(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(s *shard, replica int){
 		"killed":  func(s *shard, replica int) { s.crash(replica) },
 		"cut off": func(s *shard, replica int) { s.isolate(replica) },

@@ -11,6 +11,7 @@ import (
 
 // The lift of that fence would need the replica that has stopped.
 func TestAStopFencesNoPeerThatTheOtherReplicaReaches(t *testing.T) {
+	t.Parallel()
 	for name, between := range map[string]func(s *shard, heal func()){
 		"the cut stands": func(*shard, func()) {},
 		"it has healed":  func(_ *shard, heal func()) { heal() },

@@ -141,6 +141,7 @@ func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
 }
 
 func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		want, _ := s.loseEverywhere()
 		heal := s.impose(false, func(r route) bool { // whichever of them is the seed
@@ -268,6 +269,7 @@ func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testin
 }
 
 func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		want, day := values{}, newMeterDay(daysAgo(10), 20, 5)
 		day.addTo(want)
@@ -284,6 +286,7 @@ func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
 }
 
 func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		day := newMeterDay(daysAgo(10), 20, 5)
 		s.sealDay(day, A, B, C)
@@ -305,6 +308,7 @@ func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
 
 // B takes only a sound copy, and its peers have none.
 func TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill(t *testing.T) {
+	t.Parallel()
 	for _, third := range []int{A, B, C} {
 		t.Run("the old disk is "+letter(third), func(t *testing.T) {
 			inShard(t, options{limits: tinyLimits}, func(s *shard) {

@@ -18,6 +18,7 @@ import (
 )
 
 func TestTheLastGoodCopyMendsTheOthersThoughItHasMissedADeletion(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		want, day := values{}, newMeterDay(daysAgo(10), 20, 5)
 		day.addTo(want)

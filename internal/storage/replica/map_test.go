@@ -114,6 +114,7 @@ func TestAnOverrideRebuildsALostMap(t *testing.T) {
 
 // A and C have a history that the map does not know, and B one that it takes for current.
 func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
+	t.Parallel()
 	for name, copies := range map[string]func(*story) [raft.Size]*vfs.MemFS{
 		"put back": func(s *story) [raft.Size]*vfs.MemFS { return s.first },
 		"lost":     func(*story) (none [raft.Size]*vfs.MemFS) { return none },

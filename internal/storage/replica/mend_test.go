@@ -162,6 +162,7 @@ func TestDamageIsMendedWhileReplacementsKeepArriving(t *testing.T) {
 }
 
 func TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		pattern string
 		offset  func(size int) int

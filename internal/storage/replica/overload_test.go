@@ -36,6 +36,7 @@ func TestAnOverloadStarvesNoServerThatSendsLittle(t *testing.T) {
 
 // A call of new samples costs a store next to nothing, and says little about the repeats that wait behind it.
 func TestCheapWritesBetweenCostlyOnesDoNotDefeatTheShares(t *testing.T) {
+	t.Parallel()
 	for _, meters := range []int{1, 300, 1000, 3000} {
 		t.Run(fmt.Sprint(meters, " meters"), func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {

@@ -133,6 +133,7 @@ func (s *story) giveUpB(leave func(int)) {
 func (s *story) crashB(int) { s.crash(B) }
 
 func TestADiskThatWasGivenUpIsSetAside(t *testing.T) {
+	t.Parallel()
 	losses := map[string]func(*story){
 		"whole":       func(s *story) { s.giveUpB(s.crashB) },
 		"running on":  func(s *story) { s.giveUpB(s.isolate) },

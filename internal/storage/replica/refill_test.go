@@ -19,6 +19,7 @@ import (
 )
 
 func TestARefillResumes(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(s *shard, source int){
 		"a call is lost": func(s *shard, source int) {
 			heal := s.cut(s.machines[source].node, s.machines[C].node)
@@ -113,6 +114,7 @@ func TestARefillResumesAfterReadingMuchAgain(t *testing.T) {
 }
 
 func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ distance, least, most time.Duration }{
 		"in 1 s": {5 * time.Millisecond, 5 * time.Second, 7 * time.Second},
 		"in 9 s": {100 * time.Millisecond, 8 * time.Second, 10 * time.Second},

@@ -214,6 +214,7 @@ var repeatBytes = int64(wal.RecordBytes(raft.Entry{}))
 
 // They leave the memtable empty, so the store has no reason of its own to flush. Replacements would give it one.
 func TestRepeatedWritesFillNoDisk(t *testing.T) {
+	t.Parallel()
 	limits := sizedLimits
 	limits.unflushedBytes = 1 << 20
 	inShard(t, options{limits: limits}, func(s *shard) {
@@ -293,6 +294,7 @@ func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
 
 // A snapshot holds on to the log after it, and to the files that merges and deletions replace.
 func TestASlowRefillLeavesItsSourceRoomForWrites(t *testing.T) {
+	t.Parallel()
 	for name, load := range map[string]func(s *shard, size int64){
 		"the log grows": func(s *shard, size int64) { s.repeatWrites(size) },
 		"an edit rewrites each day": func(s *shard, size int64) {

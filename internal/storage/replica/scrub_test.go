@@ -66,6 +66,7 @@ func TestTheScrubFindsReplicasWhoseSoundFilesDiffer(t *testing.T) {
 }
 
 func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{syncTime: 20 * time.Millisecond}, func(s *shard) {
 		s.setMaxDelay(200 * time.Millisecond)
 		for i, began := int64(0), time.Now(); time.Since(began) < 10*time.Minute; i++ {
@@ -142,6 +143,7 @@ func (s *shard) largeDays() {
 func (d meterDay) inBatches(yield func(meterDay) bool) { slices.Chunk(d, 20)(yield) }
 
 func TestTheScrubGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{memory: 64 << 20}, func(s *shard) {
 		s.largeDays()
 		var reads atomic.Int64
@@ -169,6 +171,7 @@ func TestTheScrubGoesOnAfterARestart(t *testing.T) {
 }
 
 func TestAReplicaRestsFarLongerThanItCompares(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)
 		comparisonsInAnHour := func() int {
