@@ -113,6 +113,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Fixed pairs](fixed-pairs.md): why three machines give up stand-ins, and get their reads back.
 - [Acknowledging writes during a copy](acknowledging-during-a-copy.md): an attempt that worked, and why it was taken out.
 - [Long runs of version 5](long-runs-of-version-5.md): a simulation at half the cost, and what it found.
+- [Where a live sample waits](where-a-live-sample-waits.md): why cheaper stages made a shard slower, and what a round's system calls are.
 
 ## Clients and files
 

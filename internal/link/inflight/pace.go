@@ -33,10 +33,10 @@ type pace struct {
 // advance brings the pace up to date.
 func (p *pace) advance(now time.Time) {
 	passed := now.Sub(p.updated)
-	if p.share == 1 {
-		p.full *= math.Exp(-passed.Seconds() / meterTime.Seconds())
-	}
 	late := max(0, min(p.lateUntil.Sub(p.updated), passed, now.Sub(p.began)-meterTime))
+	if p.share == 1 {
+		p.full *= math.Exp(-(passed - late).Seconds() / meterTime.Seconds())
+	}
 	p.share = max(leastShare, p.share*math.Exp2(-late.Seconds()/halvingTime.Seconds()))
 	p.share = min(1, p.share+(passed-late).Seconds()/recoveryTime.Seconds())
 	p.updated = now
