@@ -10,9 +10,9 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
-// maxWorkers bounds the calls to one shard at a time. With more than one, the leader prepares a batch while
-// it syncs and applies the one before. Edits go one at a time, since each makes the others stale.
-const maxWorkers = 3
+// maxWorkers bounds the calls to one shard at a time. That is one for each stage: sending, comparing, two syncs
+// and applying. Edits go one at a time, since each makes the others stale.
+const maxWorkers = 5
 
 // A queue holds the spans of one kind that wait for one shard. Their requests have paid for them.
 // Each queue has its own workers, so a shard that is stuck holds up no other.
