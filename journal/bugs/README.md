@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 581 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 11 are open in whole or in part, and 582 are fixed or closed.
 
 ## Open
 
@@ -8,7 +8,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md) (loss)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
-- [A damaged seat note stops its node](a-damaged-seat-note-stops-its-node.md) (crash)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md) (hang)
@@ -292,6 +291,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Crashes
 
+- [A damaged seat note stops its node](a-damaged-seat-note-stops-its-node.md)
 - [A fetch that brought an override crashed a replica](a-fetch-that-brought-an-override-crashed-a-replica.md)
 - [A label set above a chain of `or` killed the root](a-chain-of-or-took-exponential-time-to-compile.md)
 - [A padded selector was compiled before its memory was reserved](padded-repeats-killed-nodes.md)

@@ -1,6 +1,6 @@
 # A damaged seat note stops its node
 
-**Class:** crash. **State:** open.
+**Class:** crash. **State:** fixed before any release.
 
 **Found by** a model that had not written the code.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A note that cannot be read counts as none. The node then takes its seat from the topology file, and refuses the replica in its folder as another's.
 
-**Fix.** None yet. The store and the log also record their seat, so the node could read it there.
+**Fix.** The store's manifest also records the cluster and the seat, so the node reads them there, and warns at each start. If the manifest is damaged too, it still needs an empty folder.
 
-**Test.** `TestANodeWhoseSeatNoteIsDamagedRecallsItsSeat` in `internal/storage/heal`, expected to fail.
+**Test.** `TestANodeWhoseSeatNoteIsDamagedRecallsItsSeat` in `internal/storage/heal`.

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 // The notes in a storage node's folder.
@@ -42,7 +43,7 @@ func Recall(dir datadir.Dir, file *topology.Topology, self *topology.Node) (*top
 	if saved := datadir.ReadNote[savedLayout](dir, layoutNote); saved.Cluster == file.Cluster && saved.Layout.Revision > 0 {
 		t = file.With(saved.Layout)
 	}
-	switch record := datadir.ReadNote[*seatRecord](dir, seatNote); {
+	switch record := readSeat(dir, self.Name); {
 	case record == nil && self.IsSpare() && holdsReplica(dir):
 		return nil, nil, fmt.Errorf("%s is a spare, but %s holds a replica; start it on an empty folder", self.Name, dir.Root)
 	case record == nil:
@@ -52,6 +53,20 @@ func Recall(dir datadir.Dir, file *topology.Topology, self *topology.Node) (*top
 	default:
 		return t, self.In(record.Seat), nil
 	}
+}
+
+// readSeat returns the seatNote, or nil. If that is damaged, the store says whose data it has.
+func readSeat(dir datadir.Dir, node string) *seatRecord {
+	record := datadir.ReadNote[*seatRecord](dir, seatNote)
+	if _, err := dir.FS.Stat(dir.Path(seatNote)); record != nil || err != nil {
+		return record
+	}
+	id, err := store.ReadIdentity(dir.FS, dir.Path(datadir.StoreDir))
+	if err != nil {
+		return nil
+	}
+	dir.Log.Warn("a note is damaged, so the seat is read from the store", "path", dir.Path(seatNote))
+	return &seatRecord{id.Cluster, node, topology.Seat{Shard: id.Shard, Replica: id.Replica}}
 }
 
 // Format makes a folder forget an earlier cluster's layout, for `sluice init`. It refuses one that has had another seat.
@@ -75,12 +90,14 @@ func holdsReplica(dir datadir.Dir) bool {
 type Tenant struct {
 	Spreader
 	Dir datadir.Dir
-	// AskToLeave returns nil if the node's shard can do without its disk. It takes the seat that the map has for
-	// the node now. A spare has none.
-	AskToLeave func(ctx context.Context, next topology.Seat) error
+	// AskToLeave succeeds if the node's shard can do without its disk. It takes the seat that the map has for
+	// the node now. A spare has none. Without mayErase, the disk is set aside.
+	AskToLeave func(ctx context.Context, next topology.Seat) (mayErase bool, err error)
 
-	refusal  atomic.Pointer[error]
-	hasAsked atomic.Bool
+	// keepsDisk passes from Await to Move.
+	keepsDisk bool
+	refusal   atomic.Pointer[error]
+	hasAsked  atomic.Bool
 }
 
 // Await returns the seat that the node is to have next, once it may, or false if ctx ends first.
@@ -135,7 +152,8 @@ func (t *Tenant) HasAsked() bool { return t.hasAsked.Load() }
 func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topology.Seat) bool {
 	voters := now.Replicas(t.Self.Shard)
 	t.ExchangeAll(ctx, voters[:])
-	err := t.AskToLeave(ctx, next)
+	mayErase, err := t.AskToLeave(ctx, next)
+	t.keepsDisk = !mayErase
 	t.refusal.Store(&err)
 	return err == nil
 }
@@ -150,6 +168,14 @@ func (t *Tenant) Refusal() error {
 
 // Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
 func (t *Tenant) Move(next topology.Seat) error {
+	if t.keepsDisk {
+		t.Dir.Log.Warn("the disk is set aside, since the shard is back on retired nodes that may have been formatted again",
+			"folder", t.Dir.Path(datadir.OverriddenDir))
+		// The log goes last, since it gives the reason again after a crash.
+		if err := t.Dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
+			return err
+		}
+	}
 	if err := t.Dir.Erase(); err != nil {
 		return err
 	}

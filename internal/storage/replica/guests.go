@@ -131,14 +131,14 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 	}
 }
 
-// AskToLeave returns nil once each of the shard's voters has said that it can do without this replica's disk.
+// AskToLeave succeeds once each of the shard's voters has said that it can do without this replica's disk.
 // Only their word counts, since the map may have gone back to a copy. Until then that disk may be the only sound one.
 //
 // A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
 // disk is a copy from before its release. The voters may be waiting for it in that seat.
 //
-// After nil the replica has stopped, or it could become a voter again before its disk is emptied.
-func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (err error) {
+// After success the replica has stopped, or it could become a voter again before its disk is emptied.
+func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase bool, err error) {
 	defer func() {
 		if err == nil {
 			r.stop()
@@ -147,10 +147,11 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (err error
 	s := r.session.Load()
 	v := s.view.Load()
 	if isEmpty := v.Last.Index == 0 && s.store.Load().Applied() == 0; v.isGuest && (isEmpty || next != topology.NoSeat) {
-		return nil
+		return true, nil
 	}
 	var (
-		req       = releaseRequest{r.cfg.Self.Seat(), cmp.Or(v.LastRoster.Nodes, r.founders())[r.self] != v.Node}
+		known     = cmp.Or(v.LastRoster.Nodes, r.founders())
+		req       = releaseRequest{r.cfg.Self.Seat(), known[r.self] != v.Node}
 		consented [raft.Size]raft.NodeID
 		named     [][raft.Size]raft.NodeID
 		failures  error
@@ -165,7 +166,19 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (err error
 		consented[seat], named = raft.NodeID(node.ID()), append(named, voters)
 	}
 	if slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented}) {
-		return nil
+		return !r.mayBeRefounded(known, consented), nil
 	}
-	return cmp.Or(failures, errors.New("the shard's voters are changing"))
+	return false, cmp.Or(failures, errors.New("the shard's voters are changing"))
+}
+
+// mayBeRefounded reports whether a quorum of the voters are founders that this replica knows as retired.
+// If they were formatted again, their log does not descend from this one, and nothing in it says so.
+func (r *Replica) mayBeRefounded(known, voters [raft.Size]raft.NodeID) bool {
+	returned := 0
+	for _, founder := range r.founders() {
+		if slices.Contains(voters[:], founder) && !slices.Contains(known[:], founder) {
+			returned++
+		}
+	}
+	return returned > raft.Size/2
 }

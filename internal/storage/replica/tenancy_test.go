@@ -68,7 +68,8 @@ func (s *shard) moveTenants() {
 		}
 		m.repair()
 		s.stop(i)
-		s.must((&heal.Tenant{Spreader: t.tenant.Spreader, Dir: m.folder(t.tenant.Dir.Log)}).Move(next))
+		t.tenant.Dir = m.folder(t.tenant.Dir.Log)
+		s.must(t.tenant.Move(next))
 		s.start(i)
 	}
 }

@@ -155,6 +155,20 @@ func Format(fs vfs.FS, dir string, id Identity) error {
 	})
 }
 
+// ReadIdentity returns that of a store, without opening it.
+func ReadIdentity(fs vfs.FS, dir string) (Identity, error) {
+	f := folder{fs, dir}
+	data, err := f.readManifest()
+	if err != nil {
+		return Identity{}, err
+	}
+	m, err := decodeManifest(f.path(manifestName), data)
+	if err != nil {
+		return Identity{}, err
+	}
+	return m.Identity, nil
+}
+
 // Wipe removes a store that is not open, and no other file in its folder.
 // If it is interrupted, Open finds the whole store or fails with ErrUnformatted.
 func Wipe(fs vfs.FS, dir string) error {
