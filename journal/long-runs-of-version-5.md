@@ -36,3 +36,12 @@ Four processes ran the seeds from 2000001, 3000001, 4000001 and 5000001 on, abou
 | 2006772 | The test flushed a store just as a reseed opened it anew. | The test now waits for the store. |
 
 None lost a write or gave a wrong answer. A message's delay depends on its bytes, so a seed does not replay on other code.
+
+## A later run
+
+At commit 04dd593c, 63,500 further schedules ran from seed 6000001 on, and two failed.
+
+| Seed | Symptom | Outcome |
+|---|---|---|
+| 6001530 | A sample that the test had damaged on all three disks came back. | A refill under way held a fourth, sound copy. The test now damages nothing during one. |
+| 6059354 | The survivor of two lost disks gave up a sample in the override, and logged that. | Not yet settled. Its own file had been mended from ahead a quarter of a second before, and [such a mend is provisional](provisional-mends.md). So all three disks were bad, but the test counts the survivor as sound. |

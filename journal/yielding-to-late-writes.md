@@ -48,7 +48,7 @@ The filter took the 99th percentile of the queue past 200 ms on a path of 150 ms
 
 **The pace alone wasted a slow link.** A test on real links of 80 Mbit/s found a night at half its speed. The bound's own queue, 24 ms at 1 Gbit/s, makes quick writes late. A tenth less would empty it, but the news outlasts the queue,
 so the rate fell to a third, recovered, and filled the queue again. In the simulation the link was 0.61 to 0.73 full.
-So for a minute after any news the target is 8 ms, and only then does the filter apply. A link of 1 Gbit/s is now 1.00 full, with a queue of 9 ms, and 0.97 with the first table's worst jitter. One of 100 Mbit/s is 0.91 to 0.98 full. The runs below came before that.
+So for a minute after any news the target is 8 ms, and only then does the filter apply. A link of 1 Gbit/s is now 1.00 full, with a queue of 9 ms, and 0.97 with the first table's worst jitter. One of 100 Mbit/s is 0.91 to 0.98 full. The runs below, but for the last, came before that.
 
 ## On a small fleet
 
@@ -77,3 +77,12 @@ The machines became quieter between the two targets, as the second row shows, so
 | With the filter, and twice the allowance | 13.4, 13.8, 12.7 | 4, 3, 4 |
 
 No rule can help there: a night that never yields takes 2.3 times as long, since the writes and their senders have half of the cores. Only cheaper writes give it more.
+
+We then ran the final rule, with the cheaper writes, in three turns with the last release. **The night is faster, but writers are worse off than before,** and both aims are missed: 1.8 times for the night, and 1.5 for writers.
+
+| | Night alone, s | Beside writes, s | Writes' 99th percentile, s (0.58 without a night) | One device's slowest, ms (about 80) |
+|---|---|---|---|---|
+| Commit fd531f7c | 7.2, 5.1, 4.9 | 14.5, 15.7, 16.1 | 3.8, 1.6, 1.5 | 162, 166, 128 |
+| Commit b25a9792 | 5.0, 5.2, 4.6 | 11.7, 14.0, 11.5 | 4.4, 5.1, 2.4 | 703, 473, 600 |
+
+Our guess is the onset. The night starts at full speed, and the pace needs over a second to matter. These 1,500 senders fall behind once a write takes 1.2 s, and then have a backlog.
