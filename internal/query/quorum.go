@@ -76,7 +76,8 @@ type quorum struct {
 var noStanding = new(stream.Standing)
 
 func (r *run) openQuorum(shard int, req stream.Request) *quorum {
-	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
+	req.Shards, req.ShardCount, req.AllowPartial, req.ShardWait = nil, 0, false, 0
+	req.Modulus = r.req.topology.Modulus(shard)
 	expected := cmp.Or(r.standings[shard].Load(), noStanding)
 	req.KnownEdit = expected.Token()
 	q := &quorum{run: r, shard: shard, req: req, cursor: req.After.Clone(), expected: expected}

@@ -32,6 +32,8 @@ const (
 	AttemptsNeeded Reason = "attempts_needed"
 	// ItemRefused means that a shard has refused a batch for the sake of Error.Item.
 	ItemRefused Reason = "item_refused"
+	// Split means that a shard no longer holds all the series that the caller expects there, and has done nothing.
+	Split Reason = "split"
 	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
 	Contested Reason = "contested"
 )

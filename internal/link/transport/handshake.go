@@ -110,7 +110,7 @@ func (n *Network) identify(node *topology.Node) identity {
 	if node.Role == topology.Storage { // seats move, and not all nodes hear of that at once
 		filed = cmp.Or(t.File().Node(node.Name), topology.NewSpare(0))
 	}
-	return identity{cluster, t.Shards, t.Synthetic, node.Name, filed.Shard, filed.Replica}
+	return identity{cluster, t.FirstShards(), t.Synthetic, node.Name, filed.Shard, filed.Replica}
 }
 
 // dial makes one connection for l, and has the peer agree to it.

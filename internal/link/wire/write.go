@@ -18,8 +18,8 @@ import (
 // Write is the call from a query server to a shard's leader: WriteRequest → WriteReply.
 //
 // An error in place of a reply means that the outcome is unknown: the entry may be saved, now or
-// later. The exceptions are fault.BadRequest, fault.MemoryBudget and fault.ShardUnavailable, after
-// which nothing was appended.
+// later. The exceptions are fault.BadRequest, fault.MemoryBudget, fault.ShardUnavailable and the reason fault.Split,
+// after which nothing was appended.
 const Write = "shard.write.to"
 
 // OldWrite is Write to or from release fd531f7c. Its request lacks the shard.
@@ -109,7 +109,9 @@ const TurnTime = time.Second
 type WriteRequest struct {
 	// Shard is the one that the sender means. A node may have gone on to another.
 	Shard int
-	Kind  Kind
+	// Modulus is topology.Topology.Modulus for that shard. A Locate states none.
+	Modulus int
+	Kind    Kind
 	// Comparison travels in the high byte of Shard.
 	Comparison Comparison
 	// LastEdit is the latest saved edit that the sender knows of, as a reply has named it. A leader whose log
@@ -135,7 +137,7 @@ const (
 	shardBytes, shardBits = 4, 24
 	// The rest of the header follows the shard.
 	flagsAt, fixedHeaderBytes = 1 + 8, 1 + 8 + 1 + 1
-	countBytes                = 4
+	countBytes, modulusBytes  = 4, 4
 )
 
 // The flags of an encoded WriteRequest.
@@ -143,7 +145,8 @@ const (
 	flagRelay = 1 << iota
 	flagAttempts
 	flagLongEdit
-	allFlags = flagRelay | flagAttempts | flagLongEdit
+	flagModulus
+	allFlags = flagRelay | flagAttempts | flagLongEdit | flagModulus
 )
 
 // HeaderBytes returns what the encoded request holds before its payload.
@@ -151,6 +154,9 @@ func (r WriteRequest) HeaderBytes() int {
 	bytes := shardBytes + fixedHeaderBytes
 	if r.LastEdit.IsLong() {
 		bytes += historyBytes
+	}
+	if r.Modulus != 0 {
+		bytes += modulusBytes
 	}
 	if r.NamesAttempts {
 		bytes += countBytes + len(r.Attempts)*withdrawal.AttemptBytes
@@ -172,7 +178,13 @@ func (r WriteRequest) Append(dst []byte) []byte {
 	if r.LastEdit.IsLong() {
 		flags |= flagLongEdit
 	}
+	if r.Modulus != 0 {
+		flags |= flagModulus
+	}
 	dst = r.LastEdit.appendHistory(append(dst, flags, byte(min(r.Linger.Milliseconds(), math.MaxUint8))))
+	if r.Modulus != 0 {
+		dst = le.AppendUint32(dst, uint32(r.Modulus))
+	}
 	if r.NamesAttempts {
 		dst = withdrawal.Append(le.AppendUint32(dst, uint32(len(r.Attempts))), r.Attempts...)
 	}
@@ -204,6 +216,12 @@ func ParseOldWriteRequest(shard int, src []byte) (r WriteRequest, err error) {
 	r = WriteRequest{
 		Shard: shard, Kind: Kind(src[0]), LastEdit: lastEdit, Relay: src[flagsAt]&flagRelay != 0,
 		NamesAttempts: src[flagsAt]&flagAttempts != 0, Linger: time.Duration(src[10]) * time.Millisecond,
+	}
+	if src[flagsAt]&flagModulus != 0 {
+		if len(rest) < modulusBytes || le.Uint32(rest) == 0 {
+			return WriteRequest{}, malformed("write")
+		}
+		r.Modulus, rest = int(le.Uint32(rest)), rest[modulusBytes:]
 	}
 	if r.NamesAttempts {
 		if len(rest) < countBytes || int64(le.Uint32(rest))*withdrawal.AttemptBytes > int64(len(rest)-countBytes) {

@@ -22,7 +22,7 @@ func TestAnEditAfterAnOldOverrideTravelsAsItsReleaseReadsIt(t *testing.T) {
 
 func FuzzWriteRequest(f *testing.F) {
 	f.Add(WriteRequest{Kind: Replace, LastEdit: Edit{Index: 7}, Payload: []byte("batch")}.Append(nil))
-	named := WriteRequest{Shard: 70_000, Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
+	named := WriteRequest{Shard: 70_000, Modulus: 1 << 17, Kind: Delete, LastEdit: long, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
 	if got, err := ParseWriteRequest(named.Append(nil)); err != nil || !reflect.DeepEqual(got, named) {
 		f.Fatalf("%+v came back as %+v: %v", named, got, err)
 	}

@@ -14,8 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Limits on one label set.
@@ -210,9 +208,9 @@ func (k Key) wellEscaped() bool {
 	}
 }
 
-// Shard returns the shard that holds a written series. It is part of the disk format.
+// Shard returns the shard that holds a written series, in a cluster that has not grown and has no shard_by.
 func (k Key) Shard(shards int) int {
-	return int(xxhash.Sum64(k) % uint64(shards))
+	return Placement{Shards: shards}.Shard(k)
 }
 
 // String formats k as a PromQL selector, for messages.

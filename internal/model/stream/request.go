@@ -70,6 +70,8 @@ type Request struct {
 	Groups []byte                `cbor:"11,keyasint,omitzero"`
 	Wanted func(series.Key) bool `cbor:"-"`
 
+	// Modulus is topology.Topology.Modulus for the replica's shard. Only a leaf sets it.
+	Modulus int `cbor:"40,keyasint,omitzero"`
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
 	// KnownEdit is the Token of the Standing that the leaf expects of the replica. If
@@ -80,6 +82,10 @@ type Request struct {
 
 	// Shards lists the shards to read, in rising order. Nil means all.
 	Shards []int `cbor:"9,keyasint,omitzero"`
+	// ShardCount is how many shards the cluster had when it numbered Shards, or 0 for its first count. Throughout
+	// the stream, as in its gaps and tallies, a number means the series that its shard had then, wherever they are now.
+	// For the root, 0 is the current count.
+	ShardCount int `cbor:"41,keyasint,omitzero"`
 	// Stage is the part of a query that the tree computes from the samples, as package promql encodes it.
 	Stage []byte `cbor:"10,keyasint,omitzero"`
 	// AllowPartial turns a shard without a quorum into a Gap record.

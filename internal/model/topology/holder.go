@@ -24,8 +24,7 @@ func Hold(t *Topology) *Holder {
 // Snapshot returns the current topology, which nobody may change.
 func (h *Holder) Snapshot() *Topology { return h.current.Load() }
 
-// Replace makes next the current topology. Only its nodes may differ: open links were agreed on the fingerprint,
-// and queues are sized by the number of shards.
+// Replace makes next the current topology. Only its layout may differ: open links were agreed on the fingerprint.
 func (h *Holder) Replace(next *Topology) error {
 	if next.Fingerprint() != h.Snapshot().Fingerprint() {
 		return errors.New("the new topology is of another cluster, or places series otherwise")

@@ -36,6 +36,8 @@ type Layout struct {
 	// Origin is the id of the map that has made it, and Revision rises with each change.
 	Origin   uint64 `json:",omitzero"`
 	Revision uint64 `json:",omitzero"`
+	// Shards is how many there are, once the cluster has grown. A new shard counts only if all its Seats are given.
+	Shards int `json:",omitzero"`
 	// Added holds the spares that have joined, and Removed names the nodes that have left.
 	Added   []*Node  `json:",omitempty"`
 	Removed []string `json:",omitempty"`
@@ -108,6 +110,7 @@ func (t *Topology) With(l Layout) *Topology {
 		}
 	}
 	next.index()
+	next.addShards()
 	for shard, names := range l.Seats {
 		for seat, name := range names {
 			if n := next.Node(name); n != nil && shard < next.Shards {
@@ -123,6 +126,17 @@ func (t *Topology) With(l Layout) *Topology {
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool { return n.IsSpare() && slices.Contains(l.Removed, n.Name) })
 	next.indexNames()
 	return &next
+}
+
+// addShards makes room for the layout's new shards, as far as their nodes are known.
+func (t *Topology) addShards() {
+	for ; t.Shards < t.layout.Shards; t.Shards++ {
+		names := t.layout.Seats[t.Shards]
+		if slices.ContainsFunc(names[:], func(name string) bool { return t.Node(name) == nil }) {
+			return
+		}
+		t.replicas = append(t.replicas, [Replicas]*Node{})
+	}
 }
 
 // seat gives each storage node its Shard and Replica.

@@ -1,15 +1,40 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // Placement returns the rule by which written series are put on shards.
 func (t *Topology) Placement() series.Placement {
-	return series.Placement{Shards: t.Shards, By: t.ShardBy}
+	return series.Placement{Shards: t.Shards, First: t.FirstShards(), By: t.ShardBy}
+}
+
+// FirstShards returns how many shards the cluster began with. Files, disks and links name that count for good.
+func (t *Topology) FirstShards() int { return t.File().Shards }
+
+// Modulus returns what a call or a stream to a shard states of the series that it expects there: the modulus of the
+// shard's residue, or 0 while that is the first count of shards. So release fd531f7c can serve until a cluster grows.
+func (t *Topology) Modulus(shard int) int {
+	if modulus := t.Placement().Residue(shard).Modulus; modulus != t.FirstShards() {
+		return modulus
+	}
+	return 0
+}
+
+// CheckModulus returns the refusal that a replica owes a caller, unless that has stated the Modulus of what it holds.
+func (t *Topology) CheckModulus(stated int, held series.Residue) error {
+	switch stated = cmp.Or(stated, t.FirstShards()); {
+	case stated < held.Modulus:
+		return fault.New(fault.Unavailable, "shard %d has been split", held.Remainder).Because(fault.Split)
+	case stated > held.Modulus:
+		return fault.New(fault.Unavailable, "it has not yet caught up with the split of shard %d", held.Remainder)
+	}
+	return nil
 }
 
 // ShardsFor returns, in rising order, the shards that can hold a series which the selectors pick.

@@ -76,7 +76,8 @@ func (s Synthetic) Name() string {
 // A Topology names every node of a cluster. It does not change once it is built.
 type Topology struct {
 	// Cluster is a random id, which disks and handshakes carry too.
-	Cluster   string
+	Cluster string
+	// Shards is how many there are now. The file has FirstShards.
 	Shards    int
 	Synthetic Synthetic
 	// Retention is the age at which samples are deleted. Zero keeps them all.
@@ -109,7 +110,7 @@ type Topology struct {
 // whose fingerprints differ must not work together; addresses and budgets may differ.
 func (t *Topology) Fingerprint() uint64 {
 	s := t.Synthetic
-	settings := fmt.Appendf(nil, "%q %d %d %d %t", t.Cluster, t.Shards, s.Series, s.Seed, s.Noise)
+	settings := fmt.Appendf(nil, "%q %d %d %d %t", t.Cluster, t.FirstShards(), s.Series, s.Seed, s.Noise)
 	if t.ShardBy != "" { // without it, the sum is that of releases that lack the setting
 		settings = fmt.Appendf(settings, " %q", t.ShardBy)
 	}

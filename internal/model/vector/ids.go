@@ -80,7 +80,7 @@ func (g *IDGroup) finishIDs() {
 	}
 }
 
-// finishShards does what series.Key.Shard does.
+// finishShards does what series.Placement.Shard does.
 func (g *IDGroup) finishShards() {
 	var hashes [IDLanes]uint64
 	for half := range 2 {
@@ -88,7 +88,7 @@ func (g *IDGroup) finishShards() {
 	}
 	for lane, count := range g.counts[:g.keys] {
 		if count > 0 {
-			g.shards[lane] = int(hashes[lane] % uint64(g.placement.Shards))
+			g.shards[lane] = g.placement.ShardOfHash(hashes[lane])
 		}
 	}
 }

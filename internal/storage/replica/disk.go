@@ -21,7 +21,7 @@ import (
 
 func identity(t *topology.Topology, node *topology.Node) store.Identity {
 	return store.Identity{
-		Cluster: t.Cluster, Shards: t.Shards, Shard: node.Shard, Replica: node.Replica, ShardBy: t.ShardBy,
+		Cluster: t.Cluster, Shards: t.FirstShards(), Shard: node.Shard, Replica: node.Replica, ShardBy: t.ShardBy,
 	}
 }
 
