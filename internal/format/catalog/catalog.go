@@ -1,0 +1,189 @@
+// Package catalog says which day files make up each backup in a bucket or a folder, and reads that.
+//
+//	catalog.json                 the Head, and the only object that is ever replaced
+//	backups/RUN-RANDOM.json      a Manifest: the days of one backup
+//	days/DATE/RUN-RANDOM.json    a List: the files of one day
+//	days/DATE/RUN-RANDOM.day     a day file
+//
+// Backups share the lists of the days that have not changed. So one costs what has changed, and a line for each day.
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/dayfile"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Version is that of the head, of manifests and of lists.
+const Version = 1
+
+// The Head lists the backups. It is replaced only on the condition that it has not changed.
+type Head struct {
+	Version int `json:"version"`
+	// Cluster is the id of the one that may add backups.
+	Cluster string `json:"cluster"`
+	// Run is the number of the last run of `sluice backup` to begin, and RunID is random. No other run may publish.
+	Run   int    `json:"run"`
+	RunID string `json:"run_id"`
+	// Backups has the oldest first.
+	Backups []Backup `json:"backups"`
+	// Draft names the manifest of a run that has not finished, for the next to go on from.
+	Draft    string    `json:"draft,omitempty"`
+	Holders  []Holder  `json:"holders,omitempty"`
+	Restores []Restore `json:"restores,omitempty"`
+}
+
+// A Backup is the result of a run. It has every write that was saved before Began. Its times are by a server's clock.
+type Backup struct {
+	Run      int       `json:"run"`
+	Manifest string    `json:"manifest"`
+	Cluster  string    `json:"cluster"`
+	Began    time.Time `json:"began"`
+	Finished time.Time `json:"finished"`
+	Days     int       `json:"days"`
+	Samples  int64     `json:"samples"`
+	// Bytes is the size of its day files, and Written that of those which the run has added.
+	Bytes   int64 `json:"bytes"`
+	Written int64 `json:"written_bytes"`
+}
+
+// A Holder is a cluster whose archive may read any day file of the runs up to Through.
+// Only that cluster knows which, so no other removes one.
+type Holder struct {
+	ID      string `json:"id"`
+	Through int    `json:"through_run"`
+}
+
+// A Restore records that a cluster has been given a whole backup, so that it may take over.
+type Restore struct {
+	Cluster  string    `json:"cluster"`
+	Run      int       `json:"run"`
+	Finished time.Time `json:"finished"`
+}
+
+// Latest returns the last backup, if there is one.
+func (h Head) Latest() (_ Backup, found bool) {
+	if len(h.Backups) == 0 {
+		return Backup{}, false
+	}
+	return h.Backups[len(h.Backups)-1], true
+}
+
+// Holds reports whether the files of a run's backup are kept for a holder.
+func (h Head) Holds(id string, run int) bool {
+	return slices.ContainsFunc(h.Holders, func(holder Holder) bool { return holder.ID == id && holder.Through >= run })
+}
+
+// Hold makes Holds true.
+func (h *Head) Hold(id string, run int) {
+	if !h.Holds(id, run) {
+		h.Release(id)
+		h.Holders = append(h.Holders, Holder{id, run})
+	}
+}
+
+// Release forgets a holder.
+func (h *Head) Release(id string) {
+	h.Holders = slices.DeleteFunc(h.Holders, func(holder Holder) bool { return holder.ID == id })
+}
+
+// A Manifest lists a backup's days that have samples, the oldest first.
+type Manifest struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// Lineage is the cluster's, at a time after all that the manifest names had been read.
+	Lineage result.Lineage `json:"lineage"`
+	Days    []Day          `json:"days"`
+}
+
+// A Day is one in UTC. Days with the same List have the same files.
+type Day struct {
+	Start int64  `json:"start_ms"`
+	List  string `json:"list"`
+	// Tally is the hash of its content. It depends on no encoding, and on no number of shards.
+	stream.Tally
+	Bytes int64 `json:"bytes"`
+	// ReadBack is true if it is of all files.
+	ReadBack bool `json:"read_back,omitempty"`
+	// Unfinished says that some hashes may have no part yet. Only a draft has such a day.
+	Unfinished bool `json:"unfinished,omitempty"`
+}
+
+// A List has the parts of a day, which cover every hash exactly once.
+type List struct {
+	Version int   `json:"version"`
+	Start   int64 `json:"start_ms"`
+	// ShardBy is the label by which series are hashed, if any.
+	ShardBy string `json:"shard_by,omitempty"`
+	Parts   []Part `json:"parts"`
+}
+
+// A Part is one shard's day: the series of its files whose hashes have the Residue.
+// A file from before a split has others too, which may have been deleted since, and must be passed over.
+type Part struct {
+	series.Residue
+	stream.Tally
+	// Files has the oldest first. Each series comes whole from the last that has it.
+	Files []File `json:"files,omitempty"`
+}
+
+// A File is a day file. Its name is never used again.
+type File struct {
+	Name string `json:"name"`
+	dayfile.Info
+	// ReadBack says that it was fetched from the store after its upload, and that all its chunks were decoded.
+	ReadBack bool `json:"read_back,omitempty"`
+}
+
+// IsWhole reports whether the parts cover every hash exactly once.
+func (l List) IsWhole() bool {
+	residues := make([]series.Residue, len(l.Parts))
+	for i, p := range l.Parts {
+		residues[i] = p.Residue
+	}
+	return series.CoverOnce(residues)
+}
+
+// PartsOf returns the parts that may have series of a shard, in any cluster with that shard_by.
+func (l List) PartsOf(shard series.Residue, shardBy string) []Part {
+	return slices.DeleteFunc(slices.Clone(l.Parts), func(p Part) bool {
+		return len(p.Files) == 0 || shardBy == l.ShardBy && (p.Remainder-shard.Remainder)%gcd(p.Modulus, shard.Modulus) != 0
+	})
+}
+
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// Files returns each file of the parts once. Two halves of a shard share some.
+func (l List) Files() (files []File) {
+	seen := make(map[string]bool)
+	for _, p := range l.Parts {
+		for _, f := range p.Files {
+			if !seen[f.Name] {
+				files, seen[f.Name] = append(files, f), true
+			}
+		}
+	}
+	return files
+}
+
+// Day returns the entry for l in a manifest, given its name.
+func (l List) Day(name string) Day {
+	day := Day{Start: l.Start, List: name, ReadBack: true, Unfinished: !l.IsWhole()}
+	for _, p := range l.Parts {
+		day.Tally = day.Plus(p.Tally)
+		day.ReadBack = day.ReadBack && !slices.ContainsFunc(p.Files, func(f File) bool { return !f.ReadBack })
+	}
+	for _, f := range l.Files() {
+		day.Bytes += f.Bytes
+	}
+	return day
+}

@@ -1,0 +1,100 @@
+package dayfile
+
+import (
+	"fmt"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const (
+	// A batch of rows ends once it has that many bytes to read, of keys, or rows.
+	batchBytes, batchKeyBytes, batchRows = 4 << 20, 1 << 20, 8192
+	// maxGapBytes is the most that is read over to save a request.
+	maxGapBytes = 512 << 10
+
+	// PiecesBytes is what EachPiece holds beside its Index.
+	PiecesBytes = batchBytes + maxGapBytes + maxChunkBytes + 2*(batchKeyBytes+batchRows*128)
+)
+
+// A batch is some rows, and the reads that bring their chunks.
+type batch struct {
+	rows  []batchRow
+	keys  series.Key
+	reads []read
+	// open has each file's last read, plus one.
+	open  []int
+	bytes int
+	data  []byte
+}
+
+type batchRow struct {
+	Row
+	read int
+}
+
+type read struct {
+	file       int
+	start, end int64
+	data       []byte
+}
+
+// EachPiece shows visit each further row with its chunk, which has been decoded and found to be as the row says.
+// Both are valid during the call.
+func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
+	b := batch{open: make([]int, len(x.cursors))}
+	var decoder chunk.Decoder
+	for {
+		if err := b.fill(x); err != nil || len(b.rows) == 0 {
+			return err
+		}
+		for i := range b.rows {
+			row, from := &b.rows[i].Row, b.reads[b.rows[i].read]
+			encoded := from.data[row.Offset-from.start:][:row.Size]
+			if found, err := decoder.Summarize(encoded); checksum(encoded) != row.Checksum || err != nil || found != row.Summary {
+				return x.cursors[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
+			}
+			if err := visit(row, encoded); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (b *batch) fill(x *Index) error {
+	b.rows, b.keys, b.reads, b.bytes = b.rows[:0], b.keys[:0], b.reads[:0], 0
+	clear(b.open)
+	for b.bytes < batchBytes && len(b.keys) < batchKeyBytes && len(b.rows) < batchRows {
+		row, err := x.Next()
+		if err != nil {
+			return err
+		} else if row == nil {
+			break
+		}
+		b.add(*row)
+	}
+	if len(b.data) < b.bytes {
+		b.data = make([]byte, min(2*b.bytes, batchBytes+maxGapBytes+maxChunkBytes))
+	}
+	free := b.data
+	for i := range b.reads {
+		r := &b.reads[i]
+		r.data, free = free[:r.end-r.start], free[r.end-r.start:]
+		if err := x.cursors[r.file].read(r.data, r.start); err != nil {
+			return x.cursors[r.file].blame(err)
+		}
+	}
+	return nil
+}
+
+func (b *batch) add(row Row) {
+	if last := b.open[row.File]; last == 0 || row.Offset-b.reads[last-1].end > maxGapBytes {
+		b.reads = append(b.reads, read{file: row.File, start: row.Offset, end: row.Offset})
+		b.open[row.File] = len(b.reads)
+	}
+	r, end := &b.reads[b.open[row.File]-1], row.Offset+int64(row.Size)
+	b.bytes, r.end = b.bytes+int(end-r.end), end
+	b.keys = append(b.keys, row.Key...)
+	row.Key = b.keys[len(b.keys)-len(row.Key):]
+	b.rows = append(b.rows, batchRow{row, b.open[row.File] - 1})
+}
