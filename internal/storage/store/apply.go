@@ -140,10 +140,12 @@ func (s *Store) applyDecision(index uint64, cmd []byte) error {
 // decide changes s by the command at s.Index, and sets in left what the command removes.
 func (s *state) decide(cmd []byte, left *frozen) error {
 	switch kind := command.KindOf(cmd); kind {
-	case command.Delete:
+	case command.Delete, command.Cut:
 		s.LastEdit, s.Removed = s.Index, s.Index
-		var err error
-		left.tombstone, err = newTombstone(s, cmd)
+		t, err := newTombstone(s, cmd)
+		if left.tombstone = t; err == nil && t.cut != nil {
+			s.Cut = lastCut{s.Index, t.cut.Kept.Modulus, t.cut.Note}
+		}
 		return err
 
 	case command.Cutoff:

@@ -305,6 +305,9 @@ func (s *Store) replaceCheckpoint(
 	if !c.State.Withdrawals.IsZero() || c.State.Losses.Count > 0 {
 		c.Version = 4
 	}
+	if c.State.Cut.Index > 0 {
+		c.Version = 5
+	}
 	write := func() error { return s.writeManifest(&manifest{s.id, c}) }
 	err := write()
 	if errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure) {

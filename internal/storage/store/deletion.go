@@ -112,7 +112,7 @@ func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
 // limit is no bound for a replica that catches up, which gets in seconds what the leader took hours to purge.
 // It must not be called under s.applying, which the ticks and the mends that purges depend on may need.
 func (s *Store) awaitTombstoneRoom(ctx context.Context, cmd []byte) error {
-	t, isDeletion := tombstone{Command: cmd}, command.KindOf(cmd) == command.Delete
+	t, isDeletion := tombstone{Command: cmd}, command.Deletes(cmd)
 	if isDeletion {
 		if err := t.measure(); err != nil {
 			return err

@@ -23,7 +23,7 @@ const (
 	excerptSuffix = ".excerpt"
 )
 
-// An Identity says whose disk a store is.
+// An Identity says whose disk a store is. Shards is the count with which its cluster began.
 type Identity struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
@@ -38,11 +38,6 @@ func (id Identity) String() string {
 		text += fmt.Sprintf(", sharded by %q", id.ShardBy)
 	}
 	return text
-}
-
-// holds reports whether a series belongs to this shard.
-func (id Identity) holds(key series.Key) bool {
-	return series.Placement{Shards: id.Shards, By: id.ShardBy}.Shard(key) == id.Shard
 }
 
 // A folder is the directory of one store.

@@ -146,7 +146,7 @@ func (s *Store) checkKey(item batch.Item) error {
 	switch {
 	case item.Key.Generated():
 		return fault.New(fault.BadRequest, "series %.200q is generated, and cannot be written", item.Key.String())
-	case !s.id.holds(item.Key):
+	case !s.holds(item.Key):
 		return fault.New(fault.BadRequest, "series %.200q does not belong to shard %d", item.Key.String(), s.id.Shard)
 	case s.hasher.ID(item.Key) != item.ID:
 		return fault.New(fault.BadRequest, "series %.200q came with the ID of another", item.Key.String())
@@ -193,6 +193,5 @@ func PurgeCommand(t int64) []byte { return command.WithInteger(command.Purge, t)
 
 // IsEdit reports whether a command deletes or replaces samples.
 func IsEdit(cmd []byte) bool {
-	kind := command.KindOf(cmd)
-	return kind == command.Delete || kind == command.Replace
+	return command.Deletes(cmd) || command.KindOf(cmd) == command.Replace
 }

@@ -150,6 +150,9 @@ func (c *Copy) readHeader(snapshot io.Reader) (_ *manifest, offset int64, _ erro
 	}
 	source := m.Identity
 	m.Identity.Replica = c.id.Replica
+	if source.residueAt(&m.State).Holds(uint64(c.id.Shard)) { // a parent that has yet to be cut
+		m.Identity.Shard = c.id.Shard
+	}
 	if m.Identity != c.id {
 		return nil, 0, fmt.Errorf("%w: the snapshot is of %v, but this node is %v", ErrWrongDisk, source, c.id)
 	}

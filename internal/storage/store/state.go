@@ -29,6 +29,7 @@ type state struct {
 
 	Withdrawals withdrawal.List `json:",omitzero"`
 	Losses      Losses          `json:",omitzero"`
+	Cut         lastCut         `json:",omitzero"`
 }
 
 func (s state) clone() state {

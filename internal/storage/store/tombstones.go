@@ -21,15 +21,25 @@ type tombstone struct {
 
 	// These are set by measure.
 	times piece.Range
-	bytes int64 // that it holds once it is compiled
+	bytes int64             // that it holds once it is compiled
+	cut   *command.Division // nil unless it narrows the filter, which then picks all series
 	// These are set by compile.
 	filter  selector.Filter
 	filings [][]filing // for each selector
 	work    int        // see measureWork
 }
 
+// decode sets t.cut.
+func (t *tombstone) decode() (_ command.Deletion, err error) {
+	if command.KindOf(t.Command) != command.Cut {
+		return command.DecodeDeletion(t.Command)
+	}
+	t.cut, err = command.DecodeDivision(t.Command)
+	return command.Deletion{Selectors: []selector.Selector{nil}, Start: series.MinTime, End: series.MaxTime}, err
+}
+
 func (t *tombstone) measure() error {
-	d, err := command.DecodeDeletion(t.Command)
+	d, err := t.decode()
 	if err != nil {
 		return err
 	}
@@ -54,7 +64,7 @@ func tombstoneOverhead(cmd []byte, selectors []selector.Selector) int64 {
 }
 
 func (t *tombstone) compile() error {
-	d, err := command.DecodeDeletion(t.Command)
+	d, err := t.decode()
 	if err != nil {
 		return err
 	}
@@ -145,7 +155,7 @@ func (f *tombstoneFinder) appendMatches(dst []*tombstone, key series.Key) []*tom
 		f.findCandidates(key)
 	}
 	for _, i := range f.candidates {
-		if t := f.set.all[i]; f.picked[i] && t.filter.Matches(key) {
+		if t := f.set.all[i]; f.picked[i] && t.filter.Matches(key) && (t.cut == nil || t.cut.Drops(key)) {
 			dst = append(dst, t)
 		}
 	}

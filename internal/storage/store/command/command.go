@@ -47,6 +47,8 @@ const (
 	Refused
 	// Accepted is a Write that its leader has compared with all before it. Its keys are new, and the times of its samples free.
 	Accepted
+	// Cut deletes the series that go to another shard, or stay with one, when a shard is split.
+	Cut
 )
 
 // KindOf returns a command's kind.
@@ -61,6 +63,12 @@ func KindOf(command []byte) Kind {
 func HasSamples(command []byte) bool {
 	kind := KindOf(command)
 	return kind == Write || kind == Replace || kind == Accepted
+}
+
+// Deletes reports whether a command is a Delete or a Cut.
+func Deletes(command []byte) bool {
+	kind := KindOf(command)
+	return kind == Delete || kind == Cut
 }
 
 // WithInteger returns a Cutoff, Purge or Loss for a time, or a Swept for an index.

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"cmp"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+)
+
+// A cut is the store's part in splitting a shard. It is a deletion of all time whose tombstone tests a series' hash in
+// place of its labels. So scans, tallies, mends, excerpts, purges and sweeps need no rule of their own for it.
+
+// A lastCut is what the state keeps of one.
+type lastCut struct {
+	Index   uint64
+	Modulus int
+	Note    []byte `json:",omitempty"`
+}
+
+// Residue returns the series that the store holds. Until its cut, a new shard's store has those of its parent.
+func (s *Store) Residue() series.Residue { return s.id.residueAt(&s.view.Load().state) }
+
+func (id Identity) residueAt(s *state) series.Residue {
+	modulus := cmp.Or(s.Cut.Modulus, id.Shards)
+	return series.Residue{Remainder: id.Shard % modulus, Modulus: modulus}
+}
+
+func (s *Store) holds(key series.Key) bool {
+	return s.Residue().Holds(series.Placement{By: s.id.ShardBy}.Hash(key))
+}
+
+// CutCommand deletes all series but those that the store's shard has at a greater modulus.
+func (s *Store) CutCommand(modulus int, note []byte) []byte {
+	d := command.Division{Kept: series.Residue{Remainder: s.id.Shard, Modulus: modulus}, By: s.id.ShardBy, Note: note}
+	return d.Encode()
+}
+
+// CutNote returns the note of the last cut that was applied. The caller must not change it.
+func (s *Store) CutNote() []byte { return s.view.Load().state.Cut.Note }
+
+// IsShedding reports whether the samples or the keys that a cut has deleted have yet to be purged and swept.
+func (s *Store) IsShedding() bool {
+	v := s.view.Load()
+	return v.state.Swept < v.state.Cut.Index || len(v.tombstones.all) > 0 && v.tombstones.all[0].Index <= v.state.Cut.Index
+}
