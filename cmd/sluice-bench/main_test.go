@@ -43,6 +43,7 @@ func TestScenarios(t *testing.T) {
 		"cancel":    {"cancel --synthetic-series 1000000000 --queries 8 --wave 2", "goroutines_after", 1},
 		"small":     {"small --synthetic-series 1000000 --queries 5 --idle 10ms", "query_max_ms", 0},
 		"devices":   {"devices --stored-series 400 --minutes 70 --huge-device 3 --shard-by device --clients 2 --duration 50ms", "queries_per_second", 1},
+		"grafana":   {"grafana --stored-series 2000 --minutes 400 --users 2 --duration 20ms --rate 20000 --peers=", "panels_sluice_p99_ms", 0},
 		"huge":      {"export --stored-series 400 --minutes 5 --huge-device 3 --shard-by device", "series", 400},
 		"live":      {"live --series 9000 --senders 3 --minutes 4 --churn 20 --roots 2 --night --quiet-for 1ms --crash", "samples", 24000},
 		"night":     {"night --series 2000 --other-minutes 60 --until 1439 --rate 20000 --duration 200ms --repeat 2", "beside_nights", 1},
@@ -89,6 +90,15 @@ func TestCompare(t *testing.T) {
 	figures, err = run(t, "compare --shards 1 --leaves 1 --mids 0 --stored-series 100 --format ndjson")
 	if err != nil || figures["sluice_http_million_samples_per_second"] <= 0 {
 		t.Errorf("ndjson gave %v, %v", figures, err)
+	}
+}
+
+func TestGrafanaBesideAPeer(t *testing.T) {
+	t.Parallel()
+	e2e.Tool(t, "victoria-metrics")
+	figures, err := run(t, "grafana --shards 1 --leaves 0 --mids 0 --stored-series 2000 --minutes 400 --cold --cases feeders,panels")
+	if err != nil || figures["geometric_mean_over_victoria_metrics_ratio"] <= 0 {
+		t.Errorf("got %v, %v", figures, err)
 	}
 }
 

@@ -128,6 +128,24 @@ func (r *runner) promql() *cobra.Command {
 	})
 }
 
+func (r *runner) grafana() *cobra.Command {
+	var s bench.Grafana
+	cmd := r.command("grafana", "Time dashboards' lists and queries, beside VictoriaMetrics and its cluster", &s, func() error {
+		_, err := among("--cases", s.Cases, bench.GrafanaCases()...)
+		if err == nil && len(s.Peers) > 0 {
+			_, err = among("--peers", s.Peers, bench.GrafanaPeers()...)
+		}
+		return errors.Join(err, require(s.Users > 0 && s.Rate >= 0, "--users must be above 0, and --rate must not be negative"))
+	})
+	cmd.Flags().StringSliceVar(&s.Cases, "cases", bench.GrafanaCases(), "the `cases` to time")
+	cmd.Flags().StringSliceVar(&s.Peers, "peers", bench.GrafanaPeers(), "the `systems` to time too, if they are on PATH")
+	cmd.Flags().IntVar(&s.Users, "users", 30, "number of users, who never pause")
+	cmd.Flags().DurationVar(&s.Duration, "duration", 3*time.Second, "how long to time each case on each system")
+	cmd.Flags().Float64Var(&s.Rate, "rate", 0, "write so many samples a second meanwhile, and ask about the newest minutes")
+	cmd.Flags().BoolVar(&s.Cold, "cold", false, "time one user's first view after a restart, from an empty page cache")
+	return cmd
+}
+
 // among converts a flag's values, which must be some of those allowed.
 func among[T ~string](flag string, values []string, allowed ...T) ([]T, error) {
 	var chosen []T

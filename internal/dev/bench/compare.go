@@ -8,19 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/launch/cluster"
-	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -35,11 +29,12 @@ type Compare struct {
 	// Parallel is the number of requests that each export is split into.
 	Parallel int
 
-	peers []runningPeer
+	peers []exportingPeer
 }
 
-type runningPeer struct {
-	peer
+type exportingPeer struct {
+	name string
+	peerFormat
 	client *fetch.Client
 }
 
@@ -69,14 +64,13 @@ func (c *Compare) Run(ctx context.Context, r *Rig) (Figures, error) {
 		got, err := c.read(ctx, p, r.data)
 		wall := time.Since(began)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", p.program, err)
+			return nil, fmt.Errorf("%s: %w", p.name, err)
 		}
 		if got != samples {
-			return nil, fmt.Errorf("%s returned %d samples of %d", p.program, got, samples)
+			return nil, fmt.Errorf("%s returned %d samples of %d", p.name, got, samples)
 		}
-		name := strings.ReplaceAll(p.program, "-", "_")
-		f.add(name+"_million_samples_per_second", float64(samples)/1e6/wall.Seconds())
-		f.add("sluice_to_"+name+"_ratio", wall.Seconds()/run.wall.Seconds())
+		f.add(p.name+"_million_samples_per_second", float64(samples)/1e6/wall.Seconds())
+		f.add("sluice_to_"+p.name+"_ratio", wall.Seconds()/run.wall.Seconds())
 	}
 	return f, nil
 }
@@ -128,7 +122,7 @@ func countOwnLines(body io.Reader, want series.Totals) (int64, error) {
 }
 
 // read counts a peer's samples. Parallel requests share out the values of the label "plan".
-func (c *Compare) read(ctx context.Context, p runningPeer, data *dataset) (int64, error) {
+func (c *Compare) read(ctx context.Context, p exportingPeer, data *dataset) (int64, error) {
 	plans := []string{""}
 	if c.Parallel > 1 {
 		plans = make([]string, min(c.Parallel, planCount))
@@ -141,13 +135,12 @@ func (c *Compare) read(ctx context.Context, p runningPeer, data *dataset) (int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, plan := range plans {
 		group.Go(func() error {
-			api := p.formats[c.Format]
-			response, err := p.client.Do(ctx, api.request(data, plan))
+			response, err := p.client.Do(ctx, p.request(data, plan))
 			if err != nil {
 				return err
 			}
 			defer response.Body.Close()
-			samples, err := api.count(response.Body)
+			samples, err := p.count(response.Body)
 			total.Add(samples)
 			return err
 		})
@@ -163,88 +156,24 @@ func (c *Compare) startPeers(ctx context.Context, r *Rig) error {
 		return errors.New("the comparison is on stored data; give --stored-series")
 	}
 	for _, p := range []peer{victoriaMetrics(), prometheus()} {
-		if _, ok := p.formats[c.Format]; !ok {
+		format, ok := p.formats[c.Format]
+		if !ok {
 			continue
 		}
-		if _, err := exec.LookPath(p.program); err != nil {
-			r.Log.Warn("left out, as it is not on PATH", "peer", p.program)
-			continue
-		}
-		r.Log.Info("starting and loading", "peer", p.program)
-		client, err := r.startPeer(ctx, p)
+		systems, err := r.systems(ctx, p)
 		if err != nil {
-			return fmt.Errorf("%s: %w", p.program, err)
+			return err
 		}
-		c.peers = append(c.peers, runningPeer{p, client})
+		for _, s := range systems[1:] {
+			client, err := fetch.New(s.reads)
+			if err != nil {
+				return err
+			}
+			c.peers = append(c.peers, exportingPeer{p.name, format, client})
+		}
 	}
 	if c.peers == nil {
 		return fmt.Errorf("no peer with the format %q is on PATH; Debian packages victoria-metrics and prometheus", c.Format)
 	}
 	return nil
-}
-
-// startPeer runs a peer until the rig closes, and returns when it has the data and is at rest.
-func (r *Rig) startPeer(ctx context.Context, p peer) (*fetch.Client, error) {
-	var guard ports.Guard // until the peer listens
-	defer guard.Release()
-	addresses, err := guard.Claim(1)
-	if err != nil {
-		return nil, err
-	}
-	address := addresses[0]
-	log, err := os.Create(filepath.Join(r.scratch, p.program+".log"))
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-	cmd := exec.Command(p.program, p.args(filepath.Join(r.scratch, p.program), address)...)
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
-		return nil, err
-	}
-	r.closers = append(r.closers, func() error {
-		err := cmd.Process.Kill()
-		_ = cmd.Wait() // it reports the kill
-		return err
-	})
-
-	node := cluster.Node{Name: p.program, URL: "http://" + address}
-	for tries := 0; node.Ready(ctx, r.probe) != nil; tries++ {
-		if tries == 300 || !timing.Sleep(ctx, 100*time.Millisecond) {
-			text, _ := os.ReadFile(log.Name())
-			return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not start:\n%s", text))
-		}
-	}
-	// A token of its own keeps the client from sending the cluster's.
-	client, err := fetch.New(fetch.Config{Servers: []string{node.URL}, Token: "none"})
-	if err != nil {
-		return nil, err
-	}
-	for from, span := r.data.start, p.loadMinutes*minute; from <= r.data.end; from += span {
-		part := load{data: r.data, start: from, end: min(from+span-1, r.data.end), minutes: p.loadMinutes, writers: loadWriters}
-		if err := part.send(ctx, []*fetch.Client{client}); err != nil {
-			return nil, err
-		}
-	}
-	awaitRest(ctx, cmd.Process.Pid)
-	for _, path := range p.compact {
-		response, err := client.Do(ctx, fetch.Form(path, nil))
-		if err != nil {
-			return nil, err
-		}
-		response.Body.Close()
-		awaitRest(ctx, cmd.Process.Pid)
-	}
-	return client, ctx.Err()
-}
-
-// awaitRest waits until a process has used less than a twentieth of a core for two seconds.
-func awaitRest(ctx context.Context, pid int) {
-	for before, _ := processCPU(pid); timing.Sleep(ctx, 2*time.Second); {
-		after, _ := processCPU(pid) // without /proc, the first wait has to do
-		if after-before < 0.1 {
-			return
-		}
-		before = after
-	}
 }

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -19,13 +22,18 @@ import (
 
 // A peer is another system that takes remote write, and its ways to export.
 type peer struct {
-	program string
-	args    func(dir, address string) []string
+	name   string // as in the figures
+	deploy func(dir string, addresses []string) deployment
 	// loadMinutes is how far a series may run ahead of the others while it is loaded.
 	loadMinutes int64
-	// compact lists the endpoints that put loaded data into its best form.
-	compact []string
-	formats map[string]peerFormat
+	// These endpoints, if it has them, make loaded data visible, and put it into its best form.
+	flush, compact string
+	formats        map[string]peerFormat
+}
+
+// single returns the deployment of one process.
+func single(address string, command ...string) deployment {
+	return deployment{[]peerProcess{{command, address, true}}, "http://" + address, "http://" + address}
 }
 
 type peerFormat struct {
@@ -34,7 +42,13 @@ type peerFormat struct {
 	count   func(io.Reader) (samples int64, err error)
 }
 
-// victoriaMetrics is the single-node server as Debian 12 packages it, version 1.79.
+// These flags lift the limits that a benchmark would meet. Versions 1.79 to 1.159 know them.
+var (
+	victoriaStorageFlags = []string{"-retentionPeriod=100y", "-search.maxUniqueTimeseries=5000000"}
+	victoriaSelectFlags  = []string{"-search.maxQueueDuration=2m", "-search.maxQueryDuration=2m", "-search.maxSamplesPerQuery=0"}
+)
+
+// victoriaMetrics is the single-node server. Its native format is read as Debian 12's version 1.79 writes it.
 func victoriaMetrics() peer {
 	at := func(path, columns string) func(*dataset, string) fetch.Request {
 		return func(data *dataset, plans string) fetch.Request {
@@ -51,12 +65,12 @@ func victoriaMetrics() peer {
 	}
 	const columns = "__name__,device,feeder,phase,plan,region,source,vendor,__timestamp__:unix_ms,__value__"
 	return peer{
-		program: "victoria-metrics",
-		args: func(dir, address string) []string {
-			return []string{"-storageDataPath", dir, "-httpListenAddr", address, "-retentionPeriod", "100y", "-search.maxConcurrentRequests", "64"}
+		name: "victoria_metrics",
+		deploy: func(dir string, addresses []string) deployment {
+			command := []string{"victoria-metrics", "-storageDataPath", dir, "-httpListenAddr", addresses[0], "-search.maxConcurrentRequests=64"}
+			return single(addresses[0], slices.Concat(command, victoriaStorageFlags, victoriaSelectFlags)...)
 		},
-		loadMinutes: dayMinutes,
-		compact:     []string{"/internal/force_flush", "/internal/force_merge"},
+		loadMinutes: dayMinutes, flush: "/internal/force_flush", compact: "/internal/force_merge",
 		formats: map[string]peerFormat{
 			"none":   {at("/api/v1/export/native", ""), countNativeBlocks},
 			"ndjson": {at("/api/v1/export", ""), countJSONLines},
@@ -65,15 +79,38 @@ func victoriaMetrics() peer {
 	}
 }
 
+// victoriaCluster is VictoriaMetrics's cluster, with a copy of all data on each of three storage nodes.
+func victoriaCluster() peer {
+	p := victoriaMetrics()
+	p.name, p.formats = "victoria_cluster", nil
+	p.deploy = func(dir string, addresses []string) (d deployment) {
+		const copies, dedup, uncompressed = "-replicationFactor=3", "-dedup.minScrapeInterval=1ms", "-rpc.disableCompression"
+		insert := []string{"vminsert", "-httpListenAddr", addresses[0], copies, uncompressed}
+		query := []string{"vmselect", "-httpListenAddr", addresses[1], copies, dedup, "-cacheDataPath", filepath.Join(dir, "select")}
+		for i := range 3 {
+			own := addresses[2+3*i:]
+			insert, query = append(insert, "-storageNode", own[1]), append(query, "-storageNode", own[2])
+			d.processes = append(d.processes, peerProcess{append([]string{
+				"vmstorage", "-storageDataPath", filepath.Join(dir, strconv.Itoa(i)), dedup, uncompressed,
+				"-httpListenAddr", own[0], "-vminsertAddr", own[1], "-vmselectAddr", own[2], "-storage.vminsertConnsShutdownDuration=0",
+			}, victoriaStorageFlags...), own[0], true})
+		}
+		d.processes = append(d.processes, peerProcess{insert, addresses[0], false}, peerProcess{append(query, victoriaSelectFlags...), addresses[1], false})
+		d.writeURL, d.readURL = "http://"+addresses[0]+"/insert/0/prometheus", "http://"+addresses[1]+"/select/0/prometheus"
+		return d
+	}
+	return p
+}
+
 func prometheus() peer {
 	return peer{
-		program: "prometheus",
-		args: func(dir, address string) []string {
-			return []string{
-				"--storage.tsdb.path", dir, "--web.listen-address", address, "--config.file", os.DevNull,
+		name: "prometheus",
+		deploy: func(dir string, addresses []string) deployment {
+			return single(addresses[0],
+				"prometheus", "--storage.tsdb.path", dir, "--web.listen-address", addresses[0], "--config.file", os.DevNull,
 				"--web.enable-remote-write-receiver", "--storage.tsdb.retention.time", "100y",
 				"--storage.remote.read-sample-limit", "0", "--storage.remote.read-concurrent-limit", "64",
-			}
+			)
 		},
 		loadMinutes: 30, // it refuses samples that are an hour behind its newest
 		formats:     map[string]peerFormat{"none": {remoteRead, countChunkFrames}},

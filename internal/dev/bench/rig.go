@@ -172,7 +172,7 @@ func (r *Rig) provide(ctx context.Context) (err error) {
 		cfg.Series = r.Data.StoredSeries
 		r.data = newDataset(cfg, storedSource, r.Data.Day, r.Data.Minutes)
 		r.data.joined = r.Data.HugeDevice
-		err = r.store(ctx)
+		err = r.loadOnce(r.Dir, func() error { return r.store(ctx) })
 	}
 	if len(r.Match) == 0 {
 		r.Match = r.data.all()

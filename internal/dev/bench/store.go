@@ -32,18 +32,29 @@ const (
 	dataRecord = "benchmark-data.txt"
 )
 
-// store writes the dataset into the cluster, unless an earlier benchmark has.
-func (r *Rig) store(ctx context.Context) error {
-	path, wanted := filepath.Join(r.Dir, dataRecord), fmt.Sprintf("%+v\n", r.Data)
+// loadOnce calls load, unless an earlier benchmark has given the data to the system in dir.
+func (r *Rig) loadOnce(dir string, load func() error) error {
+	path, wanted := filepath.Join(dir, dataRecord), fmt.Sprintf("%+v\n", r.Data)
 	if has, err := os.ReadFile(path); err == nil {
 		if string(has) != wanted {
-			return fmt.Errorf("the cluster in %s holds other data, or an unfinished load of it: %s", r.Dir, has)
+			return fmt.Errorf("the cluster in %s holds other data, or an unfinished load of it: %s", dir, has)
 		}
 		return nil
 	}
 	if err := os.WriteFile(path, []byte("unfinished "+wanted), 0o644); err != nil {
 		return err
 	}
+	if err := load(); err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(wanted), 0o644)
+}
+
+// firstStored returns the start of the first stored day.
+func (r *Rig) firstStored() int64 { return r.data.start - int64(r.Data.Days-1)*dayMinutes*minute }
+
+// store writes the dataset into the cluster.
+func (r *Rig) store(ctx context.Context) error {
 	r.Log.Info("writing the data", "series", r.data.size, "days", r.Data.Days)
 	began := time.Now()
 	clients, err := r.writeClients(loadWriters)
@@ -54,7 +65,7 @@ func (r *Rig) store(ctx context.Context) error {
 
 	day := load{data: r.data, start: r.data.start, end: r.data.end, minutes: dayMinutes, writers: loadWriters}
 	history := day
-	history.start, history.end = day.start-int64(r.Data.Days-1)*dayMinutes*minute, day.start-1
+	history.start, history.end = r.firstStored(), day.start-1
 	if err := history.send(ctx, clients); err != nil {
 		return err
 	}
@@ -65,7 +76,7 @@ func (r *Rig) store(ctx context.Context) error {
 		return err
 	}
 	r.Log.Info("the data is written", "took", time.Since(began).Round(time.Millisecond))
-	return os.WriteFile(path, []byte(wanted), 0o644)
+	return nil
 }
 
 // writeClients returns a client for each writer. They share out the leaves, as a load balancer would.
