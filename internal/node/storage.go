@@ -78,7 +78,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	cfg.Shard, cfg.Overridden = n.Self.Shard, s.namedLoss
 	cfg.HasRoster = r.HasRoster
 	if t := n.Topology; t.Synthetic.Series > 0 {
-		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
+		cfg.Generator = synthetic.New(t.Synthetic, t.FirstShards(), n.Self.Shard, n.Self.Replica)
 	}
 	cfg.Watch = r.Watch
 	server := storage.NewServer(cfg)

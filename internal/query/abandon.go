@@ -57,7 +57,7 @@ func (e *Engine) sweep(t *topology.Topology, id uint64, tier int, shards []int) 
 	}
 	for group := range groups(t, tier, shards) {
 		part := feed.OpenRequest{Tier: tier - 1, Lineage: []uint64{id}}
-		part.Shards = group
+		part.Shards, part.ShardCount = group, t.GrownTo()
 		go callOr(func(ctx context.Context) error {
 			_, err := e.cfg.Network.Call(ctx, e.route(t, tier-1, group[0]).Nodes[0], sweepMethod, part.Encode())
 			return err
@@ -65,13 +65,14 @@ func (e *Engine) sweep(t *topology.Topology, id uint64, tier int, shards []int) 
 	}
 }
 
-func (e *Engine) answerSweep(_ context.Context, _ *topology.Node, request []byte) ([]byte, error) {
+func (e *Engine) answerSweep(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
 	part, err := feed.Decode(request)
 	if err != nil {
 		return nil, err
 	}
-	j := job{OpenRequest: part, topology: e.cfg.Topology.Snapshot()}
-	if err := j.check(); err != nil {
+	part.Parent = from
+	j, err := e.subtreeJob(ctx, part)
+	if err != nil {
 		return nil, err
 	}
 	e.sweep(j.topology, j.Lineage[0], j.Tier, j.Shards)

@@ -71,7 +71,7 @@ func newAdmission(cfg Config) admission {
 	return admission{
 		selectors:         cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'"),
 		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Own(flow.Small)/bytesPerBriefRun)),
-		answering:         cfg.Ledger.NewQuota(maxAnswering*int64(cfg.Topology.Snapshot().Shards), "the cluster's"),
+		answering:         cfg.Ledger.NewQuota(maxAnswering*allShards, "the cluster's"),
 		trials:            semaphore.NewWeighted(maxTrials),
 		tableTurn:         semaphore.NewWeighted(1),
 		bulkStarts:        semaphore.NewWeighted(starts),

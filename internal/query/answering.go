@@ -14,6 +14,7 @@ import (
 const (
 	// maxAnswering is for queries of all shards. Others count by their part of the shards.
 	maxAnswering = 40
+	allShards    = 1 << 20
 	// answerWait leaves two thirds of Grafana's timeout to run in.
 	answerWait = 10 * time.Second
 	// A query stops counting after answerTime or answerBytes, since its reader may be what holds it up.
@@ -28,7 +29,7 @@ func (r *Result) awaitCores() (*delivery, error) {
 	if !r.who.IsImpatient {
 		return nil, nil
 	}
-	e, shards := r.engine, int64(len(r.req.Shards))
+	e, shards := r.engine, allShards*int64(len(r.req.Shards))/int64(r.req.topology.Shards)
 	ctx, cancel := context.WithTimeout(r.ctx, answerWait)
 	defer cancel()
 	share, small, err := awaitOrRun(ctx, e.answering, shards, r.tryAsSmall)

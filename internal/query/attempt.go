@@ -59,6 +59,9 @@ func (a *attempt) send(grant flow.Grant) {
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
 	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
 	req.Brief = r.req.Brief && a.tier > 0
+	if a.tier > 0 {
+		req.ShardCount = r.req.topology.GrownTo()
+	}
 	if a.statesAdmission() {
 		req.Streams = max(r.req.Streams, streamsOf(r.req.plan))
 		if !r.pump.Started() && !in.late { // a query that runs stands in no queue

@@ -37,7 +37,7 @@ func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream
 				probes = append(probes, CutoffProbe(nil, read.Start))
 			}
 			probe := &probes[len(probes)-1]
-			probe.AllowPartial, probe.ShardWait = read.AllowPartial, read.ShardWait
+			probe.ShardCount, probe.AllowPartial, probe.ShardWait = t.Shards, read.AllowPartial, read.ShardWait
 			probe.Shards, asked[shard] = append(probe.Shards, shard), true
 		}
 	}
@@ -54,7 +54,8 @@ func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first f
 	// Each shard lists series from its own cutoff, so there is usually none.
 	skipped := stream.Request{
 		Content: stream.Keys, Selectors: selector.Written(req.Selectors), Start: req.Start, End: min(req.End, cutoff-1),
-		Shards: ShardsOf(t, req), After: req.After, Through: req.Through, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait,
+		Shards: ShardsOf(t, req), ShardCount: t.Shards, After: req.After, Through: req.Through,
+		AllowPartial: req.AllowPartial, ShardWait: req.ShardWait,
 	}
 	beforeLag := cutoff - calendar.Day - 1
 	for skipped.Start <= skipped.End && len(skipped.Shards) > 0 {
@@ -64,6 +65,7 @@ func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first f
 		}
 		shard := t.Placement().Shard(key)
 		probe := CutoffProbe([]int{shard}, beforeLag)
+		probe.ShardCount = t.Shards
 		_, err = first(probe)
 		if _, isRefused := probe.PastCutoff(err); !isRefused {
 			return cmp.Or[error](err, fault.New(fault.BadRequest, "one shard's retention cutoff is %s, but others keep samples "+

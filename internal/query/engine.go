@@ -25,7 +25,6 @@ import (
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -54,8 +53,8 @@ type Engine struct {
 	sweeps     *rate.Limiter
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn int
-	// standings has each shard's as of this server's last read of it. A wrong one only costs a frame.
-	standings []atomic.Pointer[stream.Standing]
+	// standings maps each shard to its *stream.Standing as of this server's last read of it. A wrong one only costs a frame.
+	standings sync.Map
 
 	guests guests
 	// own maps each delivery that runs to the first id in its streams' lineage.
@@ -83,10 +82,8 @@ func NewEngine(cfg Config) *Engine {
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.guests = guests{ledger: cfg.Ledger, open: make(map[guestID]*guest)}
 	e.watch = &watch{health: e.health, network: cfg.Network}
-	t := cfg.Topology.Snapshot()
-	e.standings = make([]atomic.Pointer[stream.Standing], t.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
-	e.turn = slices.IndexFunc(t.Nodes, cfg.Self.Is)
+	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
 	cfg.Network.Handle(sweepMethod, e.answerSweep)
@@ -95,8 +92,8 @@ func NewEngine(cfg Config) *Engine {
 
 // serve runs a subtree.
 func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
-	j := job{OpenRequest: req, topology: e.cfg.Topology.Snapshot()}
-	if err := j.check(); err != nil {
+	j, err := e.subtreeJob(ctx, req)
+	if err != nil {
 		return err
 	}
 	// Only a parent that reads ahead begins with large frames. Every task of its export comes here too.
@@ -115,11 +112,16 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	return e.run(ctx, j, out, account, 0)
 }
 
-func (j job) check() error {
-	if j.Tier < 1 || j.Tier > j.topology.Height() || len(j.Lineage) == 0 {
-		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", j.Tier)
+// subtreeJob returns what this server does for a parent's request.
+func (e *Engine) subtreeJob(ctx context.Context, req feed.OpenRequest) (job, error) {
+	t, err := e.cfg.Topology.AsOf(ctx, req.ShardCount, req.Parent)
+	if err != nil {
+		return job{}, err
 	}
-	return checkShards(j.topology, j.Shards)
+	if req.Tier < 1 || req.Tier > t.Height() || len(req.Lineage) == 0 {
+		return job{}, fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
+	}
+	return job{OpenRequest: req, topology: t}, checkShards(t, req.Shards)
 }
 
 func checkShards(t *topology.Topology, shards []int) error {

@@ -36,12 +36,12 @@ type opinion struct {
 func (r *run) doubt(shard int, missing error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, opinionWait)
 	defer cancel()
-	servers := r.standIns(shard)
+	servers := r.standIns(r.req.topology.Placement().ShardOfHash(uint64(shard))) // the query may count it as part of another
 	opinions := make(chan opinion, len(servers))
 	for _, server := range servers {
 		go func() { opinions <- r.ask(ctx, server, shard) }()
 	}
-	own, answered := r.countReplicas(ctx, r.req.topology, shard), false
+	own, answered := r.countReplicas(ctx, r.cfg.Topology.Snapshot(), shard), false
 	if own == topology.Replicas {
 		return missing
 	}

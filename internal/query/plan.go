@@ -82,15 +82,16 @@ func (r *run) merge(req stream.Request) stream.Source {
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
+	residue := r.req.topology.Placement().Residue(req.Shards[0])
 	if req.Tally != nil {
-		return r.openTally(req.Shards[0], req)
+		return r.openTally(residue, req)
 	}
-	openQuorum := func(raw stream.Request) stream.Source { return r.openQuorum(req.Shards[0], raw) }
+	openRaw := func(raw stream.Request) stream.Source { return r.openResidue(residue, raw) }
 	var source stream.Source
 	if req.Stage != nil {
-		source = promql.OpenShard(r.env, req, openQuorum)
+		source = promql.OpenShard(r.env, req, openRaw)
 	} else {
-		source = openQuorum(req)
+		source = openRaw(req)
 	}
 	if req.AllowPartial {
 		source = &optionalShard{Source: source, shard: req.Shards[0], cursor: req.After.Clone()}

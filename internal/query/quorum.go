@@ -52,9 +52,12 @@ const (
 type quorum struct {
 	run   *run
 	shard int
-	route hedge.Route
+	// residue is what the shard must hold.
+	residue series.Residue
+	route   hedge.Route
 	// seated is a topology that has the route's nodes in the shard's seats.
 	seated   *topology.Topology
+	isSplit  bool // in seated
 	req      stream.Request
 	cursor   series.Cursor
 	expected *stream.Standing // that req names
@@ -75,12 +78,15 @@ type quorum struct {
 // noStanding is only read.
 var noStanding = new(stream.Standing)
 
-func (r *run) openQuorum(shard int, req stream.Request) *quorum {
+func (r *run) openQuorum(residue series.Residue, req stream.Request) *quorum {
 	req.Shards, req.ShardCount, req.AllowPartial, req.ShardWait = nil, 0, false, 0
-	req.Modulus = r.req.topology.Modulus(shard)
-	expected := cmp.Or(r.standings[shard].Load(), noStanding)
+	req.Modulus = r.req.topology.ModulusOf(residue)
+	expected := noStanding
+	if last, ok := r.standings.Load(residue.Remainder); ok {
+		expected = last.(*stream.Standing)
+	}
 	req.KnownEdit = expected.Token()
-	q := &quorum{run: r, shard: shard, req: req, cursor: req.After.Clone(), expected: expected}
+	q := &quorum{run: r, shard: residue.Remainder, residue: residue, req: req, cursor: req.After.Clone(), expected: expected}
 	q.takeRoute()
 	q.openInputs()
 	return q
@@ -90,15 +96,19 @@ var errObsolete = errors.New("a seat has gone to another node")
 
 func (q *quorum) takeRoute() {
 	q.seated = q.run.cfg.Topology.Snapshot()
+	q.isSplit = isSplit(q.seated, q.residue)
 	q.route = q.run.route(q.seated, 0, q.shard)
 	q.run.orderReplicas(&q.route)
 }
 
-// hasMoved reports whether one of the shard's seats has gone to another node. A long export may outlast all three.
+// hasMoved reports whether the shard has been split, or one of its seats has gone to another node. A long export may outlast all three.
 func (q *quorum) hasMoved() bool {
 	now := q.run.cfg.Topology.Snapshot()
 	if now == q.seated {
-		return false
+		return q.isSplit
+	}
+	if isSplit(now, q.residue) {
+		return true
 	}
 	if was, is := q.seated.Replicas(q.shard), now.Replicas(q.shard); slices.EqualFunc(was[:], is[:], (*topology.Node).Is) {
 		q.seated = now
@@ -239,7 +249,9 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 	}
 	for {
 		if q.hasMoved() {
-			q.takeRoute()
+			if q.takeRoute(); q.isSplit {
+				return nil, nil, errSplit
+			}
 			q.openInputs()
 		}
 		second := q.second()
@@ -274,7 +286,7 @@ func (q *quorum) haveEdits(second *input) bool {
 	if !q.editsKnown {
 		q.req.MinEdit, q.data.rest.MinEdit, second.rest.MinEdit = ahead.Edit, ahead.Edit, ahead.Edit
 		q.editsKnown = true
-		q.run.standings[q.shard].Store(ahead)
+		q.run.standings.Store(q.shard, ahead)
 	}
 	return behind.Edit >= q.req.MinEdit
 }

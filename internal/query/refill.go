@@ -127,6 +127,9 @@ func (in *input) poll(a *attempt) error {
 	if err == nil {
 		return nil
 	}
+	if fault.ReasonOf(err) == fault.Split {
+		in.run.cfg.Topology.LagsBehind(a.node)
+	}
 	if ended := a.endedAt(); in.run.missedShard && !ended.IsZero() {
 		in.hedge.Backdate(a.node, ended) // shards that failed together are waited for together
 	}

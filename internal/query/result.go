@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"strings"
@@ -62,12 +63,14 @@ type Result struct {
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
 // fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
 func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
-	t := e.cfg.Topology.Snapshot()
+	t, err := e.cfg.Topology.AsOf(ctx, cmp.Or(req.ShardCount, e.cfg.Topology.Snapshot().Shards), nil)
+	if err != nil {
+		return nil, err
+	}
 	if err := checkShards(t, req.Shards); err != nil {
 		return nil, err
 	}
 	if who.Plan == nil {
-		var err error
 		if who.Plan, err = compile(req); err != nil {
 			return nil, err
 		}

@@ -47,6 +47,12 @@ func groups(t *topology.Topology, tier int, shards []int) iter.Seq[[]int] {
 	}
 }
 
-func (j job) children() int {
-	return len(slices.Collect(groups(j.topology, j.Tier, j.Shards)))
+func (j job) children() (count int) {
+	if j.Tier > 1 {
+		return len(slices.Collect(groups(j.topology, j.Tier, j.Shards)))
+	}
+	for _, shard := range j.Shards {
+		count += len(j.topology.Successors(shard))
+	}
+	return count
 }

@@ -1,24 +1,20 @@
 package query
 
 import (
+	"errors"
 	"io"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/merge"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A shardTally yields the tally of two of a shard's replicas. Each saved write is on one of them, so if they
 // agree, both have it. If they differ, only reading the samples tells which are saved, and that is left to the client.
 type shardTally struct {
-	*quorum // nil if the request's cursor lies past the shard
-	isSent  bool
-}
-
-func (r *run) openTally(shard int, req stream.Request) stream.Source {
-	if req.After.Covers(stream.TalliedAt(shard)) {
-		return &shardTally{isSent: true}
-	}
-	return &shardTally{quorum: r.openQuorum(shard, req)}
+	*quorum
+	isSent bool
 }
 
 // Next implements stream.Source.
@@ -40,9 +36,32 @@ func (t *shardTally) Next() (stream.Record, error) {
 	}), nil
 }
 
-// Close implements stream.Source.
-func (t *shardTally) Close() {
-	if t.quorum != nil {
-		t.quorum.Close()
+// A residueTally yields one record for one of a query's shards: the sum of the shards that have its series now.
+type residueTally struct {
+	stream.Source
+	shard  int
+	isSent bool
+}
+
+func (r *run) openTally(residue series.Residue, req stream.Request) stream.Source {
+	if req.After.Covers(stream.TalliedAt(residue.Remainder)) {
+		return merge.New()
 	}
+	return &residueTally{Source: r.openResidue(residue, req), shard: residue.Remainder}
+}
+
+// Next implements stream.Source.
+func (t *residueTally) Next() (stream.Record, error) {
+	for sum := (stream.ShardTally{}); !t.isSent; {
+		switch part, err := t.Source.Next(); {
+		case errors.Is(err, io.EOF):
+			t.isSent = true
+			return stream.AppendTallied(nil, t.shard, sum), nil
+		case err != nil:
+			return nil, err
+		default:
+			sum = sum.With(part.Tallied())
+		}
+	}
+	return nil, io.EOF
 }

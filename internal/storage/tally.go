@@ -102,7 +102,8 @@ func (t *tallySource) tally() (_ stream.Tally, err error) {
 	if !req.Tally.After.IsZero() || len(req.Tally.Through) > 0 { // a stale night's many ranges would crowd out the quiet nights
 		return t.sumUpAndReport()
 	}
-	question := (&feed.OpenRequest{Request: stream.Request{Selectors: req.Selectors, Start: req.Start, End: req.End}}).Encode()
+	asked := stream.Request{Selectors: req.Selectors, Start: req.Start, End: req.End, Modulus: req.Modulus}
+	question := (&feed.OpenRequest{Request: asked}).Encode()
 	if known, found := remembered.Get(question); found && known.isUnchanged() {
 		return known.Tally, nil
 	}

@@ -106,6 +106,9 @@ func (c *call) fail(err error) {
 
 // attempt sends as many items as fit one batch, and acts on the reply. An error fails the call.
 func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
+	if now := c.server.currentTable(); c.queue.isSplit(now) {
+		return c.divide(now)
+	}
 	to, err := c.findRoute(ctx)
 	if err != nil {
 		return false, err
@@ -137,6 +140,9 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case fault.ReasonOf(err) == fault.AttemptsNeeded && !header.NamesAttempts:
 		c.shard.needsAttempts.Store(true)
 		return true, nil
+	case fault.ReasonOf(err) == fault.Split:
+		c.server.cfg.Topology.LagsBehind(c.replicas()[to.replica])
+		return false, ctx.Err()
 	case fault.Is(err, fault.BadRequest):
 		return false, err
 	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):
@@ -189,7 +195,7 @@ func isConflict(r batch.Refusal) bool { return r.Reason == batch.Conflict }
 // overtaken is the error of a call whose outcome an edit has made unknowable.
 func (c *call) overtaken() error {
 	return fault.New(fault.Unavailable,
-		"shard %d: a deletion or replacement has come since this server last heard from it, and going on could undo that; "+
+		"shard %d: a deletion, replacement or split has come since this server last heard from it, and going on could undo that; "+
 			"the request may or may not be saved, so send it again", c.shard.number)
 }
 
@@ -200,7 +206,7 @@ func (c *call) nextHeader(to route) wire.WriteRequest {
 		c.lastEdit = to.lastEdit
 	}
 	header := wire.WriteRequest{Shard: c.shard.number, Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
-	header.Comparison = c.comparison()
+	header.Modulus, header.Comparison = c.server.cfg.Topology.Snapshot().ModulusOf(c.queue.residue), c.comparison()
 	if c.shard.needsAttempts.Load() {
 		header.NamesAttempts, header.Attempts = true, c.clientAttempts()
 	}

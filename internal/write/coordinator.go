@@ -61,14 +61,10 @@ type Coordinator struct {
 	metrics
 	cfg    Config
 	hasher series.Hasher
-	shards []shard
+	table  atomic.Pointer[table]
 	// callBytes bounds a call's batch, and fullBytes are worth a call of their own.
 	callBytes, fullBytes int
-	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
-	queues [wire.Withdraw + 1][]queue
-	// lateQueues hold the samples that leaders have deferred.
-	lateQueues []queue
-	// intake guards what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
+	// intake guards fullBytes, and what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
 	intake     sync.Mutex
 	keyDemand  keyDemand
 	pacer      *pacer
@@ -90,26 +86,16 @@ type Coordinator struct {
 // New returns a Coordinator.
 func New(cfg Config) *Coordinator {
 	t := cfg.Topology.Snapshot()
-	shards := t.Shards
 	c := &Coordinator{
 		metrics:    newMetrics(),
 		cfg:        cfg,
 		hasher:     series.NewHasher(t.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(t)/256))),
-		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Saving))/queueShare/shards),
-		pacer:      newPacer(shards),
+		pacer:      newPacer(t.Shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
-	c.splitters.New = func() any { return newSplitter(c.hasher, t.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.shards = make([]shard, shards)
-	for i := range c.shards {
-		c.shards[i] = shard{number: i, route: noRoute()}
-	}
-	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
-		c.queues[kind] = newQueues(c, kind, c.shards)
-	}
-	c.lateQueues = newLateQueues(c, c.shards)
+	c.table.Store(new(table)) // most mids and leaves never need another
 	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
@@ -151,7 +137,7 @@ func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, p
 	defer memory.release()
 	defer r.close()
 
-	err := c.start(ctx, r, c.queues[kind], memory)
+	err := c.start(ctx, r, kind, memory)
 	if err == nil {
 		err = r.wait(ctx)
 	}
@@ -170,8 +156,12 @@ func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, p
 }
 
 // start splits a request, and puts its spans in their queues.
-func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, memory *reservation) error {
-	s := c.splitters.Get().(*splitter)
+func (c *Coordinator) start(ctx context.Context, r *request, kind wire.Kind, memory *reservation) error {
+	t := c.currentTable()
+	s, ok := c.splitters.Get().(*splitter)
+	if placement := t.topology.Placement(); !ok || s.placement != placement {
+		s = newSplitter(c.hasher, placement)
+	}
 	defer c.splitters.Put(s)
 	defer s.reset()
 	keepKeys := c.keyDemand.isHigh() || !r.source.CanReread()
@@ -180,7 +170,7 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 		return err
 	}
 	r.source.Shrink(int64(held), !keepKeys)
-	if err := cmp.Or(ctx.Err(), c.failFast(queues, s.sizes)); err != nil {
+	if err := cmp.Or(ctx.Err(), c.failFast(t, kind, s.sizes)); err != nil {
 		return err
 	}
 	if r.unsaved.Store(int32(s.spans)); s.spans == 0 {
@@ -190,14 +180,14 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 	c.intake.Lock()
 	defer c.intake.Unlock()
 	for shard, size := range s.sizes {
-		if err := queues[shard].checkBacklog(); err != nil && size > 0 {
+		if err := t.queue(kind, shard).checkBacklog(); err != nil && size > 0 {
 			return err
 		}
 	}
 	var from uint32
 	for shard, size := range s.sizes {
 		if size > 0 {
-			queues[shard].push(span{r, from, from + size})
+			t.queue(kind, shard).push(span{r, from, from + size})
 			from += size
 		}
 	}
@@ -205,13 +195,13 @@ func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, mem
 }
 
 // failFast fails a request at once if it needs a shard that has stalled, and others could use its memory.
-func (c *Coordinator) failFast(queues []queue, sizes []uint32) error {
+func (c *Coordinator) failFast(t *table, kind wire.Kind, sizes []uint32) error {
 	if ledger := c.cfg.Ledger; ledger.Free(flow.Saving) > ledger.Limit(flow.Saving)/2 {
 		return nil
 	}
 	for shard, size := range sizes {
-		if err := queues[shard].stall.Load(); err != nil && size > 0 {
-			queues[shard].missed.Store(true)
+		if err := t.queue(kind, shard).stall.Load(); err != nil && size > 0 {
+			t.queue(kind, shard).missed.Store(true)
 			return err
 		}
 	}
@@ -234,7 +224,8 @@ func (c *Coordinator) nameRefusals(r *request) error {
 // Probe takes an empty write through every shard's log. If any does not save
 // it, the error is a fault.ShardUnavailable that lists them.
 func (c *Coordinator) Probe(ctx context.Context) error {
-	missed, cause := c.saveOnEach(ctx, c.cfg.Topology.Snapshot().AllShards(), wire.Samples, nil)
+	t := c.currentTable()
+	missed, cause := t.saveOnEach(ctx, t.topology.AllShards(), wire.Samples, nil)
 	if cause == nil || ctx.Err() != nil {
 		return cause
 	}
@@ -242,7 +233,7 @@ func (c *Coordinator) Probe(ctx context.Context) error {
 }
 
 // saveOnEach sends shards the same payload. It returns those that failed, and the cause of the last.
-func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Kind, payload []byte) (missed []int, cause error) {
+func (t *table) saveOnEach(ctx context.Context, shards []int, kind wire.Kind, payload []byte) (missed []int, cause error) {
 	if err := ctx.Err(); err != nil {
 		return shards, err
 	}
@@ -251,7 +242,7 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 		r := requestFrom(ctx, nil)
 		r.items.Store(&flow.Buffer{Bytes: payload})
 		r.unsaved.Store(1)
-		c.queues[kind][shard].add(span{r, 0, uint32(len(payload))})
+		t.queue(kind, shard).add(span{r, 0, uint32(len(payload))})
 		requests[i] = r
 	}
 

@@ -21,8 +21,9 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 		return fault.New(fault.BadRequest, "the selectors take %d bytes between nodes, and the limit is %d; split them",
 			len(payload), batch.MaxBytes)
 	}
-	shards := c.cfg.Topology.Snapshot().ShardsFor(deletion.Selectors)
-	missed, cause := c.saveOnEach(ctx, shards, wire.Delete, payload)
+	t := c.currentTable()
+	shards := t.topology.ShardsFor(deletion.Selectors)
+	missed, cause := t.saveOnEach(ctx, shards, wire.Delete, payload)
 	switch {
 	case cause == nil, ctx.Err() != nil, errors.Is(cause, ErrWithdrawn):
 		return cause

@@ -30,6 +30,10 @@ type fakeCluster struct {
 
 	mu     sync.Mutex
 	shards []*fakeShard
+	// grown has all of those.
+	grown *topology.Topology
+	// hashes has that of each series whose key any shard has been sent.
+	hashes map[series.ID]uint64
 	// onCall, if set, comes first in each call that could append.
 	onCall func(bytes int)
 	// intercept, if set, runs without the lock around each call that could append.
@@ -49,6 +53,7 @@ type fakeShard struct {
 	putsOffDeletions bool
 
 	values         map[series.ID]map[int64]uint64
+	hasWithdrawn   bool
 	entries, bytes int
 }
 
@@ -70,8 +75,8 @@ func withCluster(t *testing.T, shards int, test func(*fakeCluster)) {
 }
 
 func newFakeCluster(t testing.TB, shards int) *fakeCluster {
-	top := topology.New(topology.Shape{Shards: shards, Tiers: []int{1}})
-	f := &fakeCluster{t: t, ledger: flow.NewLedger(1 << 30)}
+	top := topology.New(topology.Shape{Shards: shards, Spares: maxCuts * topology.Replicas, Tiers: []int{1}})
+	f := &fakeCluster{t: t, grown: top, hashes: map[series.ID]uint64{}, ledger: flow.NewLedger(1 << 30)}
 	for shard := range shards {
 		f.shards = append(f.shards, &fakeShard{
 			leader: shard % topology.Replicas, term: 1, cutoff: series.MinTime, values: map[series.ID]map[int64]uint64{},
@@ -113,9 +118,13 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 		timing.Sleep(ctx, linkTimeout)
 		return nil, cmp.Or(ctx.Err(), error(fault.New(fault.Unavailable, "no answer")))
 	}
+	var refusal error
 	answer := func() []byte {
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if refusal = f.grown.CheckModulus(request.Modulus, f.grown.Placement().Residue(to.Shard)); refusal != nil && request.Kind != wire.Locate {
+			return nil
+		}
 		reply := f.answer(s, to.Replica, request)
 		reply.Leader, reply.Term, reply.LastEdit, reply.Cutoff = s.leader, s.term, s.lastEdit, s.cutoff
 		return reply.Append(nil)
@@ -130,7 +139,8 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 		return intercept(ctx, to, answer)
 	}
 	time.Sleep(commitTime)
-	return answer(), nil
+	reply := answer()
+	return reply, refusal
 }
 
 func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteRequest) wire.WriteReply {
@@ -144,6 +154,9 @@ func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteReques
 		return wire.WriteReply{Outcome: wire.EditSince}
 	case request.Kind == wire.Delete && s.putsOffDeletions:
 		return wire.WriteReply{Outcome: wire.Busy}
+	case request.Kind == wire.Withdraw:
+		s.hasWithdrawn = true
+		return wire.WriteReply{Outcome: wire.Saved}
 	case request.Kind == wire.Delete:
 		s.deleteAll()
 		return wire.WriteReply{Outcome: wire.Saved}
@@ -174,7 +187,9 @@ func (f *fakeCluster) parse(s *fakeShard, payload []byte) (items []batch.Item, u
 		if err != nil || len(item.Key) > 0 && f.hasher.ID(item.Key) != item.ID {
 			f.t.Errorf("item %d is wrong: %v", len(items), err)
 		}
-		keyed[item.ID] = keyed[item.ID] || len(item.Key) > 0
+		if len(item.Key) > 0 {
+			keyed[item.ID], f.hashes[item.ID] = true, f.grown.Placement().Hash(item.Key)
+		}
 		if s.values[item.ID] == nil && !keyed[item.ID] {
 			unknown = append(unknown, len(items))
 		}
@@ -216,7 +231,7 @@ func (s *fakeShard) deleteAll() {
 func (f *fakeCluster) held(key series.Key, t int64) (value float64, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	bits, ok := f.shards[key.Shard(len(f.shards))].values[f.hasher.ID(key)][t]
+	bits, ok := f.shards[f.grown.Placement().Shard(key)].values[f.hasher.ID(key)][t]
 	return math.Float64frombits(bits), ok
 }
 

@@ -99,6 +99,22 @@ func (c *Coordinator) rereadKeys(r *request) error {
 	return nil
 }
 
+// visitKeys passes visit each of the request's keys, unless that is closed. Unlike loadKeys, it keeps none.
+func (r *request) visitKeys(visit func(series.Key)) (isOpen bool, _ error) {
+	r.loading.Lock()
+	defer r.loading.Unlock()
+	switch {
+	case r.source == nil:
+		return false, nil
+	case r.keptKeys == nil:
+		return true, r.source.Reread(visit)
+	}
+	for _, entry := range r.keptKeys.entries {
+		visit(r.keptKeys.text[entry.from:entry.to])
+	}
+	return true, nil
+}
+
 // keyDemand is a moving average of the share of requests that have needed their keys. While that is high,
 // requests keep them: reading each twice would cost more, and their memory might have gone to others by then.
 type keyDemand struct {

@@ -19,14 +19,6 @@ const (
 	lateTimeout = 25 * time.Second
 )
 
-func newLateQueues(server *Coordinator, shards []shard) []queue {
-	queues := newQueues(server, wire.Samples, shards)
-	for i := range queues {
-		queues[i].isLate = true
-	}
-	return queues
-}
-
 // comparison says how far the leader should compare the next attempt.
 func (c *call) comparison() wire.Comparison {
 	if c.queue.isLate || c.keepsDeferred {
@@ -79,7 +71,7 @@ func (c *call) passOn(spans []span, hasSaved bool) {
 	}
 	c.server.intake.Lock()
 	defer c.server.intake.Unlock()
-	q := &c.server.lateQueues[c.shard.number]
+	q := c.queue.late
 	waiting := len(q.waiting)
 	for _, s := range spans {
 		var err error

@@ -18,17 +18,35 @@ func TestQueueTestsCatchMutants(t *testing.T) {
 		"deletions and writes share their workers": {"queue.go",
 			"type queue struct {", "type queue struct {\nslot chan struct{}",
 			"queue{server: server,", "queue{slot: make(chan struct{}, 1), server: server,",
-			"c.deliver()", "slot := q.server.queues[wire.Samples][q.shard.number].slot\nslot <- struct{}{}\nc.deliver()\n<-slot"},
+			"c.deliver()", "slot := q.byKind[wire.Samples].slot\nslot <- struct{}{}\nc.deliver()\n<-slot"},
 		"a stalled deletion fails writes": {"coordinator.go",
-			"queues[shard].stall.Load()", "c.queues[wire.Delete][shard].stall.Load()"},
+			"t.queue(kind, shard).stall.Load()", "t.queue(wire.Delete, shard).stall.Load()"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			planted := mutant.New(t, m[0], m[1:]...)
-			if !*mutants {
-				t.Skip("it applies; -mutants runs it")
-			}
-			t.Parallel()
-			t.Logf("%.300s", planted.Failures(t, "TestADeletionThatMustWaitHoldsUpNoWrite", "_test.go")[0])
+			requireFailure(t, mutant.New(t, m[0], m[1:]...), "TestADeletionThatMustWaitHoldsUpNoWrite")
 		})
 	}
+}
+
+func TestSplitTestsCatchMutants(t *testing.T) {
+	const follow, reach = "TestWritesFollowShardsThatAreSplitUnderThem", "TestWhatEveryShardGetsReachesThoseThatTheServerHasNotHeardOf"
+	for name, m := range map[string]struct{ file, old, broken, test string }{
+		"a refusal brings no layout":       {"call.go", "c.server.cfg.Topology.LagsBehind(c.replicas()[to.replica])", "", follow},
+		"a series' items change places":    {"divide.go", "return cmp.Compare(a.shard, b.shard)", "return cmp.Or(a.shard-b.shard, -1)", follow},
+		"a write is answered after a part": {"divide.go", "whole.request.unsaved.Add(1)", "", reach},
+		"a deletion goes to one half":      {"divide.go", "now.ShardsOf(q.residue)", "now.ShardsOf(q.residue)[:1]", reach},
+		"a call that may be saved is repeated": {
+			"divide.go", "c.pinned && c.queue.hasItems()", "false", "TestAWriteWithoutAReplyIsNotRepeatedAfterASplit",
+		},
+	} {
+		t.Run(name, func(t *testing.T) { requireFailure(t, mutant.New(t, m.file, m.old, m.broken), m.test) })
+	}
+}
+
+func requireFailure(t *testing.T, planted mutant.Mutant, test string) {
+	if !*mutants {
+		t.Skip("it applies; -mutants runs it")
+	}
+	t.Parallel()
+	t.Logf("%.300s", planted.Failures(t, test, "_test.go")[0])
 }

@@ -2,6 +2,7 @@ package write
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,8 +31,7 @@ const (
 //
 // Clocks that disagree cost only more rounds.
 type pacer struct {
-	shards int
-	period time.Duration
+	shards atomic.Int64
 
 	mu sync.Mutex
 	// These count the calls of the window that began at windowStart, and of the one before.
@@ -40,7 +40,13 @@ type pacer struct {
 }
 
 func newPacer(shards int) *pacer {
-	return &pacer{shards: shards, period: min(time.Duration(shards)*shardPeriod, maxPeriod)}
+	p := new(pacer)
+	p.shards.Store(int64(shards))
+	return p
+}
+
+func (p *pacer) period() time.Duration {
+	return min(time.Duration(p.shards.Load())*shardPeriod, maxPeriod)
 }
 
 // next counts a call to a shard. It returns how long the call should wait here, and then at the leader.
@@ -49,15 +55,16 @@ func (p *pacer) next(shard int) (delay, linger time.Duration) {
 	if !p.count(now) {
 		return 0, 0
 	}
-	slot := p.period * time.Duration(shard-shard%slotShards) / time.Duration(p.shards)
-	sinceSlot := (time.Duration(now.UnixNano()) - slot) % p.period
-	return p.period - sinceSlot, p.period / lingerShare
+	period := p.period()
+	slot := period * time.Duration(shard-shard%slotShards) / time.Duration(p.shards.Load())
+	sinceSlot := (time.Duration(now.UnixNano()) - slot) % period
+	return period - sinceSlot, period / lingerShare
 }
 
 func (p *pacer) count(now time.Time) (busy bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	window := busyPeriods * p.period
+	window := busyPeriods * p.period()
 	if age := now.Sub(p.windowStart); age >= window {
 		p.previous = p.calls
 		if age >= 2*window {
@@ -66,5 +73,5 @@ func (p *pacer) count(now time.Time) (busy bool) {
 		p.windowStart, p.calls = now, 0
 	}
 	p.calls++
-	return max(p.calls, p.previous) > max(p.shards, 2*busyPeriods)
+	return max(p.calls, p.previous) > max(int(p.shards.Load()), 2*busyPeriods)
 }

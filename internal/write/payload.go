@@ -27,7 +27,7 @@ func (c *call) measure() int {
 	for i := range c.spans {
 		size += c.spans[i].size()
 	}
-	if c.queue.kind == wire.Delete || c.queue.kind == wire.Withdraw { // they cannot be cut
+	if !c.queue.hasItems() { // it cannot be cut
 		return size
 	}
 	return min(size, c.server.callBytes)

@@ -26,10 +26,11 @@ type queue struct {
 	// overloadedAt is when it last refused a request while its share was used up.
 	overloadedAt time.Time
 
+	*shardQueues // of which it is one
+
 	server *Coordinator
 	kind   wire.Kind
 	isLate bool
-	shard  *shard
 	filled chan struct{} // wakes a worker that waits for the pacer
 	// stall says why requests are being failed, while they are.
 	stall atomic.Pointer[fault.Error]
@@ -37,13 +38,8 @@ type queue struct {
 	missed atomic.Bool
 }
 
-func newQueues(server *Coordinator, kind wire.Kind, shards []shard) []queue {
-	queues := make([]queue, len(shards))
-	for i := range queues {
-		queues[i] = queue{server: server, kind: kind, shard: &shards[i], filled: make(chan struct{}, 1)}
-		queues[i].share.bytes = firstShare
-	}
-	return queues
+func newQueue(server *Coordinator, kind wire.Kind, of *shardQueues) *queue {
+	return &queue{server: server, kind: kind, shardQueues: of, filled: make(chan struct{}, 1), share: share{bytes: firstShare}}
 }
 
 func (q *queue) add(s span) {

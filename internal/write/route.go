@@ -92,7 +92,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 // so send gives up on it as soon as there is a better route.
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	if c.queue.kind == wire.Samples && c.comparison() == wire.InMemory {
-		ctx = transport.ForWrite(ctx, c.server.pacer.period)
+		ctx = transport.ForWrite(ctx, c.server.pacer.period())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
@@ -124,8 +124,8 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	// A leader that was deposed during the call may still have saved it. Its term is then its successor's.
 	hasMoved := reply.Outcome == wire.NotLeader || !to.isRelayed() && reply.Leader != to.replica
 	_, _, refusesItem := wire.RefusedItem(err)
-	switch {
-	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), fault.ReasonOf(err) == fault.AttemptsNeeded, refusesItem:
+	switch reason := fault.ReasonOf(err); {
+	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), reason == fault.AttemptsNeeded, reason == fault.Split, refusesItem:
 	case err == nil && hasMoved && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, hasMoved, to.isRelayed() && time.Now().After(to.relayUntil):
@@ -279,7 +279,7 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	if err == nil {
 		c.hear(wire.KindOf(request), reply)
 	}
-	if fault.Is(err, fault.ShardUnavailable) && wire.KindOf(request) != wire.Locate {
+	if fault.Is(err, fault.ShardUnavailable) && wire.KindOf(request) != wire.Locate || fault.ReasonOf(err) == fault.Split {
 		c.refusals[replica] = fault.From(err).Message
 	}
 	if err == nil && reply.Leader != wire.NoLeader {

@@ -41,7 +41,7 @@ func TestLeavesARelayThatIsCutOffForALeaderThatAnswersAgain(t *testing.T) {
 		f.mustSave(one(keyOf(1), 1, 1))
 		f.change(0, func(s *fakeShard) { s.frozen[0], s.frozen[2] = true, true })
 		f.mustSave(one(keyOf(1), 2, 1))
-		if route := f.queues[wire.Samples][0].shard.route; !route.isRelayed() || route.replica != 1 {
+		if route := f.currentTable().shards[0].shard.route; !route.isRelayed() || route.replica != 1 {
 			t.Fatalf("the route is %+v", route)
 		}
 		f.change(0, func(s *fakeShard) { s.frozen, s.cutOff[1] = [topology.Replicas]bool{}, true })

@@ -32,8 +32,8 @@ func attemptOf(ctx context.Context) withdrawal.Attempt {
 // Withdraw saves on every shard that an attempt is withdrawn. Once it has returned nil, whatever the attempt
 // has not yet changed stays unchanged, whichever server holds it, and for however long.
 func (c *Coordinator) Withdraw(ctx context.Context, attempt withdrawal.Attempt) error {
-	queues := c.queues[wire.Withdraw]
-	memory, err := c.cfg.Ledger.Reserve(flow.Calls, int64(len(queues))*withdrawalBytes)
+	shards := c.currentTable().shards
+	memory, err := c.cfg.Ledger.Reserve(flow.Calls, int64(len(shards))*withdrawalBytes)
 	if err != nil {
 		return err
 	}
@@ -41,9 +41,9 @@ func (c *Coordinator) Withdraw(ctx context.Context, attempt withdrawal.Attempt) 
 	r := newRequest(withdrawal.Attempt{}, nil) // a withdrawal cannot be withdrawn
 	r.epoch = attempt.Epoch
 	r.items.Store(&flow.Buffer{Bytes: withdrawal.Append(nil, attempt)})
-	r.unsaved.Store(int32(len(queues)))
-	for shard := range queues {
-		queues[shard].add(span{r, 0, withdrawal.AttemptBytes})
+	r.unsaved.Store(int32(len(shards)))
+	for _, queues := range shards {
+		queues.byKind[wire.Withdraw].add(span{r, 0, withdrawal.AttemptBytes})
 	}
 	return r.wait(ctx)
 }

@@ -31,12 +31,12 @@ type inquiries struct {
 // what they lose, only the servers that were told of those writes still know of them.
 func (c *Coordinator) witness(from *topology.Node, req wire.WitnessRequest) (wire.Position, error) {
 	shard := *cmp.Or(req.Shard, &from.Shard)
-	if shard < 0 || shard >= len(c.shards) {
+	if shard < 0 {
 		return wire.Position{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
 	}
 	last := c.confirmedBelow()[shard]
-	if own := c.shards[shard].lastSaved(); last.Less(own) {
-		last = own
+	if known := c.table.Load().shards; shard < len(known) && last.Less(known[shard].shard.lastSaved()) {
+		last = known[shard].shard.lastSaved()
 	}
 	return last, nil
 }
@@ -44,8 +44,8 @@ func (c *Coordinator) witness(from *topology.Node, req wire.WitnessRequest) (wir
 // confirmed answers wire.Confirmed.
 func (c *Coordinator) confirmed(*topology.Node, struct{}) (map[int]wire.Position, error) {
 	saved := make(map[int]wire.Position)
-	for i := range c.shards {
-		if last := c.shards[i].lastSaved(); last != (wire.Position{}) {
+	for i, queues := range c.table.Load().shards {
+		if last := queues.shard.lastSaved(); last != (wire.Position{}) {
 			saved[i] = last
 		}
 	}

@@ -15,29 +15,29 @@ import (
 
 // TestAggregateSchedules is TestSchedules for PromQL. The steps are so many that cells
 // are cut into several records, and the smallest ledger makes leaves take several passes.
-func TestAggregateSchedules(t *testing.T) {
-	runSchedules(t, *schedules/3, func(r *rand.Rand, _ *dataset) stream.Request {
-		const (
-			all = `{n!=""}`
-			// The digits are reversed, so the groups come in no order.
-			scattered = `label_replace(` + all + `, "g", "$2$1", "n", ".*(.)(.)")`
-		)
-		queries := []string{
-			`sum(` + all + `)`,
-			`avg by (g) (` + scattered + `)`,
-			`stddev by (odd) (max_over_time(` + all + `[20m]))`,
-			`count by (odd) (sum by (g, odd) (` + scattered + `) > scalar(min(` + all + `)))`,
-			`topk by (odd) (2, ` + all + `)`,
-			`quantile by (g) (0.3, ` + scattered + `)`,
-			all + ` / on (odd) group_left max by (odd) (` + all + `)`,
-		}
-		req := everything()
-		req.Query, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
-		if r.IntN(3) == 0 { // as a client that resumes inside a block does
-			req.After = series.Cursor{Key: series.NoLabels, Time: r.Int64N(req.End)}
-		}
-		return req
-	})
+func TestAggregateSchedules(t *testing.T) { runSchedules(t, *schedules/3, randomAggregate) }
+
+func randomAggregate(r *rand.Rand, _ *dataset) stream.Request {
+	const (
+		all = `{n!=""}`
+		// The digits are reversed, so the groups come in no order.
+		scattered = `label_replace(` + all + `, "g", "$2$1", "n", ".*(.)(.)")`
+	)
+	queries := []string{
+		`sum(` + all + `)`,
+		`avg by (g) (` + scattered + `)`,
+		`stddev by (odd) (max_over_time(` + all + `[20m]))`,
+		`count by (odd) (sum by (g, odd) (` + scattered + `) > scalar(min(` + all + `)))`,
+		`topk by (odd) (2, ` + all + `)`,
+		`quantile by (g) (0.3, ` + scattered + `)`,
+		all + ` / on (odd) group_left max by (odd) (` + all + `)`,
+	}
+	req := everything()
+	req.Query, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
+	if r.IntN(3) == 0 { // as a client that resumes inside a block does
+		req.After = series.Cursor{Key: series.NoLabels, Time: r.Int64N(req.End)}
+	}
+	return req
 }
 
 // The same query fits this server when it is no task.

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
@@ -57,6 +58,7 @@ type cluster struct {
 	t        *testing.T
 	topology *topology.Topology
 	fabric   *fabric
+	growth   *growth
 	// editRecords counts those that replicas have sent.
 	editRecords atomic.Int64
 
@@ -69,6 +71,8 @@ type cluster struct {
 type process struct {
 	node        *topology.Node
 	incarnation uint64
+	holder      *topology.Holder
+	end         context.CancelFunc
 	ledger      *flow.Ledger
 	network     *transport.Network
 	engine      *query.Engine
@@ -86,6 +90,7 @@ func (p *process) streams() int {
 func startCluster(t *testing.T, s setup) *cluster {
 	c := &cluster{setup: s, t: t, topology: topology.New(s.shape), fabric: newFabric(s.latency, s.rate), running: map[string]*process{}}
 	c.place()
+	c.growth = newGrowth(c.topology)
 	for _, node := range c.topology.Nodes {
 		c.start(node.Name)
 	}
@@ -129,7 +134,7 @@ func (c *cluster) start(name string) {
 	if c.running[name] != nil {
 		return
 	}
-	node, capacity := new(*c.topology.Node(name)), c.ledger // a copy, as after a change of the topology
+	node, capacity := new(*c.growth.last.Node(name)), c.ledger // a copy, as after a change of the topology
 	if special, ok := c.ledgers[name]; ok {
 		capacity = special
 	}
@@ -142,6 +147,9 @@ func (c *cluster) start(name string) {
 		p.ledger = flow.NewStorageLedger(capacity)
 	}
 	holder := topology.Hold(c.topology)
+	life, end := context.WithCancel(context.Background())
+	p.holder, p.end = holder, end
+	go c.growth.answerDoubts(life, holder, 2*c.latency)
 	p.network = transport.NewNetwork(transport.Config{
 		Topology: holder, Self: node, Ledger: p.ledger, Log: log,
 		Dial: func(_ context.Context, to *topology.Node) (net.Conn, error) { return c.dial(name, to.Name) },
@@ -154,10 +162,11 @@ func (c *cluster) start(name string) {
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
 			Shard: node.Shard, Overridden: func() int64 { return c.data.overridden[node.Shard] },
-			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+			Watch: func(int64, int64) func() bool { return func() bool { return true } },
+			Scan: c.growth.guard(node, func(residue series.Residue, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				c.fabric.awaitDisk(name)
-				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
-				s := newScan(held, req, filter, cut)
+				held, edit := c.data.open(node.Shard%c.shape.Shards, node.Replica, req.MinEdit)
+				s := newScan(c.growth.within(residue, held), req, filter, cut)
 				if req.KnownEdit == stream.NoEditKnown {
 					s.late = c.data.whole
 				}
@@ -183,7 +192,7 @@ func (c *cluster) start(name string) {
 					return labour{s, func() time.Duration { return c.work(name) }}, nil
 				}
 				return s, nil
-			},
+			}),
 		})
 		if c.lateWrites {
 			p.network.HearLate(time.Now().Add(24 * time.Hour))
@@ -201,7 +210,7 @@ func (c *cluster) start(name string) {
 func (c *cluster) addMembership(shard int, s *stream.Standing) {
 	s.Shard, s.History = shard, uint64(100+shard)
 	isPair := false
-	for seat, node := range c.topology.Replicas(shard) {
+	for seat, node := range c.growth.last.Replicas(shard) {
 		if p := c.process(node.Name); p != nil {
 			s.Incarnations[seat] = p.incarnation
 		} else if !isPair {
@@ -272,6 +281,7 @@ func (c *cluster) kill(name string) {
 	delete(c.running, name)
 	c.mu.Unlock()
 	if p != nil {
+		p.end()
 		p.network.Close()
 		if p.engine != nil {
 			p.engine.Close()

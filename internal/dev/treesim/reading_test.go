@@ -82,7 +82,7 @@ func (c *cluster) read(ctx context.Context, req stream.Request, each func(frames
 	roots, frames := c.topology.Tier(c.topology.Height()), 0
 	for try := 0; ; try++ {
 		req.After, req.Shards = r.cursor, []int{}
-		for shard := range c.topology.Shards {
+		for shard := range max(req.ShardCount, c.topology.Shards) {
 			if _, missed := r.gaps[shard]; !missed {
 				req.Shards = append(req.Shards, shard)
 			}

@@ -35,11 +35,24 @@ const roomForLargeKeys = 30 << 20
 
 type requestMaker func(*rand.Rand, *dataset) stream.Request
 
+var nodeMishaps = []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
+
 // runSchedules draws the faults from mishaps, or with none from those that strike a whole node.
 func runSchedules(t *testing.T, count int, newRequest requestMaker, mishaps ...mishap) {
 	if mishaps == nil {
-		mishaps = []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
+		mishaps = nodeMishaps
 	}
+	eachSeed(t, count, func(t *testing.T, seed uint64) (outcome string) {
+		synctest.Test(t, func(t *testing.T) { outcome = runSchedule(t, seed, newRequest, mishaps, 0) })
+		if outcome == "refused" {
+			synctest.Test(t, func(t *testing.T) { outcome += ", then " + runSchedule(t, seed, newRequest, mishaps, roomForLargeKeys) })
+		}
+		return outcome
+	})
+}
+
+// eachSeed runs so many schedules, and logs how often each outcome came.
+func eachSeed(t *testing.T, count int, run func(t *testing.T, seed uint64) (outcome string)) {
 	var mu sync.Mutex
 	outcomes := map[string]int{}
 	t.Cleanup(func() { t.Log(outcomes) })
@@ -49,11 +62,7 @@ func runSchedules(t *testing.T, count int, newRequest requestMaker, mishaps ...m
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			var outcome string
-			synctest.Test(t, func(t *testing.T) { outcome = runSchedule(t, seed, newRequest, mishaps, 0) })
-			if outcome == "refused" {
-				synctest.Test(t, func(t *testing.T) { outcome += ", then " + runSchedule(t, seed, newRequest, mishaps, roomForLargeKeys) })
-			}
+			outcome := run(t, seed)
 			mu.Lock()
 			defer mu.Unlock()
 			outcomes[outcome]++
@@ -88,12 +97,7 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 		own := rand.New(rand.NewPCG(r.Uint64(), 2))
 		faults.Go(func() { c.torment(ctx, own, mishaps, harsh) })
 	}
-	stallAt, stall, dawdle := r.IntN(40), time.Duration(r.IntN(30))*time.Second, time.Duration(r.IntN(3)*r.IntN(20))*time.Millisecond
-	got, err := c.read(ctx, req, func(frames int) {
-		if time.Sleep(dawdle); frames == stallAt {
-			time.Sleep(stall)
-		}
-	})
+	got, err := c.read(ctx, req, randomReader(r))
 	cancel()
 	faults.Wait()
 
@@ -113,9 +117,24 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	}
 	time.Sleep(11 * time.Second) // a lease
 	c.requireIdle()
-	switch {
-	case refused:
+	if refused {
 		return "refused"
+	}
+	return outcomeOf(got, err)
+}
+
+// randomReader may be slow, and stalls once.
+func randomReader(r *rand.Rand) func(frames int) {
+	stallAt, stall, dawdle := r.IntN(40), time.Duration(r.IntN(30))*time.Second, time.Duration(r.IntN(3)*r.IntN(20))*time.Millisecond
+	return func(frames int) {
+		if time.Sleep(dawdle); frames == stallAt {
+			time.Sleep(stall)
+		}
+	}
+}
+
+func outcomeOf(got *reading, err error) string {
+	switch {
 	case err != nil:
 		return "error"
 	case len(got.gaps) > 0:
@@ -180,7 +199,7 @@ func randomRequest(r *rand.Rand, d *dataset) stream.Request {
 
 // expendable returns the nodes of a machine that torment may afflict at once.
 func (c *cluster) expendable(machine string, harsh bool) (names []string) {
-	for _, node := range c.topology.Nodes {
+	for _, node := range c.growth.last.Nodes {
 		isSpared := node.Role == topology.Root || node.Role == topology.Storage && !harsh && node.Replica != (int(c.seed)+node.Shard)%3
 		if node.Host() == machine && !isSpared {
 			names = append(names, node.Name)
@@ -201,9 +220,9 @@ func (c *cluster) torment(ctx context.Context, r *rand.Rand, mishaps []mishap, h
 		}
 	}
 	for i := 0; i < 8 && pause(150*time.Millisecond); i++ {
-		node, afflict := c.topology.Nodes[r.IntN(len(c.topology.Nodes))], mishaps[r.IntN(len(mishaps))]
+		node, afflict := c.growth.last.Nodes[r.IntN(len(c.topology.Nodes))], mishaps[r.IntN(len(mishaps))]
 		victims, longest := []string{node.Name}, []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second}[r.IntN(3)]
-		switch replicas := c.topology.Replicas(node.Shard); {
+		switch replicas := c.growth.last.Replicas(node.Shard); {
 		case node.Role == topology.Root:
 			afflict = kill
 		case node.Role == topology.Storage && harsh:

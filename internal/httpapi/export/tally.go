@@ -36,7 +36,7 @@ func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
 	for i, read := range reads {
 		reads[i] = stream.Request{
 			Selectors: read.Selectors, Start: max(read.Start, series.MinTime), End: min(read.End, series.MaxTime),
-			Shards: read.Shards, ShardWait: min(read.ShardWait, tallyShardWait),
+			Shards: read.Shards, ShardCount: req.ShardCount, ShardWait: min(read.ShardWait, tallyShardWait),
 			Tally: &stream.Bounds{After: read.After, Through: read.Through},
 		}
 	}
@@ -72,8 +72,7 @@ func (s *server) tallyShards(ctx context.Context, read stream.Request, who query
 			return all, err
 		}
 		if record.Kind() == stream.Tallied {
-			shard := record.Tallied()
-			all = stream.ShardTally{Tally: all.Plus(shard.Tally), Edit: all.Edit + shard.Edit, Unconfirmed: all.Unconfirmed || shard.Unconfirmed}
+			all = all.With(record.Tallied())
 		}
 	}
 	return all, nil

@@ -43,6 +43,11 @@ type ShardTally struct {
 	Unconfirmed bool
 }
 
+// With returns the tally of the shards of both. Its Edit rises with either's.
+func (t ShardTally) With(other ShardTally) ShardTally {
+	return ShardTally{t.Plus(other.Tally), t.Edit + other.Edit, t.Unconfirmed || other.Unconfirmed}
+}
+
 // TalliedAt returns the position of a shard's Tallied record.
 func TalliedAt(shard int) series.Cursor {
 	return series.Cursor{Key: binary.BigEndian.AppendUint32(nil, uint32(shard)), Time: series.EndOfSeries}

@@ -17,13 +17,42 @@ func (t *Topology) Placement() series.Placement {
 // FirstShards returns how many shards the cluster began with. Files, disks and links name that count for good.
 func (t *Topology) FirstShards() int { return t.File().Shards }
 
+// AsOf returns t with its shards as they were when it had only so many. A query keeps to that numbering,
+// and asks Successors where a shard's series are now.
+func (t *Topology) AsOf(shards int) *Topology {
+	if shards == t.Shards {
+		return t
+	}
+	earlier := *t
+	earlier.file, earlier.Shards = t.File(), shards
+	return &earlier
+}
+
+// Successors returns the shards that have the series of one. That is itself alone, unless t comes from AsOf.
+func (t *Topology) Successors(shard int) []int {
+	now := t.Placement()
+	now.Shards = len(t.replicas)
+	return now.ShardsOf(t.Placement().Residue(shard))
+}
+
+// GrownTo returns the count of shards, or 0 while that is the first. Messages and files state it so.
+func (t *Topology) GrownTo() int {
+	if t.Shards == t.FirstShards() {
+		return 0
+	}
+	return t.Shards
+}
+
 // Modulus returns what a call or a stream to a shard states of the series that it expects there: the modulus of the
 // shard's residue, or 0 while that is the first count of shards. So release fd531f7c can serve until a cluster grows.
-func (t *Topology) Modulus(shard int) int {
-	if modulus := t.Placement().Residue(shard).Modulus; modulus != t.FirstShards() {
-		return modulus
+func (t *Topology) Modulus(shard int) int { return t.ModulusOf(t.Placement().Residue(shard)) }
+
+// ModulusOf is Modulus for a caller that expects this residue.
+func (t *Topology) ModulusOf(r series.Residue) int {
+	if r.Modulus == t.FirstShards() {
+		return 0
 	}
-	return 0
+	return r.Modulus
 }
 
 // CheckModulus returns the refusal that a replica owes a caller, unless that has stated the Modulus of what it holds.

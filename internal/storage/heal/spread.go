@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -23,6 +24,8 @@ const (
 	callTimeout = time.Second
 	// refreshEvery is how often a query server asks.
 	refreshEvery = 10 * time.Second
+	// catchUpPause is how often it asks while it knows that it lags.
+	catchUpPause = 20 * time.Millisecond
 	// strangers is how many storage nodes it then asks if its parent is silent, in case all the placers that it knows are gone.
 	strangers = 3
 )
@@ -132,6 +135,7 @@ func Witnesses(t *topology.Topology) []*topology.Node {
 func (s Spreader) Run(ctx context.Context) {
 	holder := s.Placers.Topology
 	changed := holder.Changed()
+	go s.catchUp(ctx)
 	s.refresh(ctx)
 	for {
 		select {
@@ -142,6 +146,22 @@ func (s Spreader) Run(ctx context.Context) {
 			s.refresh(ctx)
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// catchUp asks each node that has shown signs of a later layout, as a replica does that has been split.
+func (s Spreader) catchUp(ctx context.Context) {
+	holder := s.Placers.Topology
+	for timing.Sleep(ctx, catchUpPause) {
+		select {
+		case node := <-holder.Ahead(): // it may have frozen since, and must not hold up the next
+			if node != nil && holder.Snapshot().Node(node.Name) != nil {
+				go s.ExchangeAll(ctx, []*topology.Node{node})
+			} else {
+				go s.refresh(ctx)
+			}
+		case <-ctx.Done():
 		}
 	}
 }

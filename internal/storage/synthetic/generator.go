@@ -18,10 +18,10 @@ const ScanBytes = 32 << 10
 // A Generator serves the generated series of one replica of one shard. It is
 // safe for concurrent use.
 type Generator struct {
-	fleet     *Fleet
-	placement placement
-	replica   int64
-	scratch   sync.Pool
+	fleet              *Fleet
+	firstShards, shard int
+	replica            int64
+	scratch            sync.Pool
 }
 
 // scratch is the space for computing one piece. Scans borrow it for a record at a time.
@@ -34,11 +34,11 @@ type scratch struct {
 // NoHoles stands for a replica that lacks nothing, as a reference needs.
 const NoHoles = -1
 
-// New returns the generator of a replica, from 0 to 2 or NoHoles, of one of shards shards.
-func New(cfg topology.Synthetic, shards, shard, replica int) *Generator {
+// New returns the generator of a replica, from 0 to 2 or NoHoles, in a cluster that began with firstShards.
+func New(cfg topology.Synthetic, firstShards, shard, replica int) *Generator {
 	fleet := NewFleet(cfg)
 	return &Generator{
-		fleet: fleet, placement: newPlacement(fleet, shards, shard), replica: int64(replica),
+		fleet: fleet, firstShards: firstShards, shard: shard, replica: int64(replica),
 		scratch: sync.Pool{New: func() any { return new(scratch) }},
 	}
 }
@@ -54,6 +54,11 @@ func (g *Generator) Scan(req stream.Request, filter selector.Filter) stream.Sour
 		return newLabelScan(g, req, patterns)
 	}
 	return newSeriesScan(g, req, patterns)
+}
+
+// placementFor returns the series that the shard had when it had the request's modulus.
+func (g *Generator) placementFor(req stream.Request) *placement {
+	return newPlacement(g.fleet, g.firstShards, series.Residue{Remainder: g.shard, Modulus: max(req.Modulus, g.firstShards)})
 }
 
 // fill is Fleet.fillRange with this replica's holes.

@@ -420,3 +420,23 @@ func TestOpenScansStayWithinScanBytes(t *testing.T) {
 		runtime.KeepAlive(sources)
 	}
 }
+
+func TestASplitDividesAShardsSeries(t *testing.T) {
+	const first = 3
+	keysOf := func(r series.Residue, filter selector.Filter) []string {
+		req := wholeDay(stream.Keys)
+		req.Modulus = r.Modulus
+		records, _ := scan(t, synthetic.New(topology.Synthetic{Series: 30_000, Seed: 1}, first, r.Remainder, synthetic.NoHoles), req, filter)
+		return keys(records)
+	}
+	for _, text := range []string{`{source="synthetic"}`, `{device=~".*[0-4]"}`} {
+		for _, whole := range []series.Residue{{Remainder: 1, Modulus: first}, {Remainder: 5, Modulus: 2 * first}} {
+			kept, moved := whole.Halves()
+			filter := compile(t, text)
+			want, a, b := keysOf(whole, filter), keysOf(kept, filter), keysOf(moved, filter)
+			if got := slices.Sorted(slices.Values(slices.Concat(a, b))); !slices.Equal(got, want) || min(len(a), len(b)) <= len(want)*2/5 {
+				t.Errorf("%v has %d of %s, and its halves have %d and %d", whole, len(want), text, len(a), len(b))
+			}
+		}
+	}
+}

@@ -62,7 +62,7 @@ func newLabelScan(g *Generator, req stream.Request, patterns []pattern) *labelSc
 		for i := range g.fleet.sections {
 			section := &g.fleet.sections[i]
 			s.lanes = append(s.lanes,
-				lane{newWalk(&g.placement, patterns, section.firstOf(from), section.firstOf(to)), -1})
+				lane{newWalk(g.placementFor(req), patterns, section.firstOf(from), section.firstOf(to)), -1})
 		}
 	}
 	return s
@@ -118,7 +118,7 @@ func (s *labelScan) evidence(l *lane) (Series, bool) {
 // stepListed works on the current place, and reports whether it has just moved past a proven one.
 func (s *labelScan) stepListed() bool {
 	if len(s.lanes) == 0 {
-		s.lanes = append(s.lanes, lane{walk: newWalk(&s.g.placement, s.patternsAtPlace(), 0, s.g.fleet.size)})
+		s.lanes = append(s.lanes, lane{walk: newWalk(s.g.placementFor(s.req), s.patternsAtPlace(), 0, s.g.fleet.size)})
 	}
 	l, found := &s.lanes[0], false
 	if !l.done() {

@@ -3,6 +3,8 @@ package synthetic
 import (
 	"math/bits"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // hand is how many series of each plan a shard gets in one deal.
@@ -12,14 +14,23 @@ const hand = 4
 // blocks at a time: each plan's series in those blocks are shuffled, and every
 // shard takes a hand of them. Shards thus interleave at random, and yet one can
 // list its series of a plan without looking at any other series.
+//
+// The deal is among the cluster's first shards. Those that are split from one divide its series by a hash of their numbers.
 type placement struct {
 	fleet  *Fleet
 	shard  int64
-	blocks shuffle // those of one deal
+	blocks shuffle        // those of one deal
+	part   series.Residue // of that hash
 }
 
-func newPlacement(fleet *Fleet, shards, shard int) placement {
-	return placement{fleet, int64(shard), newShuffle(hand * int64(shards))}
+// newPlacement takes the cluster's first count of shards, and the residue of a shard's written series.
+func newPlacement(fleet *Fleet, first int, r series.Residue) *placement {
+	part := series.Residue{Remainder: r.Remainder / first, Modulus: r.Modulus / first}
+	return &placement{fleet, int64(r.Remainder % first), newShuffle(hand * int64(first)), part}
+}
+
+func (p *placement) isSplitOff(number int64) bool {
+	return p.part.Modulus > 1 && !p.part.Holds(scramble(uint64(number)))
 }
 
 // dealSize is the number of series in one deal.
@@ -30,7 +41,7 @@ func (p *placement) key(deal, plan int64) dice { return p.fleet.shardDice.at(dea
 // holds reports whether the shard holds a series.
 func (p *placement) holds(number int64) bool {
 	deal, block := number/p.dealSize(), number%p.dealSize()/plans
-	return p.blocks.backward(p.key(deal, p.fleet.planOf(number)), block)/hand == p.shard
+	return p.blocks.backward(p.key(deal, p.fleet.planOf(number)), block)/hand == p.shard && !p.isSplitOff(number)
 }
 
 // appendDeal appends, in order, the shard's series of one deal that have one of a set of plans.
@@ -43,6 +54,7 @@ func (p *placement) appendDeal(numbers []int64, deal int64, planSet uint64) []in
 			numbers = append(numbers, p.fleet.inPlan(block, plan))
 		}
 	}
+	numbers = slices.DeleteFunc(numbers, p.isSplitOff)
 	slices.Sort(numbers)
 	return numbers
 }

@@ -45,7 +45,7 @@ func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *series
 			s.resumed, s.resumeAt = first, max(req.Start, req.After.Time+1)
 		}
 	}
-	s.walk = newWalk(&g.placement, patterns, first, end)
+	s.walk = newWalk(g.placementFor(req), patterns, first, end)
 	return s
 }
 
