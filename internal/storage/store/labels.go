@@ -14,13 +14,19 @@ import (
 // keysPerProgress is how many series a labelScan reads between two records.
 const keysPerProgress = 1 << 14
 
-// A labelScan lists label names or values. Series do not come in that order, so
-// each pass over them keeps the least fields that fit in memory, and the next
-// pass starts after those. A pass skips the series that would add nothing to its list. So
-// it reads about one series for each field, to see that this has a sample in the range.
+// A pass lists passBytes of fields. But a scan that goes on at a cursor has likely been parked, and will be again after
+// a frame, which wastes the rest of its pass. So its passes begin at resumedPassBytes, and double.
+const (
+	passBytes        = 256 << 10
+	resumedPassBytes = 16 << 10
+)
+
+// A labelScan lists label names or values. Series do not come in that order, so each pass over them keeps
+// the least fields that fit in memory, and the next pass starts after those. A pass learns of its fields from the
+// postings, and then reads only series whose field has shown no sample in the range yet: about one for each.
 type labelScan struct {
 	store   *Store
-	req     stream.Request // its After moves up with each record
+	req     stream.Request // its After moves up with each field
 	filter  selector.Filter
 	listing table.Listing
 
@@ -36,14 +42,18 @@ func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.
 	if req.Content == stream.LabelValues {
 		l.listing.Label = series.AppendField(nil, req.Label)
 	}
-	if err := l.startPass(); err != nil {
+	limit := passBytes
+	if !req.After.IsZero() {
+		limit = resumedPassBytes
+	}
+	if err := l.startPass(limit); err != nil {
 		return nil, err
 	}
 	return l, nil
 }
 
-func (l *labelScan) startPass() error {
-	l.least.reset()
+func (l *labelScan) startPass(limit int) error {
+	l.least.reset(limit)
 	l.listing.From, l.listing.Before = l.req.After.Key, nil // After does not move during a pass
 	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter)
 	pass.listing = &l.listing
@@ -56,26 +66,34 @@ func (l *labelScan) startPass() error {
 
 // Next implements stream.Source.
 func (l *labelScan) Next() (stream.Record, error) {
-	if l.pass == nil && l.next == len(l.least.fields) && l.least.overflowed() {
-		if err := l.startPass(); err != nil {
-			return nil, err
-		}
-	}
 	if l.pass != nil {
 		if done, err := l.collect(); err != nil {
 			return nil, err
 		} else if !done {
-			l.record = stream.AppendProgress(l.record[:0], l.listed())
+			return l.progress(), nil
+		}
+	}
+	for l.next < len(l.least.fields) {
+		f := l.least.fields[l.next]
+		l.next++
+		l.req.After.Set(series.Cursor{Key: l.least.key(f), Time: series.EndOfSeries})
+		if f.hasSample {
+			l.record = stream.AppendName(l.record[:0], l.least.key(f))
 			return l.record, nil
 		}
 	}
-	if l.next == len(l.least.fields) {
+	if len(l.least.cutoff) == 0 {
 		return nil, io.EOF
 	}
-	l.record = stream.AppendName(l.record[:0], l.least.at(l.next))
-	l.req.After.Set(l.record.Position())
-	l.next++
-	return l.record, nil
+	if err := l.startPass(min(2*l.least.limit, passBytes)); err != nil {
+		return nil, err
+	}
+	return l.progress(), nil
+}
+
+func (l *labelScan) progress() stream.Record {
+	l.record = stream.AppendProgress(l.record[:0], l.listed())
+	return l.record
 }
 
 // listed returns a field up to which nothing more will come. It may be empty.
@@ -92,16 +110,15 @@ func (l *labelScan) collect() (done bool, err error) {
 		r, err := l.pass.Next()
 		if errors.Is(err, io.EOF) {
 			l.Close()
-			l.least.compact()
+			l.least.sort()
 			return true, nil
 		}
 		if err != nil || r.Kind() == stream.Progress {
 			return false, err
 		}
-		l.listing.Fields(r.Key(), func(field series.Key) bool {
-			if l.lacks(field) {
-				l.least.add(field)
-				l.listing.Before = l.least.cutoff
+		l.listing.Fields(r.Key(), func(key series.Key) bool {
+			if f := l.note(key); f != nil {
+				f.hasSample = true
 			}
 			return true
 		})
@@ -109,9 +126,19 @@ func (l *labelScan) collect() (done bool, err error) {
 	return false, nil
 }
 
-func (l *labelScan) lacks(field series.Key) bool {
-	return !l.req.After.Covers(series.Cursor{Key: field, Time: series.EndOfSeries}) &&
-		(len(l.req.Through) == 0 || bytes.Compare(field, l.req.Through) <= 0) && l.least.lacks(field)
+func (l *labelScan) lacks(key series.Key) bool {
+	f := l.note(key)
+	return f != nil && !f.hasSample
+}
+
+// note returns a field of the pass, or nil if it belongs to another.
+func (l *labelScan) note(key series.Key) *field {
+	if l.req.After.Covers(series.Cursor{Key: key, Time: series.EndOfSeries}) || len(l.req.Through) > 0 && bytes.Compare(key, l.req.Through) > 0 {
+		return nil
+	}
+	f := l.least.note(key)
+	l.listing.Before = l.least.cutoff
+	return f
 }
 
 // Close implements stream.Source.

@@ -14,7 +14,7 @@ type Listing struct {
 	Label series.Key
 	// The list takes the fields from From up to, but without, Before. An empty Before is no bound.
 	From, Before series.Key
-	// Lacks reports whether the list would take a field, and does not have it yet.
+	// Lacks hears of the fields of the selected series, and reports whether the list still wants a series with one. It may lower Before.
 	Lacks func(field series.Key) bool
 }
 
@@ -46,8 +46,8 @@ func (l *Listing) gains(key series.Key) (gains bool) {
 	return gains
 }
 
-// listLacking sets s.listed to the series with a field that l lacks.
-func (s *Selection) listLacking(l *Listing) error {
+// listLacking sets s.listed to at least those of the selected series that have a field which l lacks.
+func (s *Selection) listLacking(l *Listing, selected *bitmap) error {
 	s.listed = bitmap{}
 	s.target = append(append(s.target[:groupNameBytes], l.Label...), l.From...)
 	prefix := len(s.target) - len(l.From)
@@ -57,7 +57,8 @@ func (s *Selection) listLacking(l *Listing) error {
 		if len(l.Before) > 0 && bytes.Compare(field, l.Before) >= 0 {
 			break
 		}
-		lacks := len(field) > 0 && string(s.key[groupNameBytes:]) != piece.SampleLabel && l.Lacks(field)
+		lacks := len(field) > 0 && string(s.key[groupNameBytes:]) != piece.SampleLabel &&
+			(l.Label == nil || selected.mayMeet(s.postings.Value())) && l.Lacks(field)
 		if lacks && !s.listed.addList(s.postings.Value()) {
 			return s.malformed()
 		}

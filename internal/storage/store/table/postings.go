@@ -29,26 +29,49 @@ const (
 // A bitmap is a set of a group's series.
 type bitmap [groupSpan / 64]uint64
 
+// cutRun splits the run that follows the place at off an encoded list. Its end is beyond groupSpan if it is malformed.
+func cutRun(list []byte, at uint64) (start, end uint64, rest []byte) {
+	gap, n := binary.Uvarint(list)
+	length, m := uint64(1), 0
+	if n > 0 && gap&1 == 1 {
+		length, m = binary.Uvarint(list[n:])
+	}
+	if n <= 0 || m < 0 || length > groupSpan {
+		return 0, groupSpan + 1, nil
+	}
+	return at + gap>>1, at + gap>>1 + length, list[n+m:]
+}
+
 // addList adds an encoded list, and reports whether it was well formed.
 func (b *bitmap) addList(list []byte) bool {
-	for at := uint64(0); len(list) > 0; {
-		gap, n := binary.Uvarint(list)
-		length, m := uint64(1), 0
-		if n > 0 && gap&1 == 1 {
-			length, m = binary.Uvarint(list[n:])
-		}
-		at += gap >> 1
-		if n <= 0 || m < 0 || length > groupSpan || at+length > groupSpan {
+	for at, end := uint64(0), uint64(0); len(list) > 0; {
+		if at, end, list = cutRun(list, end); end > groupSpan {
 			return false
 		}
-		for end := at + length; at < end; {
+		for at < end {
 			step := min(end-at, 64-at%64)
 			b[at/64] |= (1<<step - 1) << (at % 64)
 			at += step
 		}
-		list = list[n+m:]
 	}
 	return true
+}
+
+// mayMeet is false if an encoded list is well formed, and has no member of b.
+func (b *bitmap) mayMeet(list []byte) bool {
+	for at, end := uint64(0), uint64(0); len(list) > 0; {
+		if at, end, list = cutRun(list, end); end > groupSpan {
+			return true
+		}
+		for at < end {
+			step := min(end-at, 64-at%64)
+			if b[at/64]&((1<<step-1)<<(at%64)) != 0 {
+				return true
+			}
+			at += step
+		}
+	}
+	return false
 }
 
 func (b *bitmap) intersect(other *bitmap) {

@@ -149,10 +149,10 @@ func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
 			return err
 		}
 	}
-	if s.listing == nil {
+	if s.listing == nil || g.next(g.first) > g.last {
 		return nil
 	}
-	err = s.listLacking(s.listing)
+	err = s.listLacking(s.listing, &g.selected)
 	g.selected.intersect(&s.listed)
 	g.patience = minPatience + s.reads
 	return err
