@@ -44,6 +44,10 @@ func (s *slider) chooseKernel() {
 		s.kernel = s.onCopy(func(values []float64, _ int) (float64, error) {
 			return medianDeviation(s.env, values)
 		}).kernel
+	case s.Function == "max_over_time" && s.overlapsWidely():
+		s.kernel = s.landmarks.peak(1).kernel
+	case s.Function == "min_over_time" && s.overlapsWidely():
+		s.kernel = s.landmarks.peak(-1).kernel
 	case isTotal:
 		s.total = &runningTotal{op: op}
 		s.kernel = s.total.kernel
@@ -102,6 +106,12 @@ func (s *slider) onCopy(f func(values []float64, step int) (float64, error)) ste
 	}
 }
 
+// endsUsed has the functions that look only at so many samples at the start of their range, or else at its end.
+var endsUsed = map[string]struct{ first, last int }{
+	"first_over_time": {first: 1}, "ts_of_first_over_time": {first: 1},
+	"present_over_time": {last: 1}, "ts_of_last_over_time": {last: 1}, "irate": {last: 2}, "idelta": {last: 2},
+}
+
 // fromTable calls Prometheus's own function.
 func (w *window) fromTable() stepFunc {
 	var (
@@ -112,8 +122,14 @@ func (w *window) fromTable() stepFunc {
 		helper   = &prometheus.EvalNodeHelper{LookbackDelta: milliseconds(w.Lookback)}
 		matrix   = make(prometheus.Matrix, 1)
 		args     = make([]prometheus.Vector, len(w.Args))
+		ends     = endsUsed[w.Function]
 	)
 	return func(times []int64, values []float64, step int) float64 {
+		if ends.first > 0 {
+			times = times[:ends.first]
+		} else if from := len(times) - ends.last; ends.last > 0 && from > 0 {
+			times, values = times[from:], values[from:]
+		}
 		points := slices.Grow(matrix[0].Floats[:0], len(times))
 		for i, t := range times {
 			points = append(points, prometheus.FPoint{T: t, F: values[i]})
@@ -137,9 +153,12 @@ func (w *window) fromTable() stepFunc {
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
 
 // extrapolate is the kernel of rate, increase and delta.
-func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
-	isCounter, times, values := w.Function != "delta", run.Times, run.Values
-	hasResets := isCounter && hasDrop(values[ranges[0].lo:ranges[len(ranges)-1].hi])
+func (s *slider) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
+	w, isCounter, times, values := s.window, s.Function != "delta", run.Times, run.Values
+	if isCounter {
+		s.landmarks.noteResets(run.Slice(int(ranges[0].lo), int(ranges[len(ranges)-1].hi)))
+	}
+	hasResets := s.landmarks.all.Len() > 0
 	end, stride := w.end(first), w.end(first+1)-w.end(first)
 	var last coverage
 	var factor float64 // of last
@@ -150,10 +169,8 @@ func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, 
 		}
 		oldest := values[lo]
 		change := values[hi-1] - oldest
-		for j := lo + 1; hasResets && j < hi; j++ {
-			if values[j] < values[j-1] {
-				change += values[j-1]
-			}
+		if hasResets {
+			change = s.landmarks.addResets(change, times[lo], times[hi-1])
 		}
 		c := coverage{times[lo] - (end - w.Range), end - times[hi-1], hi - lo}
 		// A counter is not extrapolated back below zero. That can happen only if it starts below twice its change.
@@ -167,15 +184,6 @@ func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, 
 		}
 		out[i] = change * factor
 	}
-}
-
-func hasDrop(values []float64) bool {
-	for i := 1; i < len(values); i++ {
-		if values[i] < values[i-1] {
-			return true
-		}
-	}
-	return false
 }
 
 // A coverage says how a range's samples lie in it: the milliseconds

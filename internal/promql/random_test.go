@@ -251,3 +251,26 @@ func difference(want, got *prometheus.Result, rounds bool) string {
 	}
 	return ""
 }
+
+// Each sample lies in hundreds of ranges, so these functions carry what they know from step to step.
+func TestRangesThatOverlapWidely(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		sound := newTree(awkwardData(r, true), 2)
+		db := toStorage(t, sound.series)
+		for _, function := range []string{
+			"min_over_time", "max_over_time", "increase", "irate", "idelta", "first_over_time", "present_over_time",
+		} {
+			for _, ranged := range []string{"a[3m]", "b[40m] offset 7m", "(-a)[9m:47s]"} {
+				req := stream.Request{Query: function + "(" + ranged + ")", End: 100 * minute, Step: 2700}
+				want := ask(t.Context(), defaultEngine, db, req)
+				for _, tree := range []*tree{sound, sound.harsh(seed, 1<<30)} {
+					if problem := difference(want, answer(tree, req), false); problem != "" || want.Err != nil {
+						t.Fatalf("%s with seed %d: %s %v", req.Query, seed, problem, want.Err)
+					}
+				}
+			}
+		}
+	}
+}

@@ -75,7 +75,8 @@ type slider struct {
 	interrupted error
 	ranges      [rangesPerCall]indexRange
 	// total is the kernel's state, if the kernel can take a range in parts.
-	total *runningTotal
+	total     *runningTotal
+	landmarks landmarks
 	// pinned is the series' value at every step, if the window isPinned.
 	isPinned bool
 	pinned   float64
@@ -104,6 +105,7 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		}
 		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
 		s.pace = pace{}
+		s.landmarks.forget()
 	}
 	if s.selectsNewest() {
 		s.pace.add(s.window, run)
@@ -209,7 +211,11 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 }
 
 // samplesPerStep returns how many of run's samples lie between two steps, or 0 if that varies.
+// It gives up on a long range, which comes here again with each further piece.
 func (w *window) samplesPerStep(run chunk.Samples) int {
+	if run.Len() > 4*chunk.MaxSamples {
+		return 0
+	}
 	if interval, even := chunk.Spacing(run.Times); even && w.At == nil && w.Grid.Step%interval == 0 {
 		return int(min(w.Grid.Step/interval, int64(run.Len())))
 	}
@@ -257,7 +263,8 @@ func (s *slider) findRanges(times []int64, known int64, perStep, limit int) (_ [
 		limit = 1 // there is no stride to the next
 	}
 	ranges := s.ranges[:min(limit, rangesPerCall)]
-	lo, hi, moved := 0, 0, 0
+	lo, moved := 0, 0
+	hi, _ := slices.BinarySearch(times, end)
 	for i := 0; i < len(ranges); i++ {
 		if end > known || work > workPerReport {
 			return ranges[:i], work

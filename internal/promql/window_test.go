@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/calendar"
@@ -38,5 +39,32 @@ func TestALongRangeIsNotCopiedForEachRun(t *testing.T) {
 	}
 	if err := s.endSeries(); err != nil || points != w.Grid.Steps || moved > 8*runs*run {
 		t.Errorf("%d points of %d moved %d samples of %d: %v", points, w.Grid.Steps, moved, runs*run, err)
+	}
+}
+
+// After each run, the test spoils the middle of what is held. Only a function that looked there again would notice.
+func TestALongRangeIsNotSearchedAtEachStep(t *testing.T) {
+	const runs, run, span = 300, 100, 10_000
+	for function, want := range map[string]float64{"increase": 0, "min_over_time": 5, "max_over_time": 5} {
+		env, points := unlimited(func() error { return nil }), 0
+		w := &window{Grid: newGrid(calendar.Ticks{Start: run - 1, Step: run}, runs*run-1), Function: function, Range: span}
+		s := &slider{window: w, env: env, memory: env.hold("the range"), emit: func(c column) error {
+			points += len(slices.DeleteFunc(c.values, func(v float64) bool { return v != want }))
+			return nil
+		}}
+		s.chooseKernel()
+		for first := int64(0); first < runs*run; first += run {
+			var samples chunk.Samples
+			for at := first; at < first+run; at++ {
+				samples.Append(at, 5)
+			}
+			if err := s.add(series.Key("m"), samples); err != nil {
+				t.Fatal(err)
+			}
+			copy(s.held.Values[max(s.held.Len()-run/2, 0):], []float64{9, 1})
+		}
+		if err := s.endSeries(); err != nil || points != runs {
+			t.Errorf("%s gave %d of %d points as %v: %v", function, points, runs, want, err)
+		}
 	}
 }
