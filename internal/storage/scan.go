@@ -33,6 +33,7 @@ type scan struct {
 
 	req     stream.Request
 	memory  *flow.Reservation
+	lent    *flow.Reservation // beyond memory, to a scan of many days
 	opened  time.Time
 	source  stream.Source // nil until the first Next
 	written stream.Source // the part of source that is not generated
@@ -47,7 +48,16 @@ type scan struct {
 func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
 	s.memory, err = s.server.awaitScan(s.ctx, s.held >= feed.MinSlice)
 	s.req, s.opened = rest, time.Now()
+	s.req.Borrow = s.borrow
 	return s, err
+}
+
+// borrow is the request's Borrow. It leaves half of what is free to others. If a claim waits, the scan is parked, which gives all back.
+func (s *scan) borrow(bytes int64) int64 {
+	ledger := s.server.cfg.Ledger
+	s.lent.Release()
+	s.lent, _ = ledger.Reserve(flow.Elastic, min(bytes, ledger.Free(flow.Elastic)/2)) // it can do without
+	return s.lent.Bytes()
 }
 
 // awaitScan reserves the memory of one scan. A long one queues as Background, where it does not hold up new streams.
@@ -139,6 +149,7 @@ func (s *scan) Close() {
 		s.source.Close()
 	}
 	s.memory.Release()
+	s.lent.Release()
 	s.server.samples.Add(int64(s.samples))
 	s.held += time.Since(s.opened)
 	s.source, s.written, s.samples = nil, nil, 0

@@ -72,6 +72,10 @@ type Request struct {
 
 	// Modulus is topology.Topology.Modulus for the replica's shard. Only a leaf sets it.
 	Modulus int `cbor:"40,keyasint,omitzero"`
+	// Borrow, which a storage node may set, changes the memory that a scan has beyond its usual share to at most
+	// so many bytes, and returns how many it has.
+	Borrow func(bytes int64) int64 `cbor:"-"`
+
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
 	// KnownEdit is the Token of the Standing that the leaf expects of the replica. If

@@ -15,7 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
-// ScanBytes is the most that one open scan holds.
+// ScanBytes is the most that one open scan holds, apart from what its request lets it borrow.
 const ScanBytes = 2 << 20
 
 // A scan returns a Progress record when it has made this much effort without a
@@ -118,6 +118,7 @@ func (s *scan) open() (err error) {
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
 	s.reader = newReaderOf(s.view, files.segments(s.span, s.req.Content), s.span, readAheadBytes)
+	s.reader.widen(&s.req)
 
 	after := s.req.After
 	if s.record != nil {

@@ -38,6 +38,9 @@ var idleBuffers reuse.Pool[buffers]
 // NewPool returns a pool whose cursors hold about so many bytes of buffers together.
 func NewPool(bytes int) *Pool { return &Pool{limit: bytes} }
 
+// Grow lets the cursors hold so many bytes more.
+func (p *Pool) Grow(bytes int) { p.limit += bytes }
+
 // Cursor returns a cursor that also holds readAhead bytes of pages and chunks.
 func (p *Pool) Cursor(f *File, readAhead int64) *Cursor {
 	c := &Cursor{

@@ -1,0 +1,29 @@
+package store
+
+import (
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+)
+
+// wideReadAheadBytes lets a cursor read 16 KiB of chunks at once, which are a day of about ten series.
+const wideReadAheadBytes = 22 << 10
+
+// widen borrows for a reader of more segments than ScanBytes is made for. It takes each series through all of them,
+// so a cursor that cannot keep its page reads that again for every series. The pages come first, and then reading ahead.
+func (r *reader) widen(req *stream.Request) {
+	var pages, ahead int64
+	for _, f := range r.segments {
+		pages += int64(f.CursorBytes() + segment.IdleCursorBytes)
+		if req.Content == stream.Samples {
+			ahead += max(wideReadAheadBytes-f.readAhead, 0)
+		}
+	}
+	if pages = max(pages-cursorBytes, 0); pages+ahead == 0 || req.Borrow == nil {
+		return
+	}
+	lent := req.Borrow(pages + ahead)
+	r.cursors.Grow(int(min(lent, pages)))
+	for _, f := range r.segments {
+		f.readAhead += max(lent-pages, 0) / int64(len(r.segments))
+	}
+}
