@@ -44,7 +44,8 @@ func cutRun(list []byte, at uint64) (start, end uint64, rest []byte) {
 
 // addList adds an encoded list, and reports whether it was well formed.
 func (b *bitmap) addList(list []byte) bool {
-	for at, end := uint64(0), uint64(0); len(list) > 0; {
+	var at, end uint64
+	for len(list) > 0 {
 		if at, end, list = cutRun(list, end); end > groupSpan {
 			return false
 		}
@@ -59,7 +60,8 @@ func (b *bitmap) addList(list []byte) bool {
 
 // mayMeet is false if an encoded list is well formed, and has no member of b.
 func (b *bitmap) mayMeet(list []byte) bool {
-	for at, end := uint64(0), uint64(0); len(list) > 0; {
+	var at, end uint64
+	for len(list) > 0 {
 		if at, end, list = cutRun(list, end); end > groupSpan {
 			return true
 		}
