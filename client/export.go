@@ -38,9 +38,11 @@ type Query struct {
 	// ShardWait is how long to wait for a shard's quorum. The default is 15 s.
 	ShardWait time.Duration
 
-	// Shards and After narrow the export, to fetch what a MissingShard names.
-	Shards []int
-	After  Position
+	// Shards, ShardCount and After narrow the export, to fetch what a MissingShard names.
+	// Without a ShardCount, the shards are the cluster's present ones.
+	Shards     []int
+	ShardCount int
+	After      Position
 }
 
 // A Position is a place in the order of all samples. The zero Position lies before them all.
@@ -63,7 +65,9 @@ type Trailer struct {
 // A MissingShard is a shard whose data is whole only up to After.
 type MissingShard struct {
 	Shard int
-	After Position
+	// ShardCount is how many shards the cluster had then. A number means other series once its shard has been split.
+	ShardCount int
+	After      Position
 }
 
 // IsStale reports whether v is Prometheus's staleness marker, which is one of the NaNs.
@@ -83,6 +87,11 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	if request.Lookback, err = c.conn.Lookback(ctx, request); err != nil {
 		return Trailer{}, publicError(err)
 	}
+	count, err := c.conn.CountShards(ctx, request)
+	if err != nil {
+		return Trailer{}, publicError(err)
+	}
+	request.ShardCount = count.Now
 	if request.Cutoff, request.Unchecked, err = c.conn.Cutoff(ctx, request); err != nil {
 		return Trailer{}, publicError(err)
 	}
@@ -103,7 +112,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 			if err := state.CheckWholeFrom(stream.Origin().WholeFrom); err != nil {
 				return Trailer{}, publicError(err)
 			}
-			return newTrailer(state.Trailer(), stream.Origin().Warnings), nil
+			return newTrailer(state.Trailer(), request.ShardCount, stream.Origin().Warnings), nil
 		}
 		run = run.emptied()
 		if err := cmp.Or(request.OrOvertaken(err), state.Add(records), decoder.Each(records, run.add)); err != nil {
@@ -135,7 +144,7 @@ func (q Query) request() (fetch.Query, error) {
 	request := fetch.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: millis(q.Start, series.MinTime), End: millis(q.End, series.MaxTime),
 		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
-		Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
+		ShardCount: q.ShardCount, Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
 	}.WithZoneRules()
 	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
 		return request, fmt.Errorf("the step %v or the look-back %v is not a whole number of milliseconds", q.Step, q.Lookback)
@@ -166,10 +175,10 @@ func millis(t time.Time, none int64) int64 {
 	return t.UnixMilli()
 }
 
-func newTrailer(t result.Trailer, warnings []string) Trailer {
+func newTrailer(t result.Trailer, shardCount int, warnings []string) Trailer {
 	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum, Warnings: warnings}
 	for _, gap := range t.Missing {
-		missing := MissingShard{Shard: gap.Shard}
+		missing := MissingShard{Shard: gap.Shard, ShardCount: shardCount}
 		if !gap.After.IsZero() {
 			missing.After = Position{Labels: gap.After.Key.Map(), Timestamp: gap.After.AfterTime()}
 		}

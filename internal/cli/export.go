@@ -119,6 +119,9 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 
 	var trailer result.Trailer
 	err := c.settleLookback(cmd)
+	if err == nil {
+		err = c.settleShardCount(cmd)
+	}
 	switch {
 	case err != nil:
 	case c.estimate:

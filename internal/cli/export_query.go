@@ -26,7 +26,7 @@ type queryFlags struct {
 // queryFlagNames lists the flags of a queryFlags.
 func queryFlagNames() []string {
 	return []string{
-		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "lookback", "shards",
+		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "lookback", "shards", "shard-count",
 		"after", "after-time", "through",
 	}
 }
@@ -36,6 +36,7 @@ func (f *queryFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntSliceVar(&f.Shards, "shards", nil,
 		"read only these `shards`, to fetch what a partial export missed")
+	flags.IntVar(&f.ShardCount, "shard-count", 0, "number the shards as when the cluster had this `count` of them (default: as now)")
 	flags.StringVar(&f.after, "after", "", "start after this series, a JSON object of `labels`")
 	flags.Int64Var(&f.afterTime, "after-time", 0,
 		"start inside the --after series, after this time in Unix `milliseconds`")
@@ -84,6 +85,19 @@ func (f *queryFlags) readKeyRange(inside bool) error {
 		f.After.Time = series.EndOfSeries
 	}
 	return nil
+}
+
+// settleShardCount has the jobs number their shards by one count. The shards that a plan names have the plan's.
+func (c *exportCommand) settleShardCount(cmd *cobra.Command) error {
+	if cmd.Flags().Changed("part") && len(c.job.Query.Shards) > 0 {
+		return nil
+	}
+	count, err := c.job.Client.CountShards(cmd.Context(), c.job.Query)
+	c.job.Query.ShardCount = count.GrownTo()
+	for i := range c.earlierDays {
+		c.earlierDays[i].Query.ShardCount = c.job.Query.ShardCount
+	}
+	return err
 }
 
 // settleLookback gives the jobs the cluster's look-back if they have none. The part of a plan has the plan's.

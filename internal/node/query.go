@@ -53,14 +53,14 @@ func newQueryServer(n *node) (*queryServer, error) {
 	n.metrics.MustRegister(p)
 	cancelled := new(export.Cancellations)
 	export.Register(n.mux, export.Config{
-		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
+		Engine: q.engine, Topology: n.topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 		OnDaily: recorder.Hear,
 	})
 	task.Register(n.mux, task.Config{
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask,
 	})
-	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
+	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)

@@ -74,7 +74,7 @@ func Serve(t testing.TB, options Options) *Server {
 	s := New(options)
 	mux := http.NewServeMux()
 	export.RegisterOpener(mux, export.Config{
-		Topology: &topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards},
+		Topology: topology.Hold(&topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards}),
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 	}, s.Open)
 	var handlers sync.WaitGroup // Close does not wait for one whose connection was hijacked
@@ -189,16 +189,16 @@ func (s *Server) records(req stream.Request) iter.Seq[stream.Record] {
 			yield(s.tally(req))
 			return
 		}
-		missing := map[int]bool{}
+		missing, counted := map[int]bool{}, series.Placement{Shards: max(req.ShardCount, Shards), First: Shards}
 		for first, record := range s.candidates(req) {
 			for shard, after := range s.options.Gaps {
-				if wanted(shard) && !missing[shard] && !after.Covers(first) {
+				if shard = counted.ShardOfHash(uint64(shard)); wanted(shard) && !missing[shard] && !after.Covers(first) {
 					if missing[shard] = true; !yield(stream.AppendGap(nil, shard, after)) {
 						return
 					}
 				}
 			}
-			if shard := first.Key.Shard(Shards); wanted(shard) && !missing[shard] && !yield(record()) {
+			if shard := counted.Shard(first.Key); wanted(shard) && !missing[shard] && !yield(record()) {
 				return
 			}
 		}

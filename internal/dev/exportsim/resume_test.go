@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
+	"kestrelgrid.example/sluice/internal/transfer/export"
 )
 
 func TestAResumedExportHoldsWhatChangedMeanwhile(t *testing.T) {
@@ -17,18 +18,23 @@ func TestAResumedExportHoldsWhatChangedMeanwhile(t *testing.T) {
 		}
 		options := apitest.Options{Data: apitest.Generate(40, 20)}
 		events := simulate(t, 1, options, func(w *world) {
-			for _, s := range w.servers {
-				s.slowDown(300 * time.Millisecond) // a record is saved only once a second
-			}
-			_ = w.start(first, 20, func(r *run) {
-				r.slowDown(100 * time.Millisecond)
-				w.stopWhen(r, func(record s3test.Object) bool { return strings.Contains(string(record.Content), `"done": true`) })
-			}).wait()
-			w.calmDown()
+			w.stopHalfway(first)
 			options.Data[0].Values[0]++
 			w.requireHolds(w.start(resumer, 20, nil).mustSucceed().want)
 			w.requireNoUploads()
 		})
 		requireEvents(t, events, "going on after")
 	}
+}
+
+// stopHalfway runs a job until one of its ranges is done.
+func (w *world) stopHalfway(job export.Job) {
+	for _, s := range w.servers {
+		s.slowDown(300 * time.Millisecond) // a record is saved only once a second
+	}
+	_ = w.start(job, 20, func(r *run) {
+		r.slowDown(100 * time.Millisecond)
+		w.stopWhen(r, func(record s3test.Object) bool { return strings.Contains(string(record.Content), `"done": true`) })
+	}).wait()
+	w.calmDown()
 }

@@ -102,7 +102,7 @@ func simulate(t *testing.T, seed uint64, options apitest.Options, scenario func(
 }
 
 func (w *world) startServers(options apitest.Options) {
-	cluster := topology.New(topology.Shape{Shards: apitest.Shards, Tiers: []int{leaves, roots}})
+	cluster := topology.New(topology.Shape{Shards: apitest.Shards, Spares: apitest.Shards * topology.Replicas, Tiers: []int{leaves, roots}})
 	cluster.Cluster, cluster.ExportTo = "test", []string{endpoint + "/" + s3test.Bucket + "/"}
 	for _, node := range cluster.Nodes {
 		node.Address = node.Name + ":9400"
@@ -128,9 +128,10 @@ func (w *world) startServers(options apitest.Options) {
 			}
 		}
 		s.tree = apitest.New(own)
-		endpoints.RegisterOpener(s.mux, endpoints.Config{Topology: cluster, Ledger: s.tree.Ledger, Log: log}, s.tree.Open)
+		holder := topology.Hold(cluster)
+		endpoints.RegisterOpener(s.mux, endpoints.Config{Topology: holder, Ledger: s.tree.Ledger, Log: log}, s.tree.Open)
 		s.config = task.Config{
-			Open: s.tree.Open, Topology: topology.Hold(cluster), Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,
+			Open: s.tree.Open, Topology: holder, Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,
 			Store: storeLink{s.process},
 		}
 		task.Register(s.mux, s.config)

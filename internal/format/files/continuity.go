@@ -17,6 +17,7 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 	if m.History != nil {
 		began = m.History.Began // which is by a server's clock
 	}
+	then := m.LineageAtEnd()
 	switch {
 	case cluster != "" && m.Cluster != "" && cluster != m.Cluster:
 		return fmt.Errorf("it is of another cluster, %.64q", m.Cluster)
@@ -24,11 +25,11 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 		return fmt.Errorf("the cluster is new or has had an override since, at %s", result.FormatTime(now.Began))
 	case now.Now == 0 || now.Partial:
 		return fault.New(fault.Unavailable, "too few storage nodes answer to tell whether the cluster has lost data since")
-	case m.History == nil || len(m.History.Shards) != len(now.Logs):
-		return nil
+	case 0 < len(now.Logs) && len(now.Logs) < len(then.Logs):
+		return fault.New(fault.Unavailable, "the cluster had %d shards then, and this server knows of %d", len(then.Logs), len(now.Logs))
 	}
 	for shard, log := range now.Logs {
-		if log.Diverges(m.History.Shards[shard].Log) {
+		if log.Diverges(then.LogOf(shard)) {
 			return fmt.Errorf("shard %d has gone on from an older state since", shard)
 		}
 	}
@@ -39,6 +40,7 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 func (m *Manifest) LineageAtEnd() result.Lineage {
 	lineage := result.Lineage{Began: m.Lineage, Partial: m.LineageUnknown, Now: m.Finished.UnixMilli()}
 	if m.History != nil {
+		lineage.FirstShards = m.History.FirstShards
 		for _, shard := range m.History.Shards {
 			lineage.Logs = append(lineage.Logs, shard.Log)
 		}

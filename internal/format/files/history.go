@@ -1,9 +1,11 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // A History places a backup among the others of its cluster, without the client's clock.
@@ -12,6 +14,8 @@ type History struct {
 	Began int64 `json:"began_ms"`
 	// Shards has one for each of the cluster's.
 	Shards []ShardHistory `json:"shards"`
+	// FirstShards is a result.Lineage's.
+	FirstShards int `json:"first_shards,omitempty"`
 	// Forked says that some shard's log may have changed its history during the export, which may thus hold lost samples.
 	Forked bool `json:"forked,omitempty"`
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
@@ -24,6 +28,18 @@ type ShardHistory struct {
 	// From is the index at which it ended when the export began, or 0 if that is unknown.
 	From uint64 `json:"from,omitempty"`
 	result.Log
+}
+
+// Placement returns the cluster's for a ShardCount. It is zero if h does not tell.
+func (h *History) Placement(shardCount int) series.Placement {
+	if h == nil {
+		return series.Placement{}
+	}
+	first := cmp.Or(h.FirstShards, len(h.Shards))
+	if shardCount = cmp.Or(shardCount, first); first < 1 || shardCount < first {
+		return series.Placement{}
+	}
+	return series.Placement{Shards: shardCount, First: first, By: h.ShardBy}
 }
 
 // MayBeEdited reports whether a deletion or a replacement may have fallen inside the export.

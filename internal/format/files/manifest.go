@@ -92,6 +92,8 @@ type Query struct {
 	Zone     string `json:"tz,omitempty"`
 	Lookback int64  `json:"lookback_ms,omitempty"`
 	Shards   []int  `json:"shards,omitempty"`
+	// ShardCount is a result.MissingShard's, for Shards.
+	ShardCount int `json:"shard_count,omitempty"`
 	// After and Through bound one part of a job that was split by key: it holds the
 	// series after the first, up to and with the second. Empty means no bound.
 	After   series.Key `json:"after,omitempty"`

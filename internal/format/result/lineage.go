@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // LineagePath is where a query server answers with a Lineage.
@@ -20,11 +22,21 @@ type Lineage struct {
 	Now int64 `json:"now_ms,omitempty"`
 	// Logs has one for each shard. But for Overridden, it is zero unless a replica that is ready has reported it.
 	Logs []Log `json:"logs,omitempty"`
+	// FirstShards is how many shards the cluster began with, if it has grown since.
+	FirstShards int `json:"first_shards,omitempty"`
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
 	ShardBy   string `json:"shard_by,omitempty"`
 	Generated bool   `json:"generated,omitempty"`
 	// Generator is an Input's.
 	Generator string `json:"generator,omitempty"`
+}
+
+// LogOf returns the log that a shard has, or will continue once it has been split off. It is zero if there are no Logs.
+func (l Lineage) LogOf(shard int) Log {
+	if len(l.Logs) == 0 || l.FirstShards < 0 || l.FirstShards > len(l.Logs) {
+		return Log{}
+	}
+	return l.Logs[series.Placement{Shards: len(l.Logs), First: l.FirstShards}.ShardOfHash(uint64(shard))]
 }
 
 // A Log describes the committed part of a shard's log.

@@ -44,19 +44,19 @@ func TestEachShardKeepsItsEarliestGap(t *testing.T) {
 	if err := state.Add(slices.Concat(gap(1, "d"), gap(2, "b"), gap(7, "d"))); err != nil {
 		t.Fatal(err)
 	}
-	want := Trailer{Missing: []MissingShard{{1, at("d"), nil}, {2, at("b"), nil}, {7, at("a"), nil}}}
+	want := Trailer{Missing: []MissingShard{{1, 0, at("d"), nil}, {2, 0, at("b"), nil}, {7, 0, at("a"), nil}}}
 	if !bytes.Equal(state.Trailer().Line(), want.Line()) || !bytes.Equal(first.Line(), before) {
 		t.Errorf("got %s from %s", state.Trailer().Line(), first.Line())
 	}
 }
 
 func TestGapsJoinOnlyWhereTheyMeet(t *testing.T) {
-	first := Trailer{Missing: []MissingShard{{2, at("b"), nil}, {5, at("a"), nil}, {7, at("a"), nil}}}.Through(key("c"))
+	first := Trailer{Missing: []MissingShard{{2, 0, at("b"), nil}, {5, 0, at("a"), nil}, {7, 0, at("a"), nil}}}.Through(key("c"))
 	before := first.Line()
 	joined := first
-	joined.Join(Trailer{Missing: []MissingShard{{1, at("c"), nil}, {2, at("c"), nil}, {7, at("d"), nil}}})
+	joined.Join(Trailer{Missing: []MissingShard{{1, 0, at("c"), nil}, {2, 0, at("c"), nil}, {7, 0, at("d"), nil}}})
 	want := Trailer{Missing: []MissingShard{
-		{1, at("c"), nil}, {2, at("b"), nil}, {5, at("a"), key("c")}, {7, at("a"), key("c")}, {7, at("d"), nil},
+		{1, 0, at("c"), nil}, {2, 0, at("b"), nil}, {5, 0, at("a"), key("c")}, {7, 0, at("a"), key("c")}, {7, 0, at("d"), nil},
 	}}
 	if !bytes.Equal(joined.Line(), want.Line()) || !bytes.Equal(first.Line(), before) {
 		t.Errorf("got %s from %s", joined.Line(), first.Line())
@@ -95,7 +95,7 @@ func TestSpansJoinWhereverTheyAreCut(t *testing.T) {
 }
 
 func FuzzEnding(f *testing.F) {
-	f.Add(Trailer{Totals: series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, Missing: []MissingShard{{1, series.Cursor{Key: key("<"), Time: 5}, key("z")}, {Shard: 2}}}.Line())
+	f.Add(Trailer{Totals: series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, Missing: []MissingShard{{1, 0, series.Cursor{Key: key("<"), Time: 5}, key("z")}, {Shard: 2}}}.Line())
 	f.Add([]byte(`{"error":{"code":"internal","message":"x"}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		trailer, err := ParseEnding(text)

@@ -39,6 +39,8 @@ type Survey struct {
 	Borders []series.Key `json:"borders"`
 	// Shards lists the shards that were sampled.
 	Shards []int `json:"shards"`
+	// ShardCount is a MissingShard's, for those.
+	ShardCount int `json:"shard_count,omitempty"`
 	// SeriesOnShards is the part of Series that lies on those.
 	SeriesOnShards int64 `json:"series_on_shards"`
 }

@@ -28,9 +28,20 @@ type Trailer struct {
 // A MissingShard is a stretch of a result that lacks all of a shard's data.
 type MissingShard struct {
 	Shard int
-	After series.Cursor
+	// ShardCount is the count of shards at which Shard had the series that are missing, or 0 for the cluster's first.
+	ShardCount int
+	After      series.Cursor
 	// Through is the last key of the stretch. If it is empty, the stretch runs to the end of the result.
 	Through series.Key
+}
+
+// Counted returns gaps, as those of a request with the given ShardCount.
+func Counted(gaps []MissingShard, shardCount int) []MissingShard {
+	gaps = slices.Clone(gaps)
+	for i := range gaps {
+		gaps[i].ShardCount = shardCount
+	}
+	return gaps
 }
 
 // Partial reports whether any shard is missing.
@@ -74,7 +85,7 @@ func (t *Trailer) Join(next Trailer) {
 }
 
 func (m MissingShard) meets(next MissingShard) bool {
-	return m.Shard == next.Shard && series.After(m.Through, nil).Covers(next.After)
+	return m.Shard == next.Shard && m.ShardCount == next.ShardCount && series.After(m.Through, nil).Covers(next.After)
 }
 
 // withGap returns missing with a gap in it, unless that shard has an earlier one.
@@ -160,15 +171,16 @@ func (t *Trailer) UnmarshalJSON(data []byte) error {
 }
 
 type missingJSON struct {
-	Shard     int        `json:"shard"`
-	After     series.Key `json:"after"`
-	AfterTime *int64     `json:"after_time,omitempty"`
-	Through   series.Key `json:"through,omitempty"`
+	Shard      int        `json:"shard"`
+	ShardCount int        `json:"shard_count,omitempty"`
+	After      series.Key `json:"after"`
+	AfterTime  *int64     `json:"after_time,omitempty"`
+	Through    series.Key `json:"through,omitempty"`
 }
 
 // MarshalJSON writes the shard with its after and, inside a series, its after_time.
 func (m MissingShard) MarshalJSON() ([]byte, error) {
-	return json.Marshal(missingJSON{m.Shard, m.After.Key, m.After.AfterTime(), m.Through})
+	return json.Marshal(missingJSON{m.Shard, m.ShardCount, m.After.Key, m.After.AfterTime(), m.Through})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -177,6 +189,6 @@ func (m *MissingShard) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &j); err != nil {
 		return err
 	}
-	*m = MissingShard{j.Shard, series.After(j.After, j.AfterTime), j.Through}
+	*m = MissingShard{j.Shard, j.ShardCount, series.After(j.After, j.AfterTime), j.Through}
 	return nil
 }

@@ -68,6 +68,8 @@ type Task struct {
 	ID string `json:"id"`
 	// Parameters are those of /api/v1/export.
 	Parameters url.Values `json:"parameters"`
+	// ShardCount is result.ShardCountHeader.
+	ShardCount string `json:"shard_count,omitempty"`
 	// State sums up what earlier files hold of the range.
 	State        result.State `json:"state"`
 	LabelColumns []string     `json:"label_columns,omitempty"`

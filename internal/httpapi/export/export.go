@@ -129,7 +129,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		return nil, fault.New(fault.BadRequest, "format is %.64q, and not ndjson, arrow or native; sluice export writes the others", format)
 	}
 	who.Purpose = "export " + e.format
-	if e.req, e.plan, err = form.ExportPlan(e.Topology); err != nil {
+	if e.req, e.plan, err = form.ExportPlan(e.Topology, r.Header.Get(result.ShardCountHeader)); err != nil {
 		return nil, err
 	}
 	form.Allow(native.VersionParameter) // which other formats need not read
@@ -205,8 +205,12 @@ func (e *export) ending(err error) ([]byte, error) {
 
 func (e *export) trailer() result.Trailer {
 	trailer := e.state.Trailer()
-	trailer.Warnings = e.warnings()
+	trailer.Missing, trailer.Warnings = e.counted(trailer.Missing), e.warnings()
 	return trailer
+}
+
+func (e *export) counted(gaps []result.MissingShard) []result.MissingShard {
+	return result.Counted(gaps, e.clusterOf(e.req).GrownTo())
 }
 
 // warnings returns those that are known so far.
@@ -228,7 +232,7 @@ func (s *server) setHeaders(w http.ResponseWriter, contentType string) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds heartbeats back, and spools results to its disk
-	w.Header().Set(native.ClusterHeader, s.Topology.Cluster)
+	w.Header().Set(native.ClusterHeader, s.Topology.Snapshot().Cluster)
 	w.Header().Set(native.StepsHeader, "tz, lookback_delta")
 }
 

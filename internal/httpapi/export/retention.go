@@ -58,7 +58,7 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 	return AnswerJSON(w, r, func() (_ any, err error) {
 		cutoff := followed
 		if cutoff == series.MinTime {
-			if cutoff, err = s.cutoffOf(ctx, reads, who); err != nil {
+			if cutoff, err = s.cutoffOf(ctx, query.CutoffProbes(s.clusterOf(req), reads), who); err != nil {
 				return nil, err
 			}
 		}
@@ -66,7 +66,7 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 			return nil, fault.Expired(cutoff)
 		}
 		for _, read := range reads {
-			if err := s.open.CheckCutoff(ctx, s.Topology, read, cutoff, who); err != nil {
+			if err := s.open.CheckCutoff(ctx, s.clusterOf(req), read, cutoff, who); err != nil {
 				return nil, err
 			}
 		}
@@ -74,10 +74,10 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 	})
 }
 
-// cutoffOf returns the latest cutoff that any of the reads would be refused for, or series.MinTime.
-func (s *server) cutoffOf(ctx context.Context, reads []stream.Request, who query.Client) (int64, error) {
+// cutoffOf returns the latest cutoff that any of the probes is refused for, or series.MinTime.
+func (s *server) cutoffOf(ctx context.Context, probes []stream.Request, who query.Client) (int64, error) {
 	cutoff := series.MinTime
-	for _, probe := range query.CutoffProbes(s.Topology, reads) {
+	for _, probe := range probes {
 		probe.Start = max(probe.Start, cutoff)
 		start, err := s.open.LatestCutoff(ctx, probe, who)
 		if err != nil {

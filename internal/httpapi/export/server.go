@@ -29,7 +29,7 @@ import (
 // Config is what the export endpoints need.
 type Config struct {
 	Engine   *query.Engine
-	Topology *topology.Topology
+	Topology *topology.Holder
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
@@ -77,6 +77,19 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 	mux.HandleFunc("POST "+result.JobPath, respond.OrError(s.serveJob))
 	mux.HandleFunc("POST "+result.DailyPath, s.aboutExport(s.serveDaily))
 	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
+	mux.HandleFunc("GET "+result.ShardsPath, respond.OrError(s.serveShards))
+}
+
+func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {
+	t := s.Topology.Snapshot()
+	return AnswerJSON(w, r, func() (any, error) {
+		return result.ShardCount{Now: t.Shards, First: t.FirstShards()}, params.OfURL(r).RefuseUnread()
+	})
+}
+
+// clusterOf returns the topology by which a request that was read with ExportPlan numbers its shards.
+func (s *server) clusterOf(req stream.Request) *topology.Topology {
+	return s.Topology.Snapshot().AsOf(req.ShardCount)
 }
 
 // aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
@@ -90,7 +103,7 @@ func (s *server) aboutExport(
 			return err
 		}
 		defer form.Release()
-		req, plan, err := form.ExportPlan(s.Topology)
+		req, plan, err := form.ExportPlan(s.Topology, r.Header.Get(result.ShardCountHeader))
 		if err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ type surveyor struct {
 
 // survey takes a thin sample of req's keys, and a denser one if that proves too small.
 func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by result.Measure) (result.Survey, error) {
-	cluster, all := s.server.Topology, req.Shards
+	cluster, all := s.server.clusterOf(req), req.Shards
 	if all == nil {
 		all = cluster.AllShards()
 	}
@@ -121,7 +121,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 				s.weigh(ctx, req, sample, by, total)
 			}
 			return result.Survey{
-				Cluster: cluster.Cluster, Shards: req.Shards, SeriesOnShards: found, Borders: sample.borders(parts),
+				Cluster: cluster.Cluster, Shards: req.Shards, ShardCount: cluster.GrownTo(), SeriesOnShards: found, Borders: sample.borders(parts),
 				Exact: exact && !looksBack && sample.gaps == 0, Series: total, Separable: !s.combines,
 			}, nil
 		}

@@ -44,7 +44,7 @@ func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
 }
 
 func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.TallyAnswer, _ error) {
-	input := result.Input{Generator: s.Topology.Synthetic.Name()}
+	input := result.Input{Generator: s.Topology.Snapshot().Synthetic.Name()}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "tally", Overrides: new(stream.OverrideSet)}
 	for _, read := range reads {
 		all, err := s.tallyShards(r.Context(), read, who)
@@ -87,13 +87,12 @@ type rememberedTrailer struct {
 
 // rememberingTrailer returns what compute would, but for its warnings. It calls that only for an input that is new to it.
 func (s *server) rememberingTrailer(
-	r *http.Request, form *params.Form, reads []stream.Request, compute func() (result.Trailer, error),
+	r *http.Request, question []byte, reads []stream.Request, compute func() (result.Trailer, error),
 ) (result.Trailer, error) {
 	before, err := s.tally(r, reads)
 	if err != nil || before.Input == nil { // compute has its own answer to the cause, such as expired time
 		return compute()
 	}
-	question := []byte(form.Encode())
 	if known, found := s.trailers.Get(question); found && before.Is(&known.input) {
 		return result.Trailer{Totals: known.totals, NaNSum: known.nanSum}, nil
 	}

@@ -233,7 +233,7 @@ func (f *formatter) take() bool {
 // would come too late for a client whose response breaks, and who then asks for the rest.
 func (f *formatter) announceGaps() {
 	if news := f.state.GapsSince(f.announced); len(news) > 0 && ndjson.HasLine(f.batch) {
-		f.encoder.Announce(news)
+		f.encoder.Announce(f.counted(news))
 		f.announced = f.state.Missing
 	}
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -44,12 +45,13 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *para
 			return result.Trailer{}, err
 		}
 		trailer, err := trailerThrough(r.Context(), source, last)
+		trailer.Missing = result.Counted(trailer.Missing, s.clusterOf(req).GrownTo())
 		trailer.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
 		return trailer, err
 	}
 	return AnswerJSON(w, r, func() (any, error) {
 		if remembers {
-			return s.rememberingTrailer(r, form, tallyReads(req, plan), compute)
+			return s.rememberingTrailer(r, fmt.Append(nil, req.ShardCount, " ", form.Encode()), tallyReads(req, plan), compute)
 		}
 		return compute()
 	})

@@ -23,11 +23,16 @@ import (
 const MaxShardWait = time.Hour
 
 // ExportPlan reads an export's parameters, and compiles its plan if it has a step.
-// The request's Shards is empty but not nil if they leave no shard to read.
-func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan *promql.Plan, err error) {
-	if err := f.CheckCluster(cluster); err != nil {
+// The request's Shards is empty but not nil if they leave no shard to read. shardCount, if set, is the default of shard_count.
+func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req stream.Request, plan *promql.Plan, err error) {
+	if err := f.CheckCluster(holder.Snapshot()); err != nil {
 		return req, nil, err
 	}
+	cluster, err := f.clusterAsOf(holder, cmp.Or(f.Get("shard_count"), shardCount))
+	if err != nil {
+		return req, nil, err
+	}
+	req.ShardCount = cluster.Shards
 	for _, read := range []func(*stream.Request) error{
 		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
 	} {
@@ -243,6 +248,17 @@ func (f *Form) ReadShardWait(req *stream.Request) (err error) {
 		return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
 	}
 	return err
+}
+
+func (f *Form) clusterAsOf(holder *topology.Holder, shardCount string) (*topology.Topology, error) {
+	if shardCount == "" {
+		return holder.Snapshot(), nil
+	}
+	count, err := strconv.Atoi(shardCount)
+	if err != nil || count > topology.MaxShards {
+		return nil, badRequest("shard_count is %.64q, and not a count of shards", shardCount)
+	}
+	return holder.AsOf(f.ctx, count, nil)
 }
 
 func (f *Form) shardsToRead(cluster *topology.Topology) ([]int, error) {

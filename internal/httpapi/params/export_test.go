@@ -32,7 +32,7 @@ func FuzzExportRequest(f *testing.F) {
 		r := httptest.NewRequest(http.MethodGet, "/", nil)
 		r.URL.RawQuery = parameters
 		if form, err := Read(httptest.NewRecorder(), r, ledger); err == nil {
-			req, _, err := form.ExportPlan(&topology.Topology{Shards: 4})
+			req, _, err := form.ExportPlan(topology.Hold(&topology.Topology{Shards: 4}), "")
 			form.Release()
 			sound := len(req.Selectors) > 0 && series.MinTime <= req.Start && req.Start <= req.End && req.End <= series.MaxTime &&
 				req.Step >= 0 && req.ShardWait >= 0 && slices.IsSorted(req.Shards)

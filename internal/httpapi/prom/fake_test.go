@@ -61,7 +61,7 @@ func newFixture(t testing.TB) *fixture {
 // newIdleFixture is newFixture without a socket.
 func newIdleFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
-	cfg := Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	cfg := Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	f.server = newServer(cfg, f.openScripted, inBatches(saveNothing))
 	f.register(f.mux)
 	t.Cleanup(func() {

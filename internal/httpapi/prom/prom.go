@@ -26,7 +26,7 @@ import (
 type Config struct {
 	Engine      *query.Engine
 	Coordinator *write.Coordinator
-	Topology    *topology.Topology
+	Topology    *topology.Holder
 	Ledger      *flow.Ledger
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
@@ -46,7 +46,7 @@ type server struct {
 	open     backend.Opener
 	save     coordinatorFunc
 	delete   func(context.Context, wire.Deletion) error
-	topology *topology.Topology
+	topology *topology.Holder
 	ledger   *flow.Ledger
 	log      *slog.Logger
 	requests *prometheus.CounterVec
@@ -73,7 +73,7 @@ func (s *server) register(mux *http.ServeMux) {
 	mux.Handle("POST "+DeletePath, Enveloped(s.serveDelete))
 	mux.Handle("PUT "+DeletePath, Enveloped(s.serveDelete))
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)
-	registerConstants(mux, s.topology.Lookback)
+	registerConstants(mux, s.topology.Snapshot().Lookback)
 	for _, method := range []string{"GET ", "POST "} {
 		mux.Handle(method+"/api/v1/query", Enveloped(s.query("query", false)))
 		mux.Handle(method+"/api/v1/query_range", Enveloped(s.query("query_range", true)))

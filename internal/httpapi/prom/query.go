@@ -63,7 +63,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err := form.RefuseMisplaced(); err != nil {
 		return err
 	}
-	req.Lookback = cmp.Or(req.Lookback, s.topology.Lookback.Milliseconds())
+	req.Lookback = cmp.Or(req.Lookback, s.topology.Snapshot().Lookback.Milliseconds())
 	plan, err := form.Plan(&req)
 	if err != nil {
 		return err

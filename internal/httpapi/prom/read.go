@@ -107,7 +107,7 @@ func (s *server) answer(
 	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
 	who := query.Client{Address: client.address, Purpose: "remote read", Overhead: jobBytes + sortedWithoutBytes}
 	who.Overrides = new(stream.OverrideSet)
-	source, err := s.open.Retained(ctx, s.topology, req, who)
+	source, err := s.open.Retained(ctx, s.topology.Snapshot(), req, who)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func BenchmarkLiveWrites(b *testing.B) {
 	coordinator := write.New(write.Config{Topology: topology.Hold(top), Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
 	defer coordinator.Close()
 	mux := http.NewServeMux()
-	Register(mux, Config{Coordinator: coordinator, Topology: top, Ledger: ledger, Log: log, Metrics: prometheus.NewRegistry()})
+	Register(mux, Config{Coordinator: coordinator, Topology: topology.Hold(top), Ledger: ledger, Log: log, Metrics: prometheus.NewRegistry()})
 	random := rand.New(rand.NewPCG(1, 2))
 	bodies := make([][]byte, 100)
 	for i := range bodies {

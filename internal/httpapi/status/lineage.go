@@ -23,7 +23,9 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
 	lineage.Now, lineage.ShardBy, lineage.Generated = now, t.ShardBy, t.Synthetic.Series > 0
-	lineage.Generator = t.Synthetic.Name()
+	if lineage.Generator = t.Synthetic.Name(); t.GrownTo() > 0 {
+		lineage.FirstShards = t.FirstShards()
+	}
 	return lineage
 }
 
@@ -31,7 +33,7 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 	answers := make([]int, c.Shards)
 	lineage.Logs = make([]result.Log, c.Shards)
 	for _, n := range c.Nodes {
-		if n.Disk != nil && n.Shard != nil {
+		if n.Disk != nil && n.Shard != nil && *n.Shard < c.Shards { // or else it is being filled for a split
 			lineage.Began = max(lineage.Began, n.Disk.Lineage)
 			answers[*n.Shard]++
 			log := &lineage.Logs[*n.Shard]

@@ -134,7 +134,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		return task.Outcome{}, err
 	}
 	defer form.Release()
-	req, plan, err := form.ExportPlan(s.Topology.Snapshot())
+	req, plan, err := form.ExportPlan(s.Topology, t.ShardCount)
 	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return task.Outcome{}, err
 	}

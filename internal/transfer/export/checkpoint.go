@@ -27,6 +27,8 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
+	// ShardCount is that of the lanes' gaps.
+	ShardCount int `json:"shard_count,omitempty"`
 	// Before is what the cluster said before the first sample was read, if it answered.
 	Before result.Lineage `json:"before,omitzero"`
 	// unchecked says that this run has kept an earlier one's series without comparing them with the cluster.
@@ -118,10 +120,13 @@ func (j Job) newCheckpoint() checkpoint {
 }
 
 func describe(q fetch.Query) files.Query {
+	if len(q.Shards) == 0 { // it then says nothing of the content
+		q.ShardCount = 0
+	}
 	return files.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
-		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
+		Shards: q.Shards, ShardCount: q.ShardCount, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
 }
 
@@ -130,7 +135,7 @@ func queryOf(q files.Query) fetch.Query {
 	return fetch.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
 		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
-		Shards: q.Shards, After: series.After(q.After, q.AfterTime), Through: q.Through,
+		Shards: q.Shards, ShardCount: q.ShardCount, After: series.After(q.After, q.AfterTime), Through: q.Through,
 	}.WithZoneRules()
 }
 
@@ -171,6 +176,7 @@ func (c *checkpoint) trailer() result.Trailer {
 	for _, lane := range c.Lanes {
 		whole.Join(lane.trailer())
 	}
+	whole.Missing = result.Counted(whole.Missing, c.ShardCount)
 	return whole
 }
 

@@ -52,7 +52,7 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 		return Estimate{}, err
 	}
 	query, budget := job.Query, int64(max(format.blocks.Batch.Samples, blockSamples)*estimateBlocks)
-	query.Shards, query.Thin = survey.Shards, powerOfTwo(survey.SeriesOnShards/pilotSeries)
+	query.Shards, query.ShardCount, query.Thin = survey.Shards, survey.ShardCount, powerOfTwo(survey.SeriesOnShards/pilotSeries)
 	if survey.Series == 0 && survey.Separable { // it may have missed a result of any size
 		query.Thin = blindThin
 	}

@@ -252,6 +252,10 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 
 func (r *run) produce(ctx context.Context) (err error) {
 	r.checkpoint.JobMinimum, r.checkpoint.JobKeys, r.checkpoint.DateZone = r.JobMinimum, r.JobKeys, r.DateZone
+	if r.checkpoint.trailer().Partial() { // the cluster may have grown since the run that is resumed
+		r.Query.ShardCount = r.checkpoint.ShardCount
+	}
+	r.checkpoint.ShardCount = r.Query.ShardCount
 	if r.earlier, err = r.destination.earlier(); err != nil {
 		return err
 	}

@@ -48,19 +48,20 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 		return nil
 	}
 	h := &files.History{
-		Began: cmp.Or(c.Before.Now, after.Now-time.Since(c.Began).Milliseconds()), ShardBy: after.ShardBy, Generated: after.Generated,
+		Began:       cmp.Or(c.Before.Now, after.Now-time.Since(c.Began).Milliseconds()),
+		FirstShards: after.FirstShards, ShardBy: after.ShardBy, Generated: after.Generated,
 	}
 	for i, log := range after.Logs {
-		shard := files.ShardHistory{Log: log}
+		shard, before := files.ShardHistory{Log: log}, c.Before.LogOf(i)
 		switch {
-		case i >= len(c.Before.Logs) || c.Before.Logs[i].End() == 0:
+		case before.End() == 0:
 			h.Forked = h.Forked || c.unchecked || log.End() > 0 // anything may have happened since the first sample was read
-		case log.MayDiverge(c.Before.Logs[i]):
+		case log.MayDiverge(before):
 			h.Forked = true
 		default:
-			shard.From = c.Before.Logs[i].End()
+			shard.From = before.End()
 			if log.End() == 0 {
-				shard.Log = c.Before.Logs[i]
+				shard.Log = before
 			}
 		}
 		h.Shards = append(h.Shards, shard)

@@ -114,6 +114,8 @@ func otherQuery(was, now files.Query) string {
 		return "another --step or --agg"
 	case !sameSet(was.Shards, now.Shards):
 		return "other shards"
+	case was.ShardCount != now.ShardCount:
+		return "those shards at another --shard-count"
 	case was.Zone != now.Zone || isDay(was) && isDay(now) && was.Start != now.Start && was.Start < now.End && now.Start < was.End:
 		return "days in another time zone"
 	}

@@ -65,7 +65,7 @@ func serveReplay(b *testing.B) (url string, samples int) {
 	}
 
 	mux := http.NewServeMux()
-	config := endpoints.Config{Topology: &topology.Topology{Shards: 1}, Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
+	config := endpoints.Config{Topology: topology.Hold(&topology.Topology{Shards: 1}), Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
 	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Request, _ query.Client) (backend.Source, error) {
 		return &replay{ctx, frames}, nil
 	})

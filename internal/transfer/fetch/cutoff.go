@@ -47,7 +47,7 @@ func (c *Client) askCutoff(ctx context.Context, query Query, values url.Values) 
 			values.Set("skip_shards", list(unchecked))
 		}
 		var cutoff result.Cutoff
-		err := c.ask(ctx, 0, Form(result.CutoffPath, values), &cutoff)
+		err := c.ask(ctx, 0, query.form(result.CutoffPath, values), &cutoff)
 		if !query.AllowPartial || !fault.Is(err, fault.ShardUnavailable) {
 			return cutoff.Millis, unchecked, err
 		}

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -22,8 +21,8 @@ func (c *Client) Lookback(ctx context.Context, query Query) (int64, error) {
 	}
 	var answer struct{ Data result.Flags }
 	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.FlagsPath, Header: http.Header{}}, &answer)
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
-		return 0, nil // a root of fd531f7c, which has no such setting
+	if isOldServer(err) {
+		return 0, nil // it has no such setting
 	}
 	if lookback := time.Duration(answer.Data.Lookback); lookback != usualLookback {
 		return lookback.Milliseconds(), err

@@ -26,6 +26,8 @@ type Query struct {
 	After        series.Cursor
 	Through      series.Key
 	Thin         int
+	// ShardCount is a result.MissingShard's, for Shards, Unchecked and the result's gaps. See Client.CountShards.
+	ShardCount int
 	// ShardWait is the server's default if it is nil.
 	ShardWait *time.Duration
 	// Cluster, if set, is the id of the only cluster that may answer.

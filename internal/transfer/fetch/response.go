@@ -58,7 +58,7 @@ type arrival struct {
 	warnings []string // all that the response has brought so far
 }
 
-func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
+func openResponse(ctx context.Context, attempts *attempts, query Query, values url.Values) (*response, error) {
 	r := &response{client: attempts.client, server: attempts.server()}
 	r.arrived.L, r.passed.L = &r.mu, &r.mu
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
@@ -75,7 +75,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	traced := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) { r.roundTrip = socket.RoundTrip(got.Conn) },
 	})
-	request := Form("/api/v1/export", values)
+	request := query.form("/api/v1/export", values)
 	request.Header.Set(native.WarningsHeader, "frames")
 	answer, err := r.watchdog.send(traced, r.client, r.server, request)
 	if err != nil {

@@ -19,14 +19,14 @@ const opinionLimit = 5 * time.Second
 // missing, it asks its other servers. They do not wait for the shard again, and each is turned to once, until the request advances.
 
 // turnFromError is turnFrom for a failure that may name missing shards.
-func (a *attempts) turnFromError(ctx context.Context, err error, cluster string) bool {
-	return fault.Is(err, fault.ShardUnavailable) && a.turnFrom(ctx, fault.From(err).Shards, cluster)
+func (a *attempts) turnFromError(ctx context.Context, err error, cluster, shardCount string) bool {
+	return fault.Is(err, fault.ShardUnavailable) && a.turnFrom(ctx, fault.From(err).Shards, cluster, shardCount)
 }
 
 // turnFrom moves on to a server that reaches the shards which the present one misses, and reports whether there is any.
-func (a *attempts) turnFrom(ctx context.Context, shards []int, cluster string) bool {
+func (a *attempts) turnFrom(ctx context.Context, shards []int, cluster, shardCount string) bool {
 	if a.opinions == nil {
-		a.opinions = a.askOthers(ctx, cluster)
+		a.opinions = a.askOthers(ctx, cluster, shardCount)
 	}
 	from, servers := a.server(), len(a.client.config.Servers)
 	for i := range servers - 1 {
@@ -44,7 +44,7 @@ func (a *attempts) turnFrom(ctx context.Context, shards []int, cluster string) b
 }
 
 // askOthers returns, for each other server that answers, the trailer of a partial export that selects nothing on every shard.
-func (a *attempts) askOthers(ctx context.Context, cluster string) []*result.Trailer {
+func (a *attempts) askOthers(ctx context.Context, cluster, shardCount string) []*result.Trailer {
 	ctx, cancel := context.WithTimeout(ctx, opinionLimit)
 	defer cancel()
 	nothing := Query{
@@ -60,7 +60,9 @@ func (a *attempts) askOthers(ctx context.Context, cluster string) []*result.Trai
 		}
 		asking.Go(func() {
 			var trailer result.Trailer
-			if a.client.post(ctx, server, a.silenceLimit(), Form(trailerPath, nothing.values()), &trailer) == nil {
+			request := Form(trailerPath, nothing.values())
+			request.Header.Set(result.ShardCountHeader, shardCount)
+			if a.client.post(ctx, server, a.silenceLimit(), request, &trailer) == nil {
 				opinions[i] = &trailer
 			}
 		})

@@ -110,7 +110,7 @@ func TestStripes(t *testing.T) {
 			return nil
 		}})
 		client, _ := New(Config{Servers: []string{server.URL}})
-		r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+		r, err := openResponse(t.Context(), client.newAttempts(0), Query{}, everything().values())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -221,7 +221,7 @@ func script(t *testing.T, play func(send func(kind native.Kind, sequence uint64)
 	}))
 	t.Cleanup(server.Close)
 	client, _ := New(Config{Servers: []string{server.URL}})
-	r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+	r, err := openResponse(t.Context(), client.newAttempts(0), Query{}, everything().values())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ func (c *Client) SurveyBy(ctx context.Context, query Query, parts int, by result
 	values.Set("by", string(by))
 	values.Set("parts", strconv.Itoa(parts))
 	var survey result.Survey
-	if err := c.ask(ctx, 0, Form("/api/v1/export/survey", values), &survey); err != nil {
+	if err := c.ask(ctx, 0, query.form("/api/v1/export/survey", values), &survey); err != nil {
 		return result.Survey{}, err
 	}
 	return survey, result.CheckBorders(survey.Borders, parts)
@@ -32,7 +32,7 @@ func (c *Client) ask(ctx context.Context, lane int, request Request, answer any)
 			attempts.succeeded()
 			return nil
 		}
-		if attempts.turnFromError(ctx, err, "") {
+		if attempts.turnFromError(ctx, err, "", request.Header.Get(result.ShardCountHeader)) {
 			continue
 		}
 		if err := attempts.failed(ctx, err); err != nil {

@@ -2,8 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
-	"net/http"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -12,8 +10,8 @@ import (
 // The answer has no Input if the cluster cannot tell that quickly, as one with servers of fd531f7c cannot.
 func (c *Client) Tally(ctx context.Context, query Query, lane int) (answer result.TallyAnswer, _ error) {
 	query.AllowPartial, query.Cutoff = false, nil
-	err := c.ask(ctx, lane, Form(result.TallyPath, query.values()), &answer)
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+	err := c.ask(ctx, lane, query.form(result.TallyPath, query.values()), &answer)
+	if isOldServer(err) {
 		return result.TallyAnswer{}, nil
 	}
 	return answer, err

@@ -97,6 +97,7 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 	if len(t.State.Missing) > 0 {
 		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
+	t.ShardCount = query.statedCount(t.Parameters)
 	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
 	if err == nil && outcome.Layout != t.Layout {
 		return task.Outcome{}, fault.New(fault.Unavailable,

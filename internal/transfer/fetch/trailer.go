@@ -30,7 +30,7 @@ func (c *Client) Trailer(ctx context.Context, query Query, last series.Cursor, s
 			values.Set("skip_shards", list(skip))
 		}
 		var trailer result.Trailer
-		err := c.ask(ctx, lane, Form(trailerPath, values), &trailer)
+		err := c.ask(ctx, lane, query.form(trailerPath, values), &trailer)
 		var moved bool
 		if err != nil {
 			cutoff, moved = c.FollowCutoff(query, cutoff, err)

@@ -50,13 +50,14 @@ func (n Night) loadSource(ctx context.Context, at folder) (source, error) {
 func describeJob(m *files.Manifest) string {
 	q := m.Query
 	text, _ := json.Marshal(struct { // texts and numbers always marshal
-		Match  []string `json:"match,omitempty"`
-		PromQL string   `json:"query,omitempty"`
-		Step   int64    `json:"step_ms,omitempty"`
-		Agg    string   `json:"agg,omitempty"`
-		Shards []int    `json:"shards,omitempty"`
-		Zone   string   `json:"tz,omitempty"`
-	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Agg, slices.Sorted(slices.Values(q.Shards)), m.DateZone})
+		Match      []string `json:"match,omitempty"`
+		PromQL     string   `json:"query,omitempty"`
+		Step       int64    `json:"step_ms,omitempty"`
+		Agg        string   `json:"agg,omitempty"`
+		Shards     []int    `json:"shards,omitempty"`
+		ShardCount int      `json:"shard_count,omitempty"`
+		Zone       string   `json:"tz,omitempty"`
+	}{slices.Sorted(slices.Values(q.Match)), q.PromQL, q.Step, q.Agg, slices.Sorted(slices.Values(q.Shards)), q.ShardCount, m.DateZone})
 	return string(text)
 }
 

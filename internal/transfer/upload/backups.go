@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A backup is a verified export of raw samples, in a file or a folder.
@@ -91,12 +92,24 @@ func (b *backup) asked(key series.Key) bool {
 	return inKeys && b.filter.Matches(key)
 }
 
-// placement returns zero if the manifest does not tell the shard of a series.
-func (b *backup) placement() series.Placement {
-	if h := b.manifest.History; h != nil && !h.Generated {
-		return series.Placement{Shards: len(h.Shards), By: h.ShardBy}
+// placesSeries reports whether the manifest tells which series are in the shards that it names.
+func (b *backup) placesSeries() bool {
+	m := b.manifest
+	isUnplaced := func(gap result.MissingShard) bool { return m.History.Placement(gap.ShardCount).Shards == 0 }
+	return m.History.Placement(m.Query.ShardCount).Shards > 0 && !m.History.Generated && !slices.ContainsFunc(m.Trailer.Missing, isUnplaced)
+}
+
+// residueOf returns the series of a shard that a manifest names. Without a history, only equal numbers can be matched.
+func residueOf(h *files.History, shard, shardCount int) series.Residue {
+	return cmp.Or(h.Placement(shardCount), series.Placement{Shards: topology.MaxShards}).Residue(shard)
+}
+
+// askedResidues returns those of a query's --shards.
+func askedResidues(h *files.History, q files.Query) (residues []series.Residue) {
+	for _, shard := range q.Shards {
+		residues = append(residues, residueOf(h, shard, q.ShardCount))
 	}
-	return series.Placement{}
+	return residues
 }
 
 // lacksShards reports whether some shard was left out of b, or failed during it.
@@ -113,10 +126,15 @@ func (b *backup) gapsAt(key series.Key) []result.MissingShard {
 
 // sharesShards compares the --shards of two backups of one cluster: whether b asked for any of other's, and for all.
 func (b *backup) sharesShards(other *backup) (some, all bool) {
-	own, others := b.manifest.Query.Shards, other.manifest.Query.Shards
+	h := cmp.Or(b.manifest.History, other.manifest.History)
+	own, others := askedResidues(h, b.manifest.Query), askedResidues(h, other.manifest.Query)
 	if len(own) == 0 || len(others) == 0 || b.manifest.Cluster != other.manifest.Cluster {
 		return true, len(own) == 0
 	}
-	isOwn := func(shard int) bool { return slices.Contains(own, shard) }
-	return slices.ContainsFunc(others, isOwn), !slices.ContainsFunc(others, func(shard int) bool { return !isOwn(shard) })
+	all = true
+	for _, wanted := range others {
+		some = some || slices.ContainsFunc(own, wanted.Overlaps)
+		all = all && slices.ContainsFunc(own, func(r series.Residue) bool { return r.Contains(wanted) })
+	}
+	return some, all
 }

@@ -105,7 +105,7 @@ func (j *job) compare(ctx context.Context, earlier *backup) (tallies []*tally, _
 // leavesDoubt reports whether b's manifest may not tell what the lack of a sample means.
 func (b *backup) leavesDoubt() bool {
 	from, sureFrom := b.wholeFrom()
-	return from < sureFrom || b.lacksShards() && b.placement().Shards == 0 || b.mayBeEdited
+	return from < sureFrom || b.lacksShards() && !b.placesSeries() || b.mayBeEdited
 }
 
 // differenceAt returns zero if nothing about the present series' sample at t is worth a word.

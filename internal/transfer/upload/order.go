@@ -134,16 +134,18 @@ func (b *backup) compareLogs(other *backup) (order int) {
 	return order
 }
 
-// shardsBeside returns nothing unless both backups describe the same shards, in one lineage.
+// shardsBeside returns nothing unless both backups describe one cluster, in one lineage. A shard that is split keeps
+// its number and its log, so they are compared in those that both have.
 func (b *backup) shardsBeside(other *backup) (own, others []files.ShardHistory) {
 	m, n := b.manifest, other.manifest
-	if m.Cluster != n.Cluster || m.History == nil || n.History == nil || len(m.History.Shards) != len(n.History.Shards) {
+	if m.Cluster != n.Cluster || m.History == nil || n.History == nil {
 		return nil, nil
 	}
 	if m.Lineage > other.began() || n.Lineage > b.began() { // a new lineage's log may be the old one cut short
 		return nil, nil
 	}
-	return m.History.Shards, n.History.Shards
+	both := min(len(m.History.Shards), len(n.History.Shards))
+	return m.History.Shards[:both], n.History.Shards[:both]
 }
 
 // isOrdered reports whether compareAge can be trusted. A client's clock is no evidence, so both need a history.
@@ -169,14 +171,20 @@ func traceLosses(ordered []*backup) {
 	type trace struct {
 		lineage int64
 		forks   int
-		longest map[int]result.Log // by shard, since the last fork
+		longest []result.Log // by shard, since the last fork
 	}
 	traces := make(map[string]*trace)
 	for _, b := range ordered {
-		t := cmp.Or(traces[b.manifest.Cluster], &trace{longest: make(map[int]result.Log)})
+		t := cmp.Or(traces[b.manifest.Cluster], new(trace))
 		traces[b.manifest.Cluster] = t
 		forked := false
 		history := cmp.Or(b.manifest.History, &files.History{})
+		if known := history.Placement(len(t.longest)); len(t.longest) > 0 && known.Shards > 0 {
+			for i := known.Shards; i < len(history.Shards); i++ { // a new shard continues its parent's log
+				t.longest = append(t.longest, t.longest[known.ShardOfHash(uint64(i))])
+			}
+		}
+		t.longest = append(t.longest, make([]result.Log, max(len(history.Shards)-len(t.longest), 0))...)
 		for i, shard := range history.Shards {
 			diverges := shard.MayDiverge(t.longest[i])
 			if diverges || shard.End() > t.longest[i].End() {
@@ -198,11 +206,13 @@ func traceLosses(ordered []*backup) {
 // hidesLosses reports whether b may have samples of a shard whose log it does not record.
 func (b *backup) hidesLosses() bool {
 	m := b.manifest
+	asked := askedResidues(m.History, m.Query)
 	for i, shard := range m.History.Shards {
+		held := residueOf(m.History, i, len(m.History.Shards))
 		isMissing := slices.ContainsFunc(m.Trailer.Missing, func(gap result.MissingShard) bool {
-			return gap.Shard == i && len(gap.After.Key) == 0 && len(gap.Through) == 0
+			return residueOf(m.History, gap.Shard, gap.ShardCount).Contains(held) && len(gap.After.Key) == 0 && len(gap.Through) == 0
 		})
-		if shard.End() == 0 && !isMissing && (len(m.Query.Shards) == 0 || slices.Contains(m.Query.Shards, i)) {
+		if shard.End() == 0 && !isMissing && (len(asked) == 0 || slices.ContainsFunc(asked, held.Overlaps)) {
 			return true
 		}
 	}

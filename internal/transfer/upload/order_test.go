@@ -62,6 +62,13 @@ func TestARestoreNeverGuesses(t *testing.T) {
 	if shardOf("a") == shardOf("b") {
 		t.Fatal("the cases need two shards")
 	}
+	grownTo := func(shards int) change {
+		return all(logged(7, slices.Repeat([][2]uint64{{5, 5}}, shards)...), func(m *files.Manifest) { m.History.FirstShards = 1 })
+	}
+	missingOf := func(count int, name string) change {
+		gap := result.MissingShard{Shard: series.Placement{Shards: count, First: 1}.Shard(named(t, name)), ShardCount: count}
+		return func(m *files.Manifest) { m.Trailer.Missing = []result.MissingShard{gap} }
+	}
 	type backup struct {
 		samples string
 		change  change
@@ -128,6 +135,19 @@ func TestARestoreNeverGuesses(t *testing.T) {
 		"no cutoff, and nothing lacks":      {[]backup{{after, nil}, {before, noCutoff}}, "", before, before},
 		"a series of a missing shard": {
 			[]backup{{before, nil}, {after, all(threeShards, missing(shardOf("b")))}}, "", before, before,
+		},
+		"a series of a missing shard that has been split": {
+			[]backup{{before, idleAt(4)}, {after, all(grownTo(3), missing(0))}}, "", before, before,
+		},
+		"a series of a missing shard, in a cluster that has grown": {
+			[]backup{{before, idleAt(4)}, {after, all(grownTo(16), missingOf(16, "b"))}}, "", before, before,
+		},
+		"a series of a sound shard, in a cluster that has grown": {
+			[]backup{{before, idleAt(4)}, {after, all(grownTo(16), missingOf(16, "c"))}}, "", after, after,
+		},
+		"a new shard was rolled back": {
+			[]backup{{before, idleAt(4)}, {after, all(grownTo(3), func(m *files.Manifest) { m.History.Shards[2].Era = 1 })}},
+			"another history", before, after,
 		},
 		"a series of a sound shard": {
 			[]backup{{before, threeShards}, {after, all(threeShards, missing(3-shardOf("a")-shardOf("b")))}}, "", after, after,

@@ -47,13 +47,12 @@ func (l *laterBackup) beginSeries(key series.Key) {
 	if len(gaps) == 0 && l.asksAllShards {
 		return
 	}
-	if placement := l.placement(); placement.Shards > 0 {
-		shard := placement.Shard(key)
-		if len(q.Shards) > 0 && !slices.Contains(q.Shards, shard) {
+	if h := l.manifest.History; l.placesSeries() {
+		if len(q.Shards) > 0 && !slices.Contains(q.Shards, h.Placement(q.ShardCount).Shard(key)) {
 			l.to = series.MinTime - 1
 		}
 		for _, gap := range gaps {
-			if gap.Shard == shard && beginsInside(gap, key) {
+			if shard := h.Placement(gap.ShardCount).Shard(key); gap.Shard == shard && beginsInside(gap, key) {
 				l.to = min(l.to, gap.After.Time)
 			} else if gap.Shard == shard {
 				l.to = series.MinTime - 1

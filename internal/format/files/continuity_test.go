@@ -1,0 +1,25 @@
+package files
+
+import (
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+func TestANewShardMustContinueItsParentsLog(t *testing.T) {
+	logOf := func(term, end uint64) result.Log {
+		return result.Log{Entries: []result.Entry{{Index: 1, Term: term}, {Index: end, Term: term}}}
+	}
+	m := Manifest{History: &History{FirstShards: 2, Shards: []ShardHistory{{Log: logOf(7, 5)}, {Log: logOf(900, 5)}, {Log: logOf(7, 5)}}}}
+	for want, logs := range map[string][]result.Log{
+		"":                         {logOf(7, 6), logOf(900, 6), logOf(7, 6), logOf(900, 6), logOf(7, 6)},
+		"shard 3 has gone on from": {logOf(7, 6), logOf(900, 6), logOf(7, 6), logOf(5000, 6)},
+		"this server knows of 2":   {logOf(7, 6), logOf(900, 6)},
+	} {
+		err := m.CheckContinuity("", result.Lineage{Now: 1, FirstShards: 2, Logs: logs})
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
