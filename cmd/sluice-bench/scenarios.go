@@ -146,6 +146,18 @@ func (r *runner) grafana() *cobra.Command {
 	return cmd
 }
 
+func (r *runner) years() *cobra.Command {
+	var s bench.Years
+	cmd := r.command("years", "Time questions about many days, beside VictoriaMetrics", &s, func() error {
+		_, err := among("--cases", s.Cases, bench.YearCases()...)
+		return errors.Join(err, require(s.Rate >= 0, "--rate must not be negative"))
+	})
+	cmd.Flags().StringSliceVar(&s.Cases, "cases", bench.YearCases(), "the `cases` to time")
+	cmd.Flags().Float64Var(&s.Rate, "rate", 0, "write so many samples a second meanwhile")
+	cmd.Flags().BoolVar(&s.Cold, "cold", false, "ask each question once, after a restart and from an empty page cache")
+	return cmd
+}
+
 // among converts a flag's values, which must be some of those allowed.
 func among[T ~string](flag string, values []string, allowed ...T) ([]T, error) {
 	var chosen []T

@@ -103,7 +103,7 @@ func peerResponses() (counters []func(io.Reader) (int64, error), responses [][]b
 	return []func(io.Reader) (int64, error){countLines, countJSONLines, countNativeBlocks, countChunkFrames}, [][]byte{
 		[]byte("a,1,2\nb,1,2\nc,1,2\n"),
 		[]byte(`{"metric":{"a":"b","c":"d"},"values":[1,2,3],"timestamps":[4,5,6]}` + "\n"),
-		[]byte(strings.Repeat("\x00", 16) + "\x00\x00\x00\x02ab" + "\x00\x00\x00\x05\x80\x01\x07\x03\x09"),
+		[]byte(strings.Repeat("\x00", 16) + "\x00\x00\x00\x02ab" + "\x00\x00\x00\x09\x80\x01\x07\x03\x00\x03\x03\x00\x00"),
 		append(append(binary.AppendUvarint(nil, uint64(len(frame))), "crc!"...), frame...),
 	}
 }

@@ -44,6 +44,7 @@ func (e *examiner) ask(ctx context.Context, q question, buffer *bytes.Buffer) (t
 	if q.content != stream.Samples { // a list is the same for every range
 		q.start, q.end = 0, 0
 	}
+	q.nonce = 0
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.replies[q] == nil {

@@ -45,10 +45,16 @@ type peerFormat struct {
 // These flags lift the limits that a benchmark would meet. Versions 1.79 to 1.159 know them.
 var (
 	victoriaStorageFlags = []string{"-retentionPeriod=100y", "-search.maxUniqueTimeseries=5000000"}
-	victoriaSelectFlags  = []string{"-search.maxQueueDuration=2m", "-search.maxQueryDuration=2m", "-search.maxSamplesPerQuery=0"}
+	victoriaSelectFlags  = []string{
+		"-search.maxQueueDuration=2m", "-search.maxQueryDuration=2m", "-search.maxSamplesPerQuery=0",
+		"-search.maxPointsPerTimeseries=10000000", "-envflag.enable",
+	}
 )
 
-// victoriaMetrics is the single-node server. Its native format is read as Debian 12's version 1.79 writes it.
+// victoriaEnvironment lifts a limit whose flag the older versions would refuse.
+const victoriaEnvironment = "search_maxPointsSubqueryPerTimeseries=10000000"
+
+// victoriaMetrics is the single-node server.
 func victoriaMetrics() peer {
 	at := func(path, columns string) func(*dataset, string) fetch.Request {
 		return func(data *dataset, plans string) fetch.Request {
@@ -174,35 +180,6 @@ func countJSONLines(body io.Reader) (int64, error) {
 			return 0, errPeerFormat
 		}
 		return 1 + int64(bytes.Count(times, []byte(","))), nil
-	})
-}
-
-// countNativeBlocks reads a time range, and then names and blocks by turns. A
-// block starts with three varints: its first time, its first value, and its count.
-func countNativeBlocks(body io.Reader) (int64, error) {
-	if _, err := io.CopyN(io.Discard, body, 16); err != nil {
-		return 0, err
-	}
-	split := prefixed(func(data []byte) (int, uint64) {
-		if len(data) < 4 {
-			return 0, 0
-		}
-		return 4, uint64(binary.BigEndian.Uint32(data))
-	})
-	isName := false
-	return countMessages(body, split, func(block []byte) (int64, error) {
-		if isName = !isName; isName {
-			return 0, nil
-		}
-		var field uint64
-		for range 3 {
-			var size int
-			if field, size = binary.Uvarint(block); size <= 0 {
-				return 0, errPeerFormat
-			}
-			block = block[size:]
-		}
-		return int64(uint32(field)), nil
 	})
 }
 

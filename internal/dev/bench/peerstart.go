@@ -91,7 +91,7 @@ func (p *runningPeer) start(ctx context.Context) error {
 	defer log.Close()
 	for _, process := range p.processes {
 		cmd := exec.Command(process.command[0], process.command[1:]...)
-		cmd.Stdout, cmd.Stderr = log, log
+		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), victoriaEnvironment)
 		if err := cmd.Start(); err != nil {
 			return err
 		}

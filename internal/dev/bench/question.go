@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -29,6 +30,8 @@ type question struct {
 	devices deviceRange
 	// isUncached asks a peer not to use its cache of results.
 	isUncached bool
+	// nonce, unless it is zero, gives each selector a matcher that all series pass. No cache knows such a question.
+	nonce uint64
 	// dialect is by what share a peer's values may differ, where its language defines the query otherwise.
 	dialect float64
 }
@@ -44,6 +47,9 @@ func (q *question) target() string {
 	span, text := "?start="+seconds(q.start)+"&end="+seconds(q.end), url.QueryEscape(q.text)
 	if q.content != stream.Samples && text != "" {
 		span += "&match%5B%5D=" + text
+	}
+	if q.nonce != 0 {
+		text = url.QueryEscape(strings.ReplaceAll(q.text, "{", fmt.Sprintf(`{nonce!="%d",`, q.nonce)))
 	}
 	if q.isUncached {
 		text += "&nocache=1"
