@@ -1,0 +1,216 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// ErrNotYet is a Batch's answer for a block that has not arrived.
+var ErrNotYet = errors.New("the block has not been fetched yet")
+
+const (
+	// maxBatchBytes takes about ten round trips to consume, so more would gain little.
+	maxBatchBytes = 64 << 20
+	// blockOverhead bounds what is held to know of a block and of its request.
+	blockOverhead = 512
+	// planningStep is how much a plan reserves at a time.
+	planningStep = 32 << 10
+)
+
+// A Batch is a Reader that never waits. Its user goes through its work twice: once between Plan and Fetch, passing over
+// each block that is not there, and then in earnest. If it meets another such block then, it plans again.
+//
+// A batch may outlive a scan, so parking one loses nothing that was fetched. Only one goroutine may use it.
+type Batch struct {
+	client *Client
+	memory *flow.Reservation // nil until it wants a block
+
+	spans []*span // in order
+	// awaited is the span of the last block that was asked for, if that is under way.
+	awaited *span
+
+	wanted []Block // since Plan, in the order of their use
+	// planned is the bytes of those and of the spans that have been used since Plan. Of memory, spare is not given out yet.
+	planned, spare int64
+	isFull         bool
+}
+
+// Batch returns an empty one, which must be closed.
+func (c *Client) Batch() *Batch { return &Batch{client: c} }
+
+// Read implements Reader.
+func (b *Batch) Read(block Block) ([]byte, error) {
+	if b.awaited = nil; b.client == nil {
+		return nil, errNoClient
+	}
+	s := b.find(block)
+	if s == nil {
+		b.want(block)
+		return nil, ErrNotYet
+	}
+	if !s.isUsed {
+		s.isUsed, b.planned = true, b.planned+s.bytes()
+	}
+	switch {
+	case !flow.IsClosed(s.done):
+		b.awaited = s
+		return nil, ErrNotYet
+	case s.err != nil:
+		return nil, s.err
+	}
+	return block.in(s.data, s.start)
+}
+
+func (b *Batch) find(block Block) *span {
+	at := &span{object: block.Object.Name, start: block.Offset}
+	i := sort.Search(len(b.spans), func(i int) bool { return inOrder(b.spans[i], at) > 0 }) - 1
+	if i < 0 || b.spans[i].object != at.object || b.spans[i].end < block.end() {
+		return nil
+	}
+	return b.spans[i]
+}
+
+// want always takes a plan's first block, since no work could go on without it.
+func (b *Batch) want(block Block) {
+	if n := len(b.wanted); n > 0 && (b.isFull || b.wanted[n-1] == block) {
+		return
+	}
+	ledger, cost := b.client.ledger, int64(block.Size)+blockOverhead
+	if b.memory == nil {
+		b.memory = ledger.Empty(flow.Archive)
+	}
+	b.wanted, b.planned, b.spare = append(b.wanted, block), b.planned+cost, b.spare-cost
+	if b.spare < 0 {
+		// It leaves others as much as it takes.
+		b.isFull = b.planned > min(maxBatchBytes, ledger.Free(flow.Archive)) || b.memory.Resize(b.memory.Bytes()+planningStep-b.spare) != nil
+		b.spare = planningStep
+	}
+}
+
+// Plan begins a pass that finds out which blocks are needed.
+func (b *Batch) Plan() {
+	b.wanted, b.planned, b.isFull, b.awaited = nil, 0, false, nil
+	for _, s := range b.spans {
+		s.isUsed = false
+	}
+}
+
+// IsFull reports whether the plan takes no more blocks.
+func (b *Batch) IsFull() bool { return b.isFull }
+
+// IsWanting reports whether a block has been asked for that only Fetch would bring.
+func (b *Batch) IsWanting() bool { return len(b.wanted) > 0 }
+
+// Fetch ends a plan. It drops what that has not used, and starts the requests for what it has missed.
+func (b *Batch) Fetch() error {
+	var bytes int64
+	b.spans = slices.DeleteFunc(b.spans, func(s *span) bool {
+		if !s.isUsed {
+			s.cancel()
+		}
+		return !s.isUsed
+	})
+	added := spansOf(b.wanted)
+	if b.wanted, b.awaited, b.spare = nil, nil, 0; b.memory == nil {
+		return nil
+	}
+	b.spans = append(b.spans, added...)
+	slices.SortFunc(b.spans, inOrder)
+	b.spans = readOverGaps(b.spans, (b.client.ledger.Free(flow.Archive)+b.memory.Bytes()-b.planned)/2)
+	added = added[:0]
+	for _, s := range b.spans {
+		if bytes += s.bytes(); s.done == nil {
+			added = append(added, s)
+		}
+	}
+	if err := b.memory.Resize(bytes); err != nil {
+		b.spans = slices.DeleteFunc(b.spans, func(s *span) bool { return s.done == nil })
+		return err
+	}
+	b.client.start(added)
+	return nil
+}
+
+// start fetches spans in the background, in the order of their use.
+func (c *Client) start(spans []*span) {
+	slices.SortFunc(spans, func(a, b *span) int { return a.turn - b.turn })
+	for _, s := range spans {
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+		s.done = make(chan struct{})
+	}
+	var taken atomic.Int64
+	for range min(len(spans), cap(c.slots)) {
+		go func() {
+			for i := taken.Add(1); i <= int64(len(spans)); i = taken.Add(1) {
+				s := spans[i-1]
+				if s.err, spans[i-1] = s.ctx.Err(), nil; s.err == nil {
+					s.data, s.err = c.fetch(s.ctx, s.object, s.start, s.end)
+				}
+				close(s.done)
+			}
+		}()
+	}
+}
+
+// IsWaiting reports whether the last block that was asked for is under way.
+func (b *Batch) IsWaiting() bool { return b.awaited != nil && !flow.IsClosed(b.awaited.done) }
+
+// Wait returns when that has ended, or after a time at most.
+func (b *Batch) Wait(limit time.Duration) {
+	if b.IsWaiting() {
+		select {
+		case <-b.awaited.done:
+		case <-time.After(limit):
+		}
+	}
+}
+
+// FetchAndWait is Fetch for a user that others wait behind. It fails at once during an outage, and takes
+// it for one if nothing has arrived within limit. If it succeeds, some blocks may still be under way.
+func (b *Batch) FetchAndWait(ctx context.Context, limit time.Duration) error {
+	c := b.client
+	arrived := c.Bytes.Load()
+	if err := c.refuseInOutage(b.wanted[0]); err != nil {
+		return err
+	}
+	if err := b.Fetch(); err != nil {
+		return err
+	}
+	late := time.After(limit)
+	for _, s := range b.spans {
+		select {
+		case <-s.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-late:
+			if c.Bytes.Load() > arrived {
+				return nil
+			}
+			err := unreadable("it has not answered within %v", limit)
+			c.outage.Store(err)
+			return err
+		}
+	}
+	return nil
+}
+
+// Close ends all requests, and frees the memory.
+func (b *Batch) Close() {
+	for _, s := range b.spans {
+		s.cancel()
+	}
+	b.memory.Release()
+	*b = Batch{client: b.client}
+}
+
+func inOrder(a, b *span) int {
+	return cmp.Or(strings.Compare(a.object, b.object), cmp.Compare(a.start, b.start))
+}
