@@ -29,6 +29,8 @@ const (
 	// Answers holds the sockets of writers that wait only for their answers.
 	Answers
 
+	// Archive holds the chunks of archived days, from their request until they are read. Nothing queues for it.
+	Archive
 	// Elastic only buys speed, as large windows and caches do. It gets nothing while a claim waits
 	// anywhere, and its holders must then shrink: see Ledger.Crowded.
 	Elastic
@@ -67,6 +69,7 @@ var (
 		Overdraft:  {1, 1, 50},
 		Background: {0, 3, 65},
 		Calls:      {5, 10, 75},
+		Archive:    {0, 0, 30},
 		Elastic:    {0, 0, 25},
 	}
 )

@@ -95,6 +95,14 @@ func (b *Batch) want(block Block) {
 	}
 }
 
+// Forgo follows a Read that has failed with ErrNotYet, and says that the block is not needed after all.
+func (b *Batch) Forgo(block Block) {
+	if n := len(b.wanted); n > 0 && b.wanted[n-1] == block {
+		b.wanted = b.wanted[:n-1]
+	}
+	b.awaited = nil
+}
+
 // Plan begins a pass that finds out which blocks are needed.
 func (b *Batch) Plan() {
 	b.wanted, b.planned, b.isFull, b.awaited = nil, 0, false, nil

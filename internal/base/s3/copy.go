@@ -35,7 +35,8 @@ func escapeSource(l Location) string {
 }
 
 // ReadAt fills p from an object that is never replaced. Unlike a file of FS, it fetches just those bytes.
+// The error for one that is missing wraps fs.ErrNotExist.
 func (b *Bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
 	f := file{fsys: fileSystem{ctx, b}, object: Object{Key: key}}
-	return f.fetch(p, offset)
+	return b.call(ctx, "reading", key, func(link Link) error { return f.fetchOnce(link, p, offset) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -75,6 +76,8 @@ type Request struct {
 	// Borrow, which a storage node may set, changes the memory that a scan has beyond its usual share to at most
 	// so many bytes, and returns how many it has.
 	Borrow func(bytes int64) int64 `cbor:"-"`
+	// Archive holds what a storage node has fetched for the stream of archived days. Only that node sets it.
+	Archive *remote.Batch `cbor:"-"`
 
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`

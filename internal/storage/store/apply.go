@@ -58,6 +58,8 @@ func (s *Store) applyEntry(ctx context.Context, index uint64, cmd []byte, droppe
 		s.advance(index)
 	case command.Write, command.Replace, command.Accepted:
 		result, err = s.applySamples(ctx, index, cmd, dropped)
+	case command.Attach:
+		err = s.applyAttachment(ctx, index, cmd)
 	default:
 		err = s.applyDecision(index, cmd)
 	}
@@ -214,7 +216,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 	}
 	limit, total := s.memtableLimits(v)
 	full := m.bytes.Load() > limit || m.replayCost+m.samples.Moved()/samplesPerCost > maxReplayCost ||
-		m.series.Len() >= table.MaxFresh || m.samples.Crowded()
+		m.series.Len() >= table.MaxFresh || m.samples.Crowded() || m.stubs >= maxAttached
 	if full {
 		if err := s.jobs.awaitSeals(ctx, (*view).maySealMore); err != nil {
 			return err

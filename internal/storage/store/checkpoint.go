@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
@@ -48,11 +49,12 @@ type record struct {
 
 // A handle is an open file, and what the running store knows about it.
 type handle struct {
-	disk, bulk *disk.File   // only a segment has bulk
-	whole      *disk.File   // for reading all of the extent
-	users      atomic.Int32 // checkpoints
-	damaged    atomic.Bool
-	announced  atomic.Int64 // when a dense scan last did that, in Unix nanoseconds
+	disk, bulk  *disk.File // only a segment has bulk
+	whole       *disk.File // for reading all of the extent
+	openArchive func() remote.Reader
+	users       atomic.Int32 // checkpoints
+	damaged     atomic.Bool
+	announced   atomic.Int64 // when a dense scan last did that, in Unix nanoseconds
 
 	// These are under scheduler.mu.
 	busy       bool   // a job will replace it
@@ -85,6 +87,7 @@ type segmentFile struct {
 	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
 	Provisional uint64 `json:",omitzero"`
 	overrides
+	Stub stub `json:",omitzero"`
 
 	// These are set in a part of an excerpt that stands in for its origin, which no contents hold.
 	excerpt *excerpt
@@ -92,7 +95,7 @@ type segmentFile struct {
 }
 
 func (f *segmentFile) open() *segment.File {
-	opened := &segment.File{Info: f.Info, Disk: f.disk, Bulk: f.bulk}
+	opened := &segment.File{Info: f.Info, Disk: f.disk, Bulk: f.bulk, OpenArchive: f.openArchive}
 	if f.excerpt != nil && f.excerpt.Form == summaries {
 		opened.Origin = f.origin.open()
 	}
@@ -148,7 +151,7 @@ func (s *Store) openFile(f file) error {
 		}
 		return opened, err
 	}
-	h := new(handle)
+	h := &handle{openArchive: s.openArchive}
 	var err error
 	h.disk, err = open(vfs.RandomReadsOption)
 	if err == nil && f.suffix == segmentSuffix {
@@ -242,7 +245,9 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 			return nil, err
 		}
 		opened = append(opened, f.handle)
-		debris = slices.DeleteFunc(debris, func(path string) bool { return path == f.disk.Path })
+		if i, found := slices.BinarySearch(debris, f.disk.Path); found {
+			debris = slices.Delete(debris, i, i+1)
+		}
 		s.lastFile.Store(max(s.lastFile.Load(), f.Number))
 	}
 	for _, path := range debris {
@@ -305,7 +310,7 @@ func (s *Store) replaceCheckpoint(
 	if !c.State.Withdrawals.IsZero() || c.State.Losses.Count > 0 {
 		c.Version = 4
 	}
-	if c.State.Cut.Index > 0 {
+	if c.State.Cut.Index > 0 || slices.ContainsFunc(c.Segments, (*segmentFile).isStub) {
 		c.Version = 5
 	}
 	write := func() error { return s.writeManifest(&manifest{s.id, c}) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
@@ -32,6 +33,12 @@ type Reading struct {
 	Failure error
 	Failed  int
 
+	// Archive, if set, collects the chunks of stubs that the items need. Judge then calls Fetch, while it holds
+	// nothing of the store, and compares once more. Without it, each such chunk is waited for in turn.
+	Archive *remote.Batch
+	Fetch   func() error
+	// unfetched is an item that needs one.
+	unfetched int
 	// givenUp is set for ApplyComparable, which reads nothing but what each sample needs.
 	givenUp *incomparable
 }
@@ -96,6 +103,9 @@ func (c *fileComparison) begin(of *comparison, reading *Reading) {
 	c.comparison, c.reading, c.keys = of, reading, keyFinder{view: of.view}
 	c.tombstones, c.deleted = of.view.tombstones.pickAll(), of.view.tombstones.timesAfter(0)
 	c.pool, c.cursors = segment.NewPool(readingBytes/2), make(map[*segmentFile]*segment.Cursor)
+	if reading.Archive != nil {
+		c.pool.Archive = reading.Archive
+	}
 }
 
 func (c *fileComparison) end() {
@@ -129,10 +139,31 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 		c.sheet.Settle()
 		return nil
 	}
-	if c.sheet.Defer(d.index); c.reading.Failure == nil {
+	if c.sheet.Defer(d.index); errors.Is(err, remote.ErrNotYet) {
+		c.reading.unfetched = d.index
+		c.askArchive(d, segments)
+	} else if c.reading.Failure == nil {
 		c.reading.Failure, c.reading.Failed = err, d.index
 	}
 	return nil
+}
+
+// askArchive has the batch note every chunk in an item's times, and not only the first that it has missed.
+// It leaves errors to the next comparison.
+func (c *fileComparison) askArchive(d *doubt, segments []*segmentFile) {
+	for _, f := range where(segments, (*segmentFile).isStub) {
+		cursor, _ := c.focusCursor(f, d.item.Number)
+		for t := d.span.Start; cursor != nil && t <= d.span.End; {
+			fragment, err := cursor.At(t)
+			if err != nil || fragment.Count == 0 || fragment.MinTime > d.span.End {
+				break
+			}
+			if block, isRemote, _ := cursor.Remote(); isRemote {
+				_, _ = c.reading.Archive.Read(block)
+			}
+			t = fragment.MaxTime + 1
+		}
+	}
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.

@@ -55,7 +55,7 @@ func planExcerpts(c *contents, subjects []*subject, now time.Time) *excerptPlan 
 		})
 	}
 	newestFirst := func(a, b *segmentFile) int { return cmp.Compare(b.Times.End, a.Times.End) }
-	for _, f := range slices.SortedStableFunc(slices.Values(c.Segments), newestFirst) {
+	for _, f := range slices.SortedStableFunc(slices.Values(where(c.Segments, (*segmentFile).isLocal)), newestFirst) {
 		p.planFile(f.file(), func(o *excerptOrder) bool { return p.describeSegment(f, o) })
 	}
 	return p

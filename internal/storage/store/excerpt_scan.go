@@ -58,12 +58,12 @@ func (in standIns) tableCursors(numbers numberRange, selection, exactSelection *
 	return cursors
 }
 
-// segments returns at least those that overlap span, the oldest first.
-func (in standIns) segments(span piece.Range, content stream.Content) (segments []*segmentFile) {
+// segments returns at least those of all that overlap span, the oldest first.
+func (in standIns) segments(all []*segmentFile, span piece.Range, content stream.Content) (segments []*segmentFile) {
 	if len(in.subjects) == 0 {
-		return in.Segments
+		return all
 	}
-	for _, f := range in.Segments {
+	for _, f := range all {
 		if !f.Times.Overlaps(span) {
 			continue
 		}

@@ -13,6 +13,7 @@ type job struct {
 	cuts     []int64 // where each output but the first starts
 	// frontBytes, if not 0, makes a split take only about so much of its segment.
 	frontBytes int64
+	archiving  *archiving
 	// These jobs keep no other from any file.
 	order   *excerptOrder
 	dropped []*excerpt
@@ -31,6 +32,7 @@ const (
 	pack        jobKind = "pack"         // of small days into one segment
 	mergeTables jobKind = "merge tables" // also without the series that were dropped
 	seal        jobKind = "seal"         // of memtables; it runs beside the jobs
+	archive     jobKind = "archive"      // of a day's segments into a stub; Archive runs it
 	repair      jobKind = "mend"         // of a damaged file; Mend runs it, and not the scheduler
 
 	urgentExcerpt jobKind = "excerpt"
@@ -40,7 +42,7 @@ const (
 
 // yields reports whether nothing waits for such a job, so that it takes only what writes and scans leave.
 func (k jobKind) yields() bool {
-	return k == lastMerge || k == split || k == pack || k == laterExcerpt
+	return k == lastMerge || k == split || k == pack || k == archive || k == laterExcerpt
 }
 
 // followsWrites reports whether such a job has to keep up with the writes, but need not be any quicker.

@@ -30,7 +30,7 @@ type labelScan struct {
 	filter  selector.Filter
 	listing table.Listing
 
-	pass   *scan // nil between passes
+	pass   stream.Source // nil between passes
 	least  leastFields
 	next   int // in least, between passes
 	record stream.Record
@@ -55,12 +55,12 @@ func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.
 func (l *labelScan) startPass(limit int) error {
 	l.least.reset(limit)
 	l.listing.From, l.listing.Before = l.req.After.Key, nil // After does not move during a pass
-	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter)
+	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys, Archive: l.req.Archive}, l.filter)
 	pass.listing = &l.listing
 	if err := pass.start(); err != nil {
 		return err
 	}
-	l.pass, l.next = pass, 0
+	l.pass, l.next = pass.source(), 0
 	return nil
 }
 

@@ -19,6 +19,7 @@ type layout struct {
 	conditions
 
 	groups          []*group // the oldest first
+	local           int      // counts the segments that are no stubs
 	total, dayBytes int64    // of all segments, and of the largest that holds one day
 }
 
@@ -34,7 +35,7 @@ type conditions struct {
 	mayDivide bool
 }
 
-// A group is the segments that are merged with one another. Those of provisional mends are left out.
+// A group is the segments that are merged with one another. Stubs and those of provisional mends are left out.
 type group struct {
 	period
 	segments []*segmentFile // those that no job has, the smallest first
@@ -52,7 +53,7 @@ func (g *group) add(f *segmentFile) {
 
 const (
 	// maxSegments bounds the manifest, the open files and the memory of a scan of all time.
-	// Beyond it, the smallest days share segments.
+	// Beyond it, the smallest days share segments. Stubs do not count.
 	maxSegments = 1024
 	// A segment of several days stays below one in longShare of the store, which is then all the free space
 	// that it takes to rewrite. Once the writes are not scattered, it stays below one in dayShare of a day.
@@ -68,6 +69,10 @@ func newLayout(c *contents, now conditions) *layout {
 	l := &layout{contents: c, conditions: now}
 	groups := make(map[period]*group)
 	for _, f := range c.Segments {
+		if f.isStub() {
+			continue
+		}
+		l.local++
 		at := periodOf(f.Times)
 		if groups[at] == nil {
 			groups[at] = &group{period: at}
@@ -158,7 +163,7 @@ func (l *layout) rewrites(q queue) iter.Seq[job] {
 		case tablePurges:
 			l.tablePurges(yield)
 		case rearrangements:
-			_ = l.splits(yield) && l.lastMerges(yield) && l.packs(yield)
+			_ = l.splits(yield) && l.lastMerges(yield) && l.stubMerges(yield) && l.packs(yield)
 		}
 	}
 }
@@ -266,7 +271,7 @@ func (l *layout) splits(yield func(job) bool) bool {
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes/4))
 		case g.below > samplesOf(segments): // the end of a restore
 			limit = 0
-		case len(l.Segments) < maxSegments*3/4: // or else days that share a segment stay in it
+		case l.local < maxSegments*3/4: // or else days that share a segment stay in it
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes))
 		}
 		if size <= limit {
@@ -309,7 +314,7 @@ func (l *layout) lastMerges(yield func(job) bool) bool {
 
 // packs merges all segments of a period, where that saves a segment most cheaply, while there are too many.
 func (l *layout) packs(yield func(job) bool) bool {
-	if len(l.Segments) <= maxSegments {
+	if l.local <= maxSegments {
 		return true
 	}
 	var cheapest []*segmentFile

@@ -20,7 +20,7 @@ import (
 // Version 3 may have a segment for each day, which is more than a reader of version 2 bears, and its manifest
 // is compressed. The files are the same. A store moves to it at its first change after Options.Version3 says so.
 // Version 4 adds withdrawals and losses to the manifest, and a store moves to it with the first of those.
-// Version 5 does the same for cuts.
+// Version 5 does the same for cuts and stubs.
 const (
 	FormatVersion = 5
 	oldestFormat  = 2

@@ -181,6 +181,7 @@ func (m *segmentMend) try(a *attempt) error {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, m.replaced(), f.Since, f.Overrides
 			out.Provisional = f.Provisional
+			out.Stub = f.Stub
 		}
 		for _, linked := range rest {
 			linked.follow(f)
@@ -250,6 +251,13 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	times := piece.Range{Start: summary.MinTime, End: summary.MaxTime}
 	if a.trusting && a.isRemoved(times) {
 		return times.End, nil
+	}
+	switch block, isRemote, err := a.cursor.Remote(); {
+	case err != nil:
+		return 0, err
+	case isRemote && !a.later.mayTouch(times):
+		a.written.Add(summary)
+		return times.End, a.out.addRemote(row, piece.Remote{Summary: summary, Block: block})
 	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
 	if errors.Is(err, ErrCorrupt) || a.later.mayTouch(times) {

@@ -35,12 +35,15 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 		}
 		rest = append(rest, f)
 	}
+	var stub stub
 	outputs, err := s.writeSegments(j.cuts, func(w *segmentWriter) error {
 		w.pause = pause
 		if rest != nil {
 			w.from, w.through = inputs[0].Moved.End().Key, rest[0].Moved.End()
 		}
-		return w.copy(c.Tables, nil, newMergeReader(c, r, inputs), piece.Range{Start: r.purged, End: series.MaxTime})
+		reader := newMergeReader(c, r, inputs)
+		stub = j.prepareStub(w, reader)
+		return w.copy(c.Tables, nil, reader, piece.Range{Start: r.purged, End: series.MaxTime})
 	})
 	if err != nil {
 		s.discardAll(filesOf(rest))
@@ -52,6 +55,7 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
+			out.Stub = stub.of(out)
 			out.Since = c.State.Index               // and not durable: an edit during the merge may have missed all inputs
 			out.Provisional = inputs[0].Provisional // only a purge takes one that still is
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	zones "kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/daily"
@@ -103,6 +104,8 @@ type history struct {
 	// unjudged is the percentage of writes that are logged without a verdict, as in version 4.
 	unjudged int
 
+	archive *modelArchive // nil in most histories
+
 	model          model
 	cutoff, purged int64
 	lastEdit       uint64
@@ -121,7 +124,8 @@ type replica struct {
 	mem    *vfs.MemFS
 	memory int64
 	// jobs are those that get excerpts.
-	jobs []daily.Job
+	jobs    []daily.Job
+	archive *remote.Client
 	// inexact is the index up to which a replay may meet other conflicts, because
 	// a mend or a purge on a full disk has run ahead of the durable index.
 	inexact uint64
@@ -150,7 +154,7 @@ func (r *replica) setFailures(share float64) {
 
 func (r *replica) open(t *testing.T) {
 	r.setFailures(0)
-	opts := Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory}
+	opts := Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory, Archive: r.archive}
 	opts.DailyJobs = func() []daily.Job { return r.jobs }
 	r.Store = openStore(t, opts)
 }
@@ -192,6 +196,9 @@ func pick[T any](h *history, options ...T) T { return options[h.rand.IntN(len(op
 func (h *history) run() {
 	for range 250 {
 		r := pick(h, h.replicas[:]...)
+		if h.archive != nil {
+			h.archive.act(r)
+		}
 		switch n := h.rand.IntN(100); {
 		case n < 52:
 			h.write(r, n < 6)
@@ -299,6 +306,7 @@ func (h *history) append(e entry) {
 	if result.Stale {
 		return
 	}
+	h.checkAttachment(e)
 	if want := h.modelWrite(e.items, IsEdit(e.command), result.Refusals); !slices.Equal(result.Refusals, want) {
 		h.t.Fatalf("entry %d has the refusals %+v, not %+v", index, result.Refusals, want)
 	}
@@ -375,6 +383,11 @@ func (h *history) write(r *replica, replace bool) {
 		reading := pick(h, toTheEnd(), toTheEnd(), nil, &Reading{GoesOn: func() bool { reads--; return reads > 0 }})
 		if h.isCrowded && !h.isComparing && h.rand.IntN(2) == 0 {
 			reading = &Reading{GoesOn: func() bool { h.interrupt(r); return true }}
+		}
+		if r.archive != nil && reading != nil {
+			reading.Archive = r.archive.Batch()
+			defer reading.Archive.Close()
+			reading.Fetch = func() error { return reading.Archive.FetchAndWait(h.t.Context(), time.Second) }
 		}
 		if e.verdict = must(judge(r.Store, &h.pending, items, replace, reading)); reading != nil {
 			check(h.t, reading.Failure)
@@ -567,6 +580,10 @@ func (h *history) scan(r *replica) {
 			h.t.Fatal("a scan may start before the cutoff")
 		}
 		req.Start = h.cutoff
+	}
+	if r.archive != nil {
+		req.Archive = r.archive.Batch()
+		defer req.Archive.Close()
 	}
 	scan := must(r.Scan(req, filter))
 	got := must(drain(&interrupted{scan, func() {

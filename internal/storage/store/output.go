@@ -71,6 +71,9 @@ type segmentWriter struct {
 	// copy takes the series from one key on, and the samples through a position. Zero values are no bounds.
 	from    series.Key
 	through series.Cursor
+	// copy leaves in the archive the chunks that either of these finds there.
+	kept      keptRows
+	archiving *archiving
 
 	unpaused int
 }
@@ -106,23 +109,46 @@ func (s *Store) writeSegments(cuts []int64, fill func(*segmentWriter) error) (fi
 }
 
 // add appends a fragment. Fragments must come in order of key and time. It may change the bytes of encoded.
-func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte) (err error) {
-	if w.unpaused += len(encoded) + segment.RowBytes; w.unpaused > pauseBytes && w.pause != nil {
-		w.unpaused = 0
-		if err := w.pause(); err != nil {
+func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte) error {
+	writer, err := w.writerAt(summary.MinTime, len(encoded))
+	if err != nil {
+		return err
+	}
+	return writer.Add(row.Key, row.Number, summary, encoded)
+}
+
+// addRemote is add for fragments whose chunks stay in the archive.
+func (w *segmentWriter) addRemote(row table.Row, fragments ...piece.Remote) error {
+	for _, f := range fragments {
+		writer, err := w.writerAt(f.MinTime, 0)
+		if err == nil {
+			err = writer.AddRemote(row.Key, row.Number, f)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	i, _ := slices.BinarySearch(w.cuts, summary.MinTime+1)
+	return nil
+}
+
+// writerAt returns the writer for a fragment that starts at t, and whose chunk takes so many bytes.
+func (w *segmentWriter) writerAt(t int64, bytes int) (_ *segment.Writer, err error) {
+	if w.unpaused += bytes + segment.RowBytes; w.unpaused > pauseBytes && w.pause != nil {
+		w.unpaused = 0
+		if err := w.pause(); err != nil {
+			return nil, err
+		}
+	}
+	i, _ := slices.BinarySearch(w.cuts, t+1)
 	part := &w.parts[i]
 	if part.writer == nil {
 		part.number, part.out, err = w.store.create(segmentSuffix, w.bufferBytes())
 		if err != nil {
-			return err
+			return nil, err
 		}
 		part.writer = segment.NewWriter(part.out, w.bufferBytes())
 	}
-	return part.writer.Add(row.Key, row.Number, summary, encoded)
+	return part.writer, nil
 }
 
 // bufferBytes is the size of each of a part's two buffers. All of them take half of the job's memory at most.
@@ -189,7 +215,16 @@ func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) e
 		return nil
 	}
 	r.focus(row.Key, row.Number, span)
+	if w.archiving != nil {
+		if archived, err := w.archiving.find(row, r, span); archived != nil || err != nil {
+			return cmp.Or(err, w.addRemote(row, archived...))
+		}
+	}
+	w.kept.focus(row)
 	for from := span.Start; ; {
+		if err := w.keepRows(row, r, &from, span.End); err != nil {
+			return err
+		}
 		p, err := r.Piece(from, span.End, piece.Compact)
 		if err != nil || p.Count == 0 {
 			return err

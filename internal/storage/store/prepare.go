@@ -34,6 +34,19 @@ var preparations = sync.Pool{New: func() any { return &preparation{indexes: make
 // The verdict is open in pending. Without a reading, it defers the items that take a file to compare.
 // A bad batch fails with fault.BadRequest. The verdict does not share the batch's memory.
 func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
+	judged, unknown, err := s.judgeOnce(pending, items, replace, reading)
+	if judged == nil || reading == nil || reading.Archive == nil || !reading.Archive.IsWanting() || reading.Failure != nil {
+		return judged, unknown, err
+	}
+	if err := reading.Fetch(); err != nil {
+		reading.Failure, reading.Failed = err, reading.unfetched
+		return judged, nil, nil
+	}
+	pending.Close(judged, s.Applied())
+	return s.judgeOnce(pending, items, replace, reading)
+}
+
+func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
 	p := preparations.Get().(*preparation)
 	defer p.recycle()

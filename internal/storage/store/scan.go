@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -40,7 +42,7 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 	if err := sc.start(); err != nil {
 		return nil, err
 	}
-	return sc, nil
+	return sc.source(), nil
 }
 
 // A scan moves to each new view of the store, so that a long one keeps neither
@@ -117,7 +119,10 @@ func (s *scan) open() (err error) {
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	files := s.standIns()
-	s.reader = newReaderOf(s.view, files.segments(s.span, s.req.Content), s.span, readAheadBytes)
+	s.reader = newReaderOf(s.view, files.segments(s.view.Segments, s.span, s.req.Content), s.span, readAheadBytes)
+	if s.req.Archive != nil {
+		s.reader.cursors.Archive = s.req.Archive
+	}
 	s.reader.widen(&s.req)
 
 	after := s.req.After
@@ -195,6 +200,10 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 		if s.err = s.open(); s.err == nil {
 			s.err = s.advance()
 		}
+	}
+	if err := s.err; errors.Is(err, remote.ErrNotYet) { // the next call reads the same piece again
+		s.err, s.finished = nil, false
+		return nil, err
 	}
 	if s.err != nil {
 		s.release()

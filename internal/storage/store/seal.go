@@ -76,8 +76,9 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()
-	added := append(filesOf(keys), filesOf(segments)...)
-	if err := cmp.Or(keysErr, err); err != nil {
+	stubs, stubsErr := s.sealAttached(last.end.Index)
+	added := slices.Concat(filesOf(keys), filesOf(stubs), filesOf(segments))
+	if err := cmp.Or(keysErr, stubsErr, err); err != nil {
 		s.discardAll(added)
 		return err
 	}
@@ -88,7 +89,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 			out.covered.Store(true)
 		}
 		c.State, c.Dropped = last.end, c.Dropped.with(last.dropped)
-		c.Tables, c.Segments = append(c.Tables, keys...), append(c.Segments, segments...)
+		c.Tables, c.Segments = append(c.Tables, keys...), slices.Concat(c.Segments, stubs, segments)
 		c.Tombstones = append(c.Tombstones, tombstones...)
 	})
 	if err == nil && s.opts.OnDurable != nil {

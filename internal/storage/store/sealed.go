@@ -115,7 +115,7 @@ func (s *Store) noteRead(v *view, f *segmentFile, number uint64, span piece.Rang
 	case !isListed:
 		build(&f.unlisted, 64, s.listSegment)
 	}
-	if f.locator.Load() == nil {
+	if f.locator.Load() == nil && f.isLocal() {
 		build(&f.unlocated, 256, s.locateSegment)
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -68,6 +69,8 @@ type Options struct {
 	Version3 func() bool
 	// Replicated returns the last entry that both peers are known to have. The default is that they have all.
 	Replicated func() uint64
+	// Archive reads the chunks of stubs. Without it, whatever needs one fails.
+	Archive *remote.Client
 	// KeepWarm has the store load the numbers of its active series in the background, so that it can take writes
 	// at their full rate whenever it comes to lead. See IsWarm.
 	KeepWarm bool
@@ -140,6 +143,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.cache.generation = c.generationAt(&c.State)
 	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, subjects: s.loadSubjects()}
 	v.gatherTombstones()
+	v.gatherSegments()
 	s.view.Store(v)
 	for f := range c.filesAndExcerpts {
 		if f.Suspect || f.sequential().Size != f.extent.Size {

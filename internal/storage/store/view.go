@@ -16,6 +16,9 @@ type view struct {
 	*checkpoint
 	frozen []*frozen // oldest first; they wait to be sealed
 	active *memtable
+	// Segments are those of the checkpoint, and then the attached ones.
+	Segments []*segmentFile
+	attached []*attachedStub
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
 	state state
 	// subjects are the series that get excerpts.
@@ -41,6 +44,8 @@ type memtable struct {
 	overrides  overrides
 	replayCost int64
 	days       dayCounts
+	stubs      int // that were attached
+	stubBytes  int64
 }
 
 // A frozen memtable takes no more commands. A deletion freezes the memtable, so that its
@@ -161,6 +166,7 @@ func (s *Store) publish(change func(*view)) {
 	v := *old
 	change(&v)
 	v.gatherTombstones()
+	v.gatherSegments()
 	if !old.state.isUnswept() || old.state.Swept != v.state.Swept {
 		v.unsweptSince = time.Now()
 	}

@@ -57,7 +57,7 @@ func (s *Store) newWriter() (*writer, error) {
 }
 
 func (w *writer) close() {
-	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes())
+	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes() + w.active.stubBytes)
 	w.view.release()
 	writerScratches.Put(w.writerScratch)
 }

@@ -49,6 +49,8 @@ const (
 	Accepted
 	// Cut deletes the series that go to another shard, or stay with one, when a shard is split.
 	Cut
+	// Attach adds rows that point into the archive, for series that have nothing in their day.
+	Attach
 )
 
 // KindOf returns a command's kind.
@@ -59,10 +61,10 @@ func KindOf(command []byte) Kind {
 	return Kind(command[0])
 }
 
-// HasSamples reports whether a command is a Write, a Replace or an Accepted.
+// HasSamples reports whether a command is a Write, a Replace, an Accepted or an Attach.
 func HasSamples(command []byte) bool {
 	kind := KindOf(command)
-	return kind == Write || kind == Replace || kind == Accepted
+	return kind == Write || kind == Replace || kind == Accepted || kind == Attach
 }
 
 // Deletes reports whether a command is a Delete or a Cut.

@@ -198,6 +198,9 @@ func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 	if err := c.loadPage(); err != nil {
 		return dst, err
 	}
+	if c.page.isRemote(c.picked) {
+		return c.appendRemote(dst)
+	}
 	block := c.page.chunk(c.picked)
 	dst = slices.Grow(dst, int(block.Size))
 	data, err := c.chunks.Read(block, dst[len(dst):])

@@ -131,7 +131,9 @@ func (f *File) SoundPages(stop func() error) (pages int64, err error) {
 	for pages = f.Moved.Pages; pages < f.Directory.Entries; pages++ {
 		err = cmp.Or(stop(), c.enter(c.directory.Goto(pages)))
 		for at := c.first; err == nil && at.row < c.page.rows; at = c.page.next(at) {
-			buffer, err = c.chunks.Read(c.page.chunk(at), buffer)
+			if !c.page.isRemote(at) {
+				buffer, err = c.chunks.Read(c.page.chunk(at), buffer)
+			}
 		}
 		if errors.Is(err, disk.ErrCorrupt) {
 			break

@@ -16,8 +16,9 @@ import (
 //
 // The words alone are enough to find a series, at about a nanosecond a row.
 type page struct {
-	data []byte
-	rows int
+	data    []byte
+	rows    int
+	objects []byte // the end of data, if any chunk lies in the archive
 }
 
 const (
@@ -60,10 +61,10 @@ func (p *page) parse() bool {
 		}
 		end += size
 	}
-	if end != len(p.data) {
+	if end > len(p.data) {
 		return false
 	}
-	p.rows = rows
+	p.rows, p.objects = rows, p.data[end:]
 	return true
 }
 
@@ -139,14 +140,16 @@ func (p *page) summary(at place) chunk.Summary {
 
 // A draft is a page being filled.
 type draft struct {
-	baseTime, firstChunk int64
-	words, details       []byte
+	baseTime, firstChunk    int64
+	words, details, objects []byte
 }
 
 func (d *draft) empty() bool { return len(d.words) == 0 }
-func (d *draft) full() bool  { return headerBytes+len(d.words)+len(d.details)+maxRowBytes > pageBytes }
+func (d *draft) size() int   { return headerBytes + len(d.words) + len(d.details) + len(d.objects) }
+func (d *draft) full() bool  { return d.size()+maxRowBytes > pageBytes }
 
-func (d *draft) add(number uint64, s chunk.Summary, block tree.Block) {
+// add appends a row. Its address in the archive is 0 if its chunk is local.
+func (d *draft) add(number uint64, s chunk.Summary, block tree.Block, address uint64) {
 	if d.empty() {
 		d.baseTime, d.firstChunk = s.MaxTime, block.Offset
 	}
@@ -166,6 +169,9 @@ func (d *draft) add(number uint64, s chunk.Summary, block tree.Block) {
 	if s.NaNSum != 0 {
 		d.details = le.AppendUint64(d.details, s.NaNSum)
 	}
+	if address != 0 {
+		d.details = le.AppendUint64(d.details, address)
+	}
 	d.words = le.AppendUint64(d.words, number<<22|uint64(len(d.details)-start)<<16|uint64(block.Size))
 }
 
@@ -174,7 +180,7 @@ func (d *draft) drain(dst []byte) []byte {
 	dst = le.AppendUint16(dst, uint16(len(d.words)/wordBytes))
 	dst = le.AppendUint64(dst, uint64(d.baseTime))
 	dst = le.AppendUint64(dst, uint64(d.firstChunk))
-	dst = append(append(dst, d.words...), d.details...)
-	d.words, d.details = d.words[:0], d.details[:0]
+	dst = append(append(append(dst, d.words...), d.details...), d.objects...)
+	d.words, d.details, d.objects = d.words[:0], d.details[:0], d.objects[:0]
 	return dst
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
@@ -18,6 +19,9 @@ const keptBoundBytes = 256
 // A Pool bounds the memory of the cursors of one goroutine, however many segments they read.
 // Once it is used up, a cursor that moves takes its buffers from another.
 type Pool struct {
+	// Archive reads the chunks that are not local. By default, the first file that has one opens it.
+	Archive remote.Reader
+
 	limit, bytes int
 	cursors      []*Cursor
 	holders      []*Cursor

@@ -13,6 +13,7 @@ package segment
 import (
 	"encoding/binary"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -34,6 +35,8 @@ type Info struct {
 	LongestKey              int
 	// Sum adds up the sums of all fragments. It is 0 in the segments of earlier releases.
 	Sum uint64 `json:",omitzero"`
+	// RemoteBytes is the size of the chunks that lie in the archive.
+	RemoteBytes int64 `json:",omitzero"`
 	// Directory leads from the key and end time of each page's last row to that page.
 	Directory tree.Root
 	// Moved is no longer a part of the segment. The Extent, the counts and Sum are those of what follows it.
@@ -61,6 +64,8 @@ type File struct {
 	// Origin is set if the file has no chunks. Each of its fragments is then a part of one of the Origin's.
 	// Its cursors give Samples, but nothing encoded.
 	Origin *File
+	// OpenArchive returns a reader of the chunks that are not local.
+	OpenArchive func() remote.Reader
 }
 
 // A bound is a key of the directory: a series' key, a zero byte, and a time whose bytes order as times

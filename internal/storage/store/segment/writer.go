@@ -38,7 +38,11 @@ func NewWriter(out *tree.Output, clusterBytes int) *Writer {
 // Add appends a fragment. Fragments must come in order of key and time.
 // It may change the bytes of encoded.
 func (w *Writer) Add(key series.Key, number uint64, s chunk.Summary, encoded []byte) error {
-	w.draft.add(number, s, w.out.Append(encoded))
+	w.draft.add(number, s, w.out.Append(encoded), 0)
+	return w.endRow(key, number, s)
+}
+
+func (w *Writer) endRow(key series.Key, number uint64, s chunk.Summary) error {
 	w.last = appendBound(w.last[:0], key, s.MaxTime)
 	if w.draft.full() {
 		w.endPage()
@@ -57,8 +61,13 @@ func (w *Writer) endPage() {
 	w.held = append(w.held, w.last...)
 	start := len(w.held)
 	w.held = w.draft.drain(w.held)
-	w.cluster = append(w.cluster, heldPage{len(w.last), len(w.held) - start})
-	if len(w.held)+pageBytes+len(w.last) > w.clusterBytes {
+	w.holdPage(len(w.last), len(w.held)-start)
+}
+
+// holdPage adds the bound and the page at the end of w.held to the cluster.
+func (w *Writer) holdPage(boundBytes, size int) {
+	w.cluster = append(w.cluster, heldPage{boundBytes, size})
+	if len(w.held)+pageBytes+boundBytes > w.clusterBytes {
 		w.endCluster()
 	}
 }

@@ -65,6 +65,9 @@ func (r *Reader) CountWith(slowReads *int) { r.shared = slowReads }
 // Announce gives p a block that r will read. Until it has, r reads
 // no further ahead than that, since anything beyond would wait for the disk.
 func (r *Reader) Announce(p *Prefetcher, b Block) {
+	if b.Size == 0 { // it lies elsewhere
+		return
+	}
 	p.Add(b)
 	if len(r.runs) < maxRuns {
 		r.runs = join(r.runs, span{b.Offset, b.Offset + int64(b.Size)}, nearBytes)

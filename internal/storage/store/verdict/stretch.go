@@ -44,7 +44,7 @@ func (s *stretch) add(index uint64, v *Verdict) {
 		s.numbered[id] = index
 	}
 	s.last, s.bytes = index, s.bytes+len(v.command)+cap(v.claims)*itemBytes+len(v.newIDs)*newSeriesBytes
-	if v.replaces() {
+	if v.replaces() || v.attaches() {
 		s.endWithEdit(index, v.times)
 	} else {
 		s.verdicts, s.times = append(s.verdicts, v), s.times.Hull(v.acceptedTimes())
@@ -57,6 +57,9 @@ func (s *stretch) endWithEdit(index uint64, times piece.Range) {
 
 // outdates reports whether s, which ends after a verdict's base, makes that stale.
 func (s *stretch) outdates(v *Verdict) bool {
+	if v.attaches() && s.writesIn(v.times.Start) {
+		return true
+	}
 	return s.edited.Overlaps(v.times) || slices.ContainsFunc(v.newIDs, func(id series.ID) bool { return s.numbered[id] > v.base })
 }
 

@@ -112,7 +112,7 @@ func (v *Verdict) Begin(w Write) (*Sheet, error) {
 // Command returns what to append to a log. Only version 5 has command.Accepted.
 // A store compares any other kind again, and then finds nothing to refuse.
 func (v *Verdict) Command(isVersion5 bool) []byte {
-	if isVersion5 && !v.replaces() {
+	if isVersion5 && command.KindOf(v.command) == command.Write {
 		v.command[0] = byte(command.Accepted)
 	}
 	return v.command

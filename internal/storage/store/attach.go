@@ -1,0 +1,229 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+)
+
+// Attaching gives a shard a day of the archive without reading its chunks. Unlike Archive it adds samples, so it goes
+// through the log. The command has the rows of the day's index, and applying it reads nothing from the archive.
+
+// Attached counts samples by what has become of their series.
+type Attached struct {
+	// Added are of series that had nothing in the day, and Present of those that had just these samples.
+	Added   int64 `json:"added"`
+	Present int64 `json:"present"`
+	// Left are of those that have others. Only a write can compare the two, so that the first value stays.
+	Left int64 `json:"left"`
+}
+
+// Plus returns the sum of two.
+func (a Attached) Plus(b Attached) Attached {
+	return Attached{a.Added + b.Added, a.Present + b.Present, a.Left + b.Left}
+}
+
+// JudgeAttachment is Judge for some series of a day, in the order of their keys. It holds as much as a scan.
+func (s *Store) JudgeAttachment(
+	pending *verdict.Pending, day ArchivedDay, offered []*piece.RemoteSeries,
+) (_ *verdict.Verdict, counts Attached, _ error) {
+	judged := pending.Open(s.Applied) // before the view, which then has all of that
+	v, err := s.acquire()
+	if err == nil {
+		defer v.release()
+		counts, err = s.judgeAttachment(v, judged, day, offered)
+	}
+	if err != nil {
+		pending.Close(judged, s.Applied())
+		return nil, Attached{}, s.notice(err)
+	}
+	return judged, counts, nil
+}
+
+func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts Attached, err error) {
+	if day.Start < v.state.Cutoff {
+		return counts, fault.Expired(v.state.Cutoff)
+	}
+	ids, numbers := make([]series.ID, len(offered)), make([]uint64, len(offered))
+	for i, one := range offered {
+		if err := s.checkAttachable(one); err != nil {
+			return counts, err
+		}
+		ids[i] = s.hasher.ID(one.Key)
+	}
+	if err := s.findNumbers(v, ids, numbers); err != nil {
+		return counts, err
+	}
+	r, cmd := newViewReader(v, day.times()), command.Attachment{Day: day.Start, Source: day.Source}
+	defer r.close()
+	var newIDs []series.ID
+	for i, one := range offered {
+		var own chunk.Summary
+		if r.numbers.has(numbers[i]) {
+			r.focus(one.Key, numbers[i], day.times())
+			if own, err = totalOfPieces(r, day.times()); err != nil {
+				return counts, err
+			}
+		}
+		switch archived := one.Total(); {
+		case own == archived:
+			counts.Present += int64(archived.Count)
+		case own.Count > 0:
+			counts.Left += int64(archived.Count)
+		default:
+			counts.Added, cmd.Series = counts.Added+int64(archived.Count), append(cmd.Series, one)
+		}
+		if numbers[i] == 0 {
+			newIDs = append(newIDs, ids[i])
+		}
+	}
+	judged.Attach(cmd.Encode(), day.times(), newIDs)
+	return counts, nil
+}
+
+// checkAttachable keeps from the log what no replica could apply.
+func (s *Store) checkAttachable(one *piece.RemoteSeries) error {
+	for _, f := range one.Fragments {
+		if err := segment.CheckRemote(f.Block); err != nil {
+			return err
+		}
+	}
+	if !s.holds(one.Key) {
+		return fault.New(fault.Unavailable, "the shard has been split meanwhile")
+	}
+	return one.Key.Validate()
+}
+
+// An attachedStub has the rows of one command. It lies in memory until that command's memtable is sealed.
+type attachedStub struct {
+	*segmentFile
+	index       uint64
+	first, last series.Key
+}
+
+// maxAttached is how many of them bring a seal forward, since each costs a scan of its day a look.
+const maxAttached = 256
+
+func (s *Store) applyAttachment(ctx context.Context, index uint64, cmd []byte) error {
+	a, err := command.DecodeAttachment(cmd)
+	if err == nil && len(a.Series) > 0 {
+		err = s.attach(ctx, index, a)
+	}
+	if err == nil {
+		s.advance(index)
+	}
+	return err
+}
+
+func (s *Store) attach(ctx context.Context, index uint64, a command.Attachment) error {
+	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
+		return err
+	}
+	w, err := s.newWriter()
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	w.commands.Keys = w.commands.Keys[:0]
+	for _, one := range a.Series {
+		w.commands.Keys = append(w.commands.Keys, one.Key)
+	}
+	if err := w.numberKeys(false); err != nil {
+		return err
+	}
+	f, err := s.stubInMemory(a.Series, w.commands.Numbers)
+	if err != nil {
+		return err
+	}
+	f.Stub.Source, f.Deleted, f.Replaced = a.Source, w.active.began, w.active.began
+	f.Stub = f.Stub.of(f)
+	if marked := s.machine.state.Marked; marked.Bitmap != nil {
+		for _, number := range w.commands.Numbers {
+			marked.Remove(number)
+		}
+	}
+	w.active.stubs++
+	w.active.stubBytes += 2 * f.Size // as a file in memory grows
+	w.active.replayCost += runCost * f.Fragments
+	s.machine.changes.note(index, f.Times)
+	attached := &attachedStub{f, index, a.Series[0].Key, a.Series[len(a.Series)-1].Key}
+	s.publish(func(v *view) { v.attached = append(slices.Clip(v.attached), attached) })
+	return nil
+}
+
+func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*segmentFile, error) {
+	const name = "attached"
+	memory := vfs.NewMem()
+	out, err := tree.Create(memory, name, s.budget.buffer())
+	if err != nil {
+		return nil, err
+	}
+	w := segment.NewWriter(out, s.budget.buffer())
+	for i, one := range all {
+		for _, fragment := range one.Fragments {
+			if err := w.AddRemote(one.Key, numbers[i], fragment); err != nil {
+				return nil, err
+			}
+		}
+	}
+	f := &segmentFile{record: record{handle: &handle{openArchive: s.openArchive}}}
+	f.users.Store(1) // it is never closed
+	if f.Info, err = w.Finish(); err == nil {
+		f.disk, err = disk.Open(memory, name)
+	}
+	return f, err
+}
+
+// gatherSegments sets v.Segments, and forgets the attached stubs that have been sealed.
+func (v *view) gatherSegments() {
+	if v.Segments = slices.Clip(v.contents.Segments); len(v.attached) == 0 {
+		return
+	}
+	v.attached = where(v.attached, func(f *attachedStub) bool { return f.index > v.State.Index })
+	for _, f := range v.attached {
+		v.Segments = append(v.Segments, f.segmentFile)
+	}
+}
+
+// sealAttached writes the stubs of the commands through an index to the disk. It returns what it has written even if it fails.
+func (s *Store) sealAttached(through uint64) (sealed []*segmentFile, _ error) {
+	var runs [][]*attachedStub // each of one memtable and one source, in the order of keys
+	for _, f := range where(s.view.Load().attached, func(f *attachedStub) bool { return f.index <= through }) {
+		i := slices.IndexFunc(runs, func(run []*attachedStub) bool {
+			last := run[len(run)-1]
+			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && bytes.Compare(last.last, f.first) < 0
+		})
+		if i < 0 {
+			i, runs = len(runs), append(runs, nil)
+		}
+		runs[i] = append(runs[i], f)
+	}
+	for _, run := range runs {
+		written, err := s.writeSegments(nil, func(w *segmentWriter) error {
+			out, err := w.writerAt(run[0].Times.Start, 0)
+			for i := 0; i < len(run) && err == nil; i++ {
+				err = out.AddPages(run[i].open())
+			}
+			return err
+		})
+		if err != nil {
+			return sealed, err
+		}
+		f := written[0]
+		f.Stub, f.Deleted, f.Replaced, f.Since = stub{Source: run[0].Stub.Source}.of(f), run[0].Deleted, run[0].Replaced, through
+		sealed = append(sealed, f)
+	}
+	return sealed, nil
+}

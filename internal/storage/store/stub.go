@@ -1,0 +1,121 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A stub is a segment of one day, most of whose chunks lie in the archive. Its pages are local, and have the chunks'
+// summaries and checksums. So tombstones, replacements, digests, scrubs and snapshots treat it as any other segment.
+//
+// Whatever rewrites a stub keeps its rows as they are, and fetches only the chunks that it has to change. Those then
+// stay in the new stub's own file. Only Archive mixes a stub with other segments, or gives it another source.
+type stub struct {
+	// Source names the archive's version of the day. The objects of that must be kept for as long as the stub is.
+	Source string
+	// FirstSize is the size that it had before any purge or mend.
+	FirstSize int64
+}
+
+func (f *segmentFile) isStub() bool  { return f.Stub.Source != "" }
+func (f *segmentFile) isLocal() bool { return !f.isStub() }
+
+// stubOf returns the record for what takes the place of some segments, all of which have one source or none.
+func stubOf(inputs []*segmentFile) (joined stub) {
+	for _, f := range inputs {
+		joined = stub{f.Stub.Source, joined.FirstSize + f.Stub.FirstSize}
+	}
+	return joined
+}
+
+// openArchive returns a reader for a job, or for a scan that has no batch. It holds what a local one reads ahead.
+func (s *Store) openArchive() remote.Reader { return s.opts.Archive.Sequence(s.life, readAheadBytes) }
+
+// stubMerges makes one stub of the several that attaching a day may leave.
+func (l *layout) stubMerges(yield func(job) bool) bool {
+	bySource := make(map[string][]*segmentFile)
+	for _, f := range l.Segments {
+		if f.isStub() && f.available() && f.Provisional <= l.State.Index && l.finished[chunk.WindowStart(f.Times.Start)] {
+			bySource[f.Stub.Source] = append(bySource[f.Stub.Source], f)
+		}
+	}
+	maps.DeleteFunc(bySource, func(_ string, stubs []*segmentFile) bool { return len(stubs) < 2 })
+	for _, source := range slices.Sorted(maps.Keys(bySource)) {
+		if !l.offer(yield, lastMerge, bySource[source]) {
+			return false
+		}
+	}
+	return true
+}
+
+// keptRows finds the rows of some stubs that a copy of them can keep.
+type keptRows []*segment.Cursor
+
+func openKeptRows(segments []*segmentFile, source string) (rows keptRows) {
+	pool := segment.NewPool(cursorBytes / 4)
+	for _, f := range segments {
+		if f.isStub() && f.Stub.Source == source {
+			rows = append(rows, pool.Cursor(f.open(), 0))
+		}
+	}
+	return rows
+}
+
+func (k keptRows) focus(row table.Row) {
+	for _, c := range k {
+		c.Focus(row.Key, row.Number)
+	}
+}
+
+// find returns the row that has just the samples of r's next piece, if there is one.
+func (k keptRows) find(r *reader, start, end int64) (_ piece.Remote, found bool, _ error) {
+	p, err := r.Piece(start, end, piece.Summarized)
+	for _, c := range k {
+		if err != nil || p.Count == 0 {
+			break
+		}
+		var own chunk.Summary
+		if own, err = c.At(p.MinTime); own == p.Summary {
+			block, isRemote, err := c.Remote()
+			return piece.Remote{Summary: own, Block: block}, isRemote, err
+		}
+	}
+	return piece.Remote{}, false, err
+}
+
+// keepRows adds the series' next pieces for as long as each is a row that can be kept, and moves from past them.
+func (w *segmentWriter) keepRows(row table.Row, r *reader, from *int64, end int64) error {
+	for len(w.kept) > 0 {
+		kept, found, err := w.kept.find(r, *from, end)
+		if found && err == nil {
+			*from, err = kept.MaxTime+1, w.addRemote(row, kept)
+		}
+		if !found || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Archived describes a store's stubs.
+type Archived struct {
+	// Sources has the start of each one's day.
+	Sources map[string]int64
+	// Bytes is the size of their chunks in the archive.
+	Bytes int64
+}
+
+// Archived returns what the store reads from the archive.
+func (s *Store) Archived() Archived {
+	a := Archived{Sources: make(map[string]int64)}
+	for _, f := range where(s.view.Load().Segments, (*segmentFile).isStub) {
+		a.Sources[f.Stub.Source], a.Bytes = chunk.WindowStart(f.Times.Start), a.Bytes+f.RemoteBytes
+	}
+	return a
+}
