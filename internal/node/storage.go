@@ -44,9 +44,10 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		return record.Times(), err
 	})
 	placers := newPlacerClient(n)
+	bucket := n.openArchive()
 	r, err := replica.Open(replica.Config{
 		Nodes: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate,
+		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate, Archive: bucket.Chunks,
 	})
 	if err != nil {
 		return nil, err
@@ -60,6 +61,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	go record.Keep(ctx, placers, n.Self.Shard, n.Log)
 	go learn.Review(ctx, n.topology, r.ReviewJobs)
+	n.startArchiver(ctx, bucket, r)
 	s := &storageNode{replica: r, tenancy: t, lineage: record, stopKeeping: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
@@ -80,7 +82,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.FirstShards(), n.Self.Shard, n.Self.Replica)
 	}
-	cfg.Watch = r.Watch
+	cfg.Watch, cfg.Archive = r.Watch, bucket.Chunks
 	server := storage.NewServer(cfg)
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{

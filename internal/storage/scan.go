@@ -101,6 +101,9 @@ func (s *scan) Next() (stream.Record, error) {
 		if err != nil {
 			return nil, err
 		}
+		if waitsForArchive(s.req.Archive, record) {
+			return record, s.awaitArchive()
+		}
 		if s.costly {
 			s.reportCostly(record)
 		}
@@ -118,6 +121,15 @@ func (s *scan) Next() (stream.Record, error) {
 			return s.progress, nil
 		}
 	}
+}
+
+func (s *scan) awaitArchive() (err error) {
+	s.lent.Release()
+	s.memory.Release()
+	if err = awaitArchive(s.req.Archive, s.pump.Working); err == nil {
+		s.memory, err = s.server.awaitScan(s.ctx, true)
+	}
+	return err
 }
 
 // noteOverride tells the leaf of an override after a request's start, since what that gave up may have been in the range.

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -42,6 +43,8 @@ type Config struct {
 	// or 0 if there is none, or it has been acknowledged.
 	Overridden func() int64
 	Shard      int
+	// Archive is nil in a cluster without one.
+	Archive *remote.Client
 	// Generator is nil in a cluster without generated series.
 	Generator *synthetic.Generator
 	Log       *slog.Logger
@@ -90,6 +93,10 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if req.Tally != nil {
 		t := &tallySource{ctx: ctx, server: s, out: out, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
 		return t.pump.Run(req.Request, t.open)
+	}
+	if s.cfg.Archive != nil { // the batch outlives each scan, so that a slow reader has nothing fetched twice
+		req.Archive = s.cfg.Archive.Batch()
+		defer req.Archive.Close()
 	}
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended

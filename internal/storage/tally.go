@@ -183,10 +183,6 @@ func (t *tallySource) nextStretches(ctx context.Context, rest *stream.Bounds) (s
 }
 
 func (t *tallySource) sumUpStretch(ctx context.Context, stretch stream.Bounds) (tally stream.Tally, err error) {
-	if err := t.server.tallies.cores.Acquire(ctx, 1); err != nil {
-		return tally, err
-	}
-	defer t.server.tallies.cores.Release(1)
 	err = t.read(ctx, t.request(stream.Digests, stretch), true, func(record stream.Record) bool {
 		if record.Kind() == stream.Digest {
 			tally.Add(record.Key(), record.Summary())
@@ -203,13 +199,33 @@ func (t *tallySource) request(content stream.Content, keys stream.Bounds) stream
 	return req
 }
 
+// admit waits for the memory of a scan, and first for a core if that sums up a stretch.
+func (t *tallySource) admit(ctx context.Context, req *stream.Request, isLong bool) (release func(), _ error) {
+	var cores int64
+	if isLong && req.Content == stream.Digests {
+		cores = 1
+		if err := t.server.tallies.cores.Acquire(ctx, cores); err != nil {
+			return func() {}, err
+		}
+	}
+	memory, err := t.server.awaitScan(ctx, isLong)
+	return sync.OnceFunc(func() {
+		memory.Release()
+		t.server.tallies.cores.Release(cores)
+	}), err
+}
+
 // read shows visit the written series' records for req, for as long as it returns true.
 func (t *tallySource) read(ctx context.Context, req stream.Request, isLong bool, visit func(stream.Record) bool) error {
-	memory, err := t.server.awaitScan(ctx, isLong)
+	release, err := t.admit(ctx, &req, isLong)
+	defer func() { release() }()
 	if err != nil {
 		return err
 	}
-	defer memory.Release()
+	if archive := t.server.cfg.Archive; archive != nil {
+		req.Archive = archive.Batch()
+		defer req.Archive.Close()
+	}
 	worked := func() { t.server.tallies.work.Add(1) }
 	return fault.Contain(func() error {
 		source, err := t.server.cfg.Scan(ctx, req, t.filter.WithContext(ctx, worked))
@@ -224,8 +240,18 @@ func (t *tallySource) read(ctx context.Context, req stream.Request, isLong bool,
 				return context.Cause(ctx) // the filter may have passed over series
 			case errors.Is(err, io.EOF):
 				return nil
-			case err != nil || !visit(record):
+			case err != nil:
 				return err
+			case waitsForArchive(req.Archive, record):
+				release()
+				_ = awaitArchive(req.Archive, func() error { worked(); return ctx.Err() }) // the next turn meets that too
+				if release, err = t.admit(ctx, &req, isLong); err != nil {
+					return err
+				}
+			case record.Kind() == stream.Progress && len(record.Key()) == 0:
+				worked()
+			case !visit(record):
+				return nil
 			case n%64 == 0 || record.Kind() == stream.Progress:
 				worked()
 			}

@@ -71,6 +71,9 @@ func Open(ctx context.Context, name string, link Link) (*Bucket, error) {
 	}
 	if link.Transport == nil {
 		transport := settings.HTTPClient.(*awshttp.BuildableClient).GetTransport()
+		if link.Connections > 0 {
+			transport.MaxIdleConns, transport.MaxConnsPerHost = link.Connections, link.Connections
+		}
 		transport.MaxIdleConnsPerHost, transport.DisableCompression = transport.MaxIdleConns, true
 		link.Transport = transport
 	}

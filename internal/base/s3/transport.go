@@ -52,6 +52,8 @@ type Link struct {
 	// Patience is how long a request that keeps failing is tried. Half of it is the longest silence within
 	// the first try, and each timeout doubles that.
 	Patience time.Duration
+	// Connections, unless it is 0, is how many a Bucket's own transport opens at most, and keeps.
+	Connections int
 	// Trailers gives each part a CRC-32C in place of an MD5. It is for a store that Bucket.ChecksTrailers,
 	// and for uploads whose part numbers have no gap, as Amazon's demands with such checksums.
 	Trailers bool

@@ -43,6 +43,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+RemoveMachinePath, handle(cfg.Ledger, cfg.removeMachine))
 	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
 	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))
+	cfg.registerArchive(mux)
 }
 
 func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
@@ -55,11 +56,15 @@ func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Re
 		}
 		defer memory.Release()
 		reply, err := do(r.Context(), request)
-		if err != nil {
-			respond.Error(w, err)
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(reply) // fails only if the client is gone
+		answer(w, reply, err)
 	}
+}
+
+func answer(w http.ResponseWriter, reply any, err error) {
+	if err != nil {
+		respond.Error(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(reply) // fails only if the client is gone
 }

@@ -28,6 +28,8 @@ const (
 	healAfterFlag = "heal-after"
 	colocateFlag  = "colocate"
 	exportToFlag  = "export-to"
+	archiveFlag   = "archive"
+	keepLocalFlag = "keep-local"
 )
 
 // A Spec is what a user chooses about a cluster.
@@ -43,6 +45,7 @@ type Spec struct {
 	// These may change at any restart. A zero value keeps what the cluster has.
 	Lookback, HealAfter time.Duration
 	Colocate, ExportTo  []string
+	Archive, KeepLocal  string
 }
 
 // DefaultSpec returns a small cluster with three tiers.
@@ -84,6 +87,10 @@ func (s *Spec) Flags() *pflag.FlagSet {
 		"keep excerpts of this `selector` from the start, so that its first nightly export is quick too; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
 		"let the servers write exports below this `URL` of an S3 store; repeat it, or give '' for none")
+	f.StringVar(&s.Archive, archiveFlag, s.Archive,
+		"keep old days only in the backups at this `s3://BUCKET/PREFIX`, which is then their one copy")
+	f.StringVar(&s.KeepLocal, keepLocalFlag, s.KeepLocal,
+		"with --archive, a day stays on the disks for this `duration` after its end (default "+topology.DefaultKeepLocal+")")
 	return f
 }
 
@@ -92,7 +99,7 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
-			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag}, has.Name) {
+			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag, archiveFlag, keepLocalFlag}, has.Name) {
 				return // These amend the cluster, so they contradict nothing.
 			}
 			if spares, _ := given.GetInt(sparesFlag); has.Name == sparesFlag && spares < existing.Spares {
@@ -160,6 +167,9 @@ func (s *Spec) amend(t *topology.Topology) (changed bool) {
 	if s.HealAfter != 0 {
 		changed, t.HealAfter = changed || t.HealAfter != s.HealAfter, s.HealAfter
 	}
+	before := t.Archive
+	t.Archive.URL, t.Archive.KeepLocal = cmp.Or(s.Archive, before.URL), cmp.Or(s.KeepLocal, before.KeepLocal)
+	changed = changed || t.Archive != before
 	replace(&t.Colocate, s.Colocate)
 	replace(&t.ExportTo, s.ExportTo)
 	return changed
@@ -189,7 +199,7 @@ func SpecOf(t *topology.Topology) Spec {
 		Shards: t.Shards, Spares: len(t.Spares()), Roots: len(roots),
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
 		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback, HealAfter: t.HealAfter,
-		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
+		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive.URL, KeepLocal: t.Archive.KeepLocal,
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
 		if tier := i + 1; tier < t.Height() {

@@ -194,11 +194,15 @@ func (f *folder) reopen(ctx context.Context, t *topology.Topology, state *State,
 
 // amend saves the settings that this start changes.
 func (f *folder) amend(t *topology.Topology, host string, spec Spec) error {
+	hadArchive := t.Archive.IsOn()
 	if !spec.amend(t) {
 		return nil
 	}
+	if !hadArchive {
+		drawArchiveHolder(t)
+	}
 	if host != "" {
-		return SpecError{errors.New(`on several machines, set "colocate" and "export_to" in the topology file`)}
+		return SpecError{errors.New(`on several machines, set "archive", "colocate" and "export_to" in the topology file`)}
 	}
 	if err := t.ValidateSettings(); err != nil {
 		return SpecError{err}

@@ -28,6 +28,7 @@ type file struct {
 	ShardBy    string         `json:"shard_by,omitempty"`
 	Colocate   []string       `json:"colocate,omitempty"`
 	ExportTo   []string       `json:"export_to,omitempty"`
+	Archive    Archive        `json:"archive,omitzero"`
 	NoRacks    bool           `json:"no_racks,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
@@ -66,7 +67,7 @@ func Parse(text []byte) (*Topology, error) {
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
 		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
-		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
+		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive,
 		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
@@ -96,7 +97,7 @@ func (t *Topology) Format() ([]byte, error) {
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
 		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
-		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
+		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive,
 		NoRacks: t.NoRacks,
 	}, "", "  ")
 	if err != nil {

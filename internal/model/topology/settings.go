@@ -16,7 +16,7 @@ import (
 // maxColocateBytes bounds the selectors that every storage node keeps compiled.
 const maxColocateBytes = 16 << 10
 
-// ValidateSettings checks ShardBy, Colocate and ExportTo, which needs no nodes.
+// ValidateSettings checks ShardBy, Colocate, ExportTo and Archive, which needs no nodes.
 func (t *Topology) ValidateSettings() error {
 	switch {
 	case !utf8.ValidString(t.ShardBy) || strings.TrimSpace(t.ShardBy) != t.ShardBy ||
@@ -36,7 +36,7 @@ func (t *Topology) ValidateSettings() error {
 		return fmt.Errorf(`address number %d of "export_to" must be an http or https URL with no user, query or `+
 			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
 	}
-	return nil
+	return t.Archive.validate()
 }
 
 // DailyJobs returns the jobs that storage keeps excerpts for, the one with the best claim first.

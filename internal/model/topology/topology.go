@@ -90,6 +90,7 @@ type Topology struct {
 	Colocate []string
 	// ExportTo holds the addresses below which query servers may write exports.
 	ExportTo []string
+	Archive  Archive
 	// HealAfter, unless it is zero, is how long a replica is away before a spare replaces it.
 	HealAfter time.Duration
 	// NoRacks says that the machines fail independently, so that no replica needs a Move.

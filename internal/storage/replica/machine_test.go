@@ -134,7 +134,7 @@ func (s *shard) boot(m *machine) error {
 	if self.IsSpare() {
 		s.must(disk.MakeDir(m.disk, dir.Root))
 	} else {
-		m.replica, err = Open(Config{
+		m.replica, err = s.openArchiving(Config{
 			Nodes: placers.Topology, Self: self, Network: e, Placers: placers, Ledger: s.newLedger(flow.NewStorageLedger), Log: log,
 			Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
 			fs:     dir.FS,

@@ -70,7 +70,7 @@ func newStore(s *session) *datadir.Store {
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
 			DailyJobs: func() []daily.Job { return cfg.Nodes.Snapshot().DailyJobs(cfg.now()) },
-			OnDurable: s.wakeLoop, Replicated: s.replicated, KeepWarm: true,
+			OnDurable: s.wakeLoop, Replicated: s.replicated, KeepWarm: true, Archive: cfg.Archive,
 			OnDamage: func(error) {
 				s.damages.Add(1) // the store has logged it
 				s.mender.Notice()

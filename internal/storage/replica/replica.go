@@ -20,6 +20,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -48,6 +49,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Memory is for the store and the log. It is not on the ledger.
 	Memory int64
+	// Archive is nil in a cluster without one.
+	Archive *remote.Client
 	// OnUpgrade, if set, is called when the replica opens a log from before version 4.
 	// That log may be an old copy, and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error

@@ -81,6 +81,8 @@ type options struct {
 	healAfter time.Duration
 	// tendEvery is that of the placers, whose calls are most of the work of an idle day.
 	tendEvery time.Duration
+	// bucket, if set, is the cluster's archive.
+	bucket *bucket
 }
 
 // healingShape is that of such a cluster.

@@ -141,13 +141,17 @@ type schedule struct {
 	seen   map[string]int
 }
 
-func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
+func simulate(t *testing.T, seed uint64, verbose bool) map[string]int {
+	return simulateWith(t, nil, seed, verbose)
+}
+
+func simulateWith(t *testing.T, archive *bucket, seed uint64, verbose bool) (seen map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{random: random, bad: badDisk{replica: raft.None}, seen: map[string]int{}, cutoff: series.MinTime}
 	s.ops = map[point][]*op{}
 	s.clocks = pick(random, allRight, allRight, oneWrong, allWrong)
 	o := options{
-		seed: seed, verbose: verbose,
+		seed: seed, verbose: verbose, bucket: archive,
 		retention: pick(random, 0, kept),
 		memory:    pick[int64](random, 64<<10, 1<<20),
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
@@ -158,7 +162,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 	inShard(t, o, func(shard *shard) {
 		defer func() {
 			if s.clients.Wait(); shard.t.Failed() {
-				shard.t.Logf("try again with: go test ./internal/storage/replica -run 'Simulation$' -v -seed %d", seed)
+				shard.t.Logf("try again with: go test ./internal/storage/replica -run '^%s$' -v -seed %d", t.Name(), seed)
 			}
 		}()
 		s.shard, s.began = shard, time.Now()
@@ -167,6 +171,9 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		}
 		s.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond))
 		moves := s.chooseMoves()
+		if archive != nil {
+			moves = append(moves, slices.Repeat([]func(){s.publishAny, s.publishAny, s.attach}, 4)...)
+		}
 		for step := 0; step < 80 && !s.t.Failed(); step++ {
 			pick(random, moves...)()
 			time.Sleep(s.pause())

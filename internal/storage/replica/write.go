@@ -152,14 +152,19 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 			return reply, err
 		}
 		s.queue.turns.give(from) // or edits might make it stale for ever
-		err = s.await(ctx, func() bool {
-			v := s.view.Load()
-			return s.store.Load().Applied() >= reply.Position.Index || v.Term != reply.Position.Term || v.leader != s.self
-		})
+		err = awaitPassing(ctx, s, raft.Position(reply.Position))
 		if err != nil {
 			return wire.WriteReply{}, refusal(err)
 		}
 	}
+}
+
+// awaitPassing follows a stale verdict. It waits until the store has applied a position, or the replica no longer leads its term.
+func awaitPassing(ctx context.Context, s *session, position raft.Position) error {
+	return s.await(ctx, func() bool {
+		v := s.view.Load()
+		return s.store.Load().Applied() >= position.Index || v.Term != position.Term || v.leader != s.self
+	})
 }
 
 // reserve pays for a request's command and its comparison. One that reads files uses another pool, so that it leaves room
@@ -263,6 +268,13 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 				done, watched = s.watchStore(stuckAfter), took
 			}
 			return (took < wire.TurnTime || req.Comparison == wire.ToTheEnd) && ctx.Err() == nil
+		}
+		reading.Archive = s.cfg.Archive.Batch()
+		defer reading.Archive.Close()
+		reading.Fetch = func() error {
+			done() // the bucket is the same for any other leader
+			defer func() { done, began, watched = s.watchStore(stuckAfter), time.Now(), 0 }()
+			return reading.Archive.FetchAndWait(ctx, archiveWait)
 		}
 		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, &reading)
 	}

@@ -57,8 +57,8 @@ type publishedDay struct {
 	series []*piece.RemoteSeries
 }
 
-// publish backs up a day of m, and deals its series to so many objects.
-func (a *testArchive) publish(m model, start int64, objects int) publishedDay {
+// backUp publishes a day of m, and deals its series to so many objects.
+func (a *testArchive) backUp(m model, start int64, objects int) publishedDay {
 	a.versions++
 	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.versions)}}
 	contents := make(map[string][]byte)
@@ -101,7 +101,7 @@ func (d publishedDay) index() DayIndex {
 func (a *testArchive) archive(t testing.TB, m model, days int64, stores ...*Store) {
 	t.Helper()
 	for d := range days {
-		published := a.publish(m, epoch+d*day, 1)
+		published := a.backUp(m, epoch+d*day, 1)
 		for _, s := range stores {
 			check(t, s.Archive(t.Context(), published.ArchivedDay, published.index()))
 		}

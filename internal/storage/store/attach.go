@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
@@ -21,24 +22,10 @@ import (
 // Attaching gives a shard a day of the archive without reading its chunks. Unlike Archive it adds samples, so it goes
 // through the log. The command has the rows of the day's index, and applying it reads nothing from the archive.
 
-// Attached counts samples by what has become of their series.
-type Attached struct {
-	// Added are of series that had nothing in the day, and Present of those that had just these samples.
-	Added   int64 `json:"added"`
-	Present int64 `json:"present"`
-	// Left are of those that have others. Only a write can compare the two, so that the first value stays.
-	Left int64 `json:"left"`
-}
-
-// Plus returns the sum of two.
-func (a Attached) Plus(b Attached) Attached {
-	return Attached{a.Added + b.Added, a.Present + b.Present, a.Left + b.Left}
-}
-
 // JudgeAttachment is Judge for some series of a day, in the order of their keys. It holds as much as a scan.
 func (s *Store) JudgeAttachment(
 	pending *verdict.Pending, day ArchivedDay, offered []*piece.RemoteSeries,
-) (_ *verdict.Verdict, counts Attached, _ error) {
+) (_ *verdict.Verdict, counts catalog.Attached, _ error) {
 	judged := pending.Open(s.Applied) // before the view, which then has all of that
 	v, err := s.acquire()
 	if err == nil {
@@ -47,12 +34,12 @@ func (s *Store) JudgeAttachment(
 	}
 	if err != nil {
 		pending.Close(judged, s.Applied())
-		return nil, Attached{}, s.notice(err)
+		return nil, catalog.Attached{}, s.notice(err)
 	}
 	return judged, counts, nil
 }
 
-func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts Attached, err error) {
+func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDay, offered []*piece.RemoteSeries) (counts catalog.Attached, err error) {
 	if day.Start < v.state.Cutoff {
 		return counts, fault.Expired(v.state.Cutoff)
 	}

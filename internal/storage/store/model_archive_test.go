@@ -43,7 +43,7 @@ type modelBackup struct {
 func (a *modelArchive) act(r *replica) {
 	switch n := a.rand.IntN(16); {
 	case n < 2 || len(a.backups) == 0:
-		b := modelBackup{a.publish(a.model, chunk.WindowStart(a.time()), pick(a.history, 1, 3, 100)), make(map[string]chunk.Samples)}
+		b := modelBackup{a.backUp(a.model, chunk.WindowStart(a.time()), pick(a.history, 1, 3, 100)), make(map[string]chunk.Samples)}
 		for key := range a.model {
 			b.samples[key] = a.model.between(key, b.Start, b.Start+day-1)
 		}

@@ -14,7 +14,7 @@ func (r *reader) widen(req *stream.Request) {
 	var pages, ahead int64
 	for _, f := range r.segments {
 		pages += int64(f.CursorBytes() + segment.IdleCursorBytes)
-		if req.Content == stream.Samples {
+		if req.Content == stream.Samples && f.isLocal() {
 			ahead += max(wideReadAheadBytes-f.readAhead, 0)
 		}
 	}

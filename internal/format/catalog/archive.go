@@ -1,0 +1,34 @@
+package catalog
+
+// A cluster that archives answers these. Any other has an empty Archive.
+const (
+	ArchivePath = "/api/v1/archive"              // GET an Archive
+	HeldPath    = "/api/v1/archive/held"         // GET the names of the lists whose files it reads
+	AttachPath  = "/api/v1/admin/archive/attach" // POST an Attachment, for an Attached
+)
+
+// An Archive is the backups from which a cluster reads its old days.
+type Archive struct {
+	URL    string `json:"url,omitempty"`
+	Holder string `json:"holder,omitempty"`
+}
+
+// An Attachment asks a cluster to read a day of one run's backup as its own.
+type Attachment struct {
+	Run int `json:"run"`
+	Day Day `json:"day"`
+}
+
+// Attached counts a day's samples by what has become of their series.
+type Attached struct {
+	// Added are of series that had nothing in the day, and Present of those that had just these samples.
+	Added   int64 `json:"added"`
+	Present int64 `json:"present"`
+	// Left are of those that have others. Only a write can compare the two, so that the first value stays.
+	Left int64 `json:"left"`
+}
+
+// Plus returns the sum of two.
+func (a Attached) Plus(b Attached) Attached {
+	return Attached{a.Added + b.Added, a.Present + b.Present, a.Left + b.Left}
+}

@@ -1,0 +1,193 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+)
+
+const (
+	// pollEvery is how often a node reads the head of the catalog. A fleet of 2,400 then makes 160 requests a second.
+	pollEvery = 15 * time.Second
+	// reviewEvery is how often it goes through its days although neither that nor the date has changed.
+	reviewEvery = 10 * time.Minute
+)
+
+// A Replica is the node's part in its shard.
+type Replica interface {
+	// ReadyStore fails while the store may be far behind or about to be replaced, or a peer could not read a stub.
+	ReadyStore() (*store.Store, error)
+	Leads() bool
+	Attach(context.Context, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
+}
+
+// Config is what an Archiver needs.
+type Config struct {
+	Bucket
+	Topology *topology.Topology
+	Replica  Replica
+	Network  wire.Network
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
+}
+
+// An Archiver keeps one replica's old days in the latest backup, and its recent ones on its disk.
+// Each replica does so by itself, as it merges by itself.
+type Archiver struct {
+	Config
+	underWay underWay
+	due      atomic.Int64
+	// hasAttached says that a day may have come which belongs on the disk.
+	hasAttached atomic.Bool
+
+	// reviewed is what the last review that had no failure went by, and when that began.
+	reviewed   occasion
+	reviewedAt time.Time
+}
+
+// An occasion is what decides where each day belongs.
+type occasion struct {
+	manifest   string // of the latest backup, if the cluster may read that
+	firstLocal int64  // the start of a day
+}
+
+// New returns an Archiver, and registers its calls.
+func New(cfg Config) *Archiver {
+	a := &Archiver{Config: cfg}
+	wire.HandleJSON(cfg.Network, heldCall, a.answerHeld)
+	cfg.Network.Handle(attachCall, a.answerAttach)
+	return a
+}
+
+// Due returns how many days have yet to be archived or fetched back.
+func (a *Archiver) Due() int64 { return a.due.Load() }
+
+// Run works until ctx ends.
+func (a *Archiver) Run(ctx context.Context) {
+	var loggedAt time.Time
+	for pause := time.Second; timing.Sleep(ctx, pause); {
+		s, err := a.Replica.ReadyStore()
+		if pause = time.Second; err != nil {
+			continue
+		}
+		began := time.Now()
+		if pause, err = pollEvery, a.poll(ctx, s); err == nil || ctx.Err() != nil {
+			continue
+		}
+		// A day that can never be archived must not keep the node busy.
+		if pause += min(4*time.Since(began), reviewEvery); time.Since(loggedAt) >= reviewEvery {
+			a.Log.Warn("some days cannot be archived or fetched back for now", "error", err)
+			loggedAt = time.Now()
+		}
+	}
+}
+
+func (a *Archiver) poll(ctx context.Context, s *store.Store) error {
+	began := time.Now()
+	manifest, err := a.latestManifest(ctx)
+	now := occasion{manifest, chunk.WindowStart(began.Add(-a.Topology.Archive.LocalTime()).UnixMilli())}
+	if err != nil || now == a.reviewed && began.Sub(a.reviewedAt) < reviewEvery && !a.hasAttached.Swap(false) {
+		return err
+	}
+	a.reviewedAt = time.Time{}
+	if err = a.review(ctx, s, now); err == nil {
+		a.reviewed, a.reviewedAt = now, began
+	}
+	return err
+}
+
+// latestManifest returns none if the latest backup's files are not kept for this cluster.
+func (a *Archiver) latestManifest(ctx context.Context) (string, error) {
+	head, _, err := a.Catalog.Head(ctx)
+	if latest, found := head.Latest(); found && head.Holds(a.Topology.ArchiveHolder(), latest.Run) {
+		return latest.Manifest, err
+	}
+	return "", err
+}
+
+// review moves each day to where it belongs, the newest first. One day's failure does not stop the others.
+func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (failure error) {
+	due, err := a.findDue(ctx, s, now)
+	if err != nil {
+		return err
+	}
+	a.due.Store(int64(len(due)))
+	// A backup removes files only after it has published, and has then asked what is held.
+	// So if this one is still the latest once its lists count as held, they stay.
+	defer a.underWay.hold(due...)()
+	if latest, err := a.latestManifest(ctx); err != nil || latest != now.manifest {
+		return err
+	}
+	for _, day := range due {
+		if err := a.move(ctx, s, day); err != nil {
+			failure = cmp.Or(failure, fmt.Errorf("%s: %w", catalog.Date(day.Start), err))
+			if _, err := a.latestManifest(ctx); err != nil {
+				break // each further day would wait for the bucket too
+			}
+		} else {
+			a.due.Add(-1)
+		}
+	}
+	return failure
+}
+
+// findDue returns a day without a List if it belongs on the disk.
+func (a *Archiver) findDue(ctx context.Context, s *store.Store, now occasion) (_ []catalog.Day, err error) {
+	var manifest catalog.Manifest
+	if now.manifest != "" {
+		if manifest, err = a.Catalog.Manifest(ctx, now.manifest); err != nil {
+			return nil, err
+		}
+	}
+	days := slices.DeleteFunc(manifest.Days, func(d catalog.Day) bool { return d.Start >= now.firstLocal || !d.ReadBack })
+	for _, start := range slices.Compact(slices.Sorted(maps.Values(s.Archived().Sources))) {
+		if start >= now.firstLocal {
+			days = append(days, catalog.Day{Start: start})
+		}
+	}
+	slices.Reverse(days)
+	return slices.DeleteFunc(days, func(d catalog.Day) bool { return !s.NeedsArchiving(inStore(d)) }), nil
+}
+
+func inStore(d catalog.Day) store.ArchivedDay {
+	return store.ArchivedDay{Start: d.Start, Source: d.List}
+}
+
+func (a *Archiver) shareOf(s *store.Store) share { return share{s.Residue(), a.Topology.ShardBy} }
+
+func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) (err error) {
+	var list catalog.List
+	if day.List != "" {
+		if list, err = a.Catalog.List(ctx, day); err != nil {
+			return err
+		}
+	}
+	own := a.shareOf(s)
+	parts := list.PartsOf(own.Residue, own.by)
+	memory, err := a.awaitMemory(ctx, s.ArchiveBytes()+indexBytes(parts))
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	return s.Archive(ctx, inStore(day), a.openIndex(ctx, list, parts, own).next)
+}
+
+func (a *Archiver) awaitMemory(ctx context.Context, bytes int64) (*flow.Reservation, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return a.Ledger.Await(ctx, flow.Background, bytes)
+}

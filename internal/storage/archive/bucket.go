@@ -1,0 +1,92 @@
+// Package archive lets a cluster keep its old days only in its backups. docs/archive.md describes it.
+//
+// The store has the mechanism: stubs, and the merge that writes them. This package decides which days get one, from the
+// backups' catalog, and answers for what the stubs need. It only ever reads the bucket.
+package archive
+
+import (
+	"context"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+const (
+	// patience is how long a request that keeps failing is tried. A query then tries the other replicas.
+	patience = 4 * time.Second
+	// A node has one request under way for each memoryPerRequest, whose connection takes about a twentieth of that.
+	// With the most, all days of three years take one round trip.
+	memoryPerRequest, maxRequests = 1 << 20, 1100
+)
+
+// A Bucket is a storage node's way to the archive.
+type Bucket struct {
+	Catalog catalog.Reader
+	Chunks  *remote.Client
+}
+
+// Open returns the Bucket of a node with so much memory. It neither fails nor waits, so a node starts without its archive.
+func Open(at s3.Location, ledger *flow.Ledger, memory int64) Bucket {
+	requests := int(min(memory/memoryPerRequest, maxRequests))
+	objects := &lazyBucket{name: at.Bucket, link: s3.Link{Patience: patience, Connections: requests}, opening: disk.NewGate()}
+	return In(catalog.Reader{Objects: objects, Prefix: at.Key}, ledger, requests)
+}
+
+// In returns the Bucket for any store of objects.
+func In(backups catalog.Reader, ledger *flow.Ledger, requests int) Bucket {
+	read := func(ctx context.Context, name string, p []byte, offset int64) error {
+		return backups.Objects.ReadAt(ctx, path.Join(backups.Prefix, name), p, offset)
+	}
+	return Bucket{backups, remote.NewClient(read, ledger, requests)}
+}
+
+// A lazyBucket looks for its credentials at each use, until it has found some.
+type lazyBucket struct {
+	name    string
+	link    s3.Link
+	opening disk.Gate
+	opened  atomic.Pointer[s3.Bucket]
+}
+
+func (l *lazyBucket) open(ctx context.Context) (*s3.Bucket, error) {
+	if b := l.opened.Load(); b != nil {
+		return b, nil
+	}
+	if err := l.opening.Enter(ctx); err != nil {
+		return nil, err
+	}
+	defer l.opening.Unlock()
+	if l.opened.Load() == nil {
+		b, err := s3.Open(ctx, l.name, l.link)
+		if err != nil {
+			return nil, fault.New(fault.Unavailable, "%v", err)
+		}
+		l.opened.Store(b)
+	}
+	return l.opened.Load(), nil
+}
+
+// Get implements catalog.Objects.
+func (l *lazyBucket) Get(ctx context.Context, key string) (content []byte, tag string, _ error) {
+	b, err := l.open(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	return b.Get(ctx, key)
+}
+
+// ReadAt implements catalog.Objects.
+func (l *lazyBucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+	b, err := l.open(ctx)
+	if err != nil {
+		return err
+	}
+	return b.ReadAt(ctx, key, p, offset)
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+)
+
+// archiveWait is how long a write waits for the chunks that it is compared with. Other late writes may share its call.
+const archiveWait = 3 * time.Second
+
+// ReadyStore implements archive.Replica.
+func (r *Replica) ReadyStore() (*store.Store, error) {
+	s := r.session.Load()
+	switch v := s.view.Load(); {
+	case !v.readable || !v.caughtUp || v.needed > 0 || s.ctx.Err() != nil:
+		return nil, s.notReady()
+	case v.Version < raft.NamesNodes:
+		return nil, fault.New(fault.Unavailable, "some replica of its shard has yet to be upgraded")
+	}
+	return s.store.Load(), nil
+}
+
+// Archived returns what the store reads from the archive.
+func (r *Replica) Archived() store.Archived { return r.session.Load().store.Load().Archived() }
+
+// Leads implements archive.Replica.
+func (r *Replica) Leads() bool { return r.session.Load().view.Load().leader == r.self }
+
+// Attach implements archive.Replica. It takes some series of an archived day through the log.
+func (r *Replica) Attach(ctx context.Context, day store.ArchivedDay, offered []*piece.RemoteSeries) (catalog.Attached, error) {
+	for s := r.session.Load(); ; {
+		v, counts, err := s.store.Load().JudgeAttachment(&s.queue.pending, day, offered)
+		if err != nil {
+			return counts, unavailable(err)
+		}
+		saved, err := s.propose(ctx, &proposal{verdict: v})
+		s.queue.pending.Close(v, s.store.Load().Applied())
+		if err == nil && saved.isStale {
+			err = awaitPassing(ctx, s, saved.position)
+		} else if err == nil && saved.outcome != wire.Saved {
+			err = fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
+		}
+		if err != nil || !saved.isStale {
+			return counts, err
+		}
+	}
+}

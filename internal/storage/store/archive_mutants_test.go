@@ -1,0 +1,30 @@
+package store
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+// TestTheArchivesModelCatchesMutants shows that the model would notice a stub that loses or revives a sample.
+//
+//	go test ./internal/storage/store -run ArchivesModelCatchesMutants -v -mutants
+func TestTheArchivesModelCatchesMutants(t *testing.T) {
+	// Each is a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"any backup of a series will do":     {"archive.go", "own != archived", "own.Count == 0"},
+		"a backup with other values will do": {"archive.go", "own != archived", "own.Count != archived.Count"},
+		"a purge keeps a row that it cuts":   {"stub.go", "own == p.Summary", "own.MinTime == p.MinTime"},
+		"a day that is in use is attached":   {"attach.go", "case own.Count > 0:", "case own.Count < 0:"},
+		"an attachment outlasts a write":     {"verdict/attachment.go", "c.day == at.day", "c.day == at.day+1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[0], m[1:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Parallel()
+			t.Logf("%.300s", planted.Failures(t, "TestModelWithAnArchive", "_test.go", "-failfast")[0])
+		})
+	}
+}

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/verdict"
+)
+
+// An archivedStore has some days of a sample each ten minutes, all of them archived.
+type archivedStore struct {
+	*Store
+	*testArchive
+	t     *testing.T
+	model model
+}
+
+func newArchivedStore(t *testing.T, seriesCount int, days, ledgerBytes int64) *archivedStore {
+	a := &archivedStore{t: t, testArchive: newTestArchive(ledgerBytes), model: model{}}
+	a.Store = newStore(t, Options{Archive: a.Client})
+	for i := range seriesCount {
+		samples := evenly(epoch, 10*minute, int(144*days), 0)
+		for j := range samples.Values {
+			samples.Values[j] = float64(series.Mix(uint64(i<<20 + j)))
+		}
+		a.model.add(numbered(i), samples)
+		save(t, a.Store, numbered(i), samples)
+	}
+	a.archive(t, a.model, days, a.Store)
+	return a
+}
+
+// read checks a scan, and returns how many requests it has made.
+func (a *archivedStore) read(req stream.Request, selector string) int64 {
+	a.t.Helper()
+	before := a.Requests.Load()
+	req.Archive = a.Batch()
+	defer req.Archive.Close()
+	check(a.t, compare(must(drain(a.Scan(req, filterFor(selector)))), a.model.records(req, filterFor(selector))))
+	return a.Requests.Load() - before
+}
+
+func (a *archivedStore) delete(selector string, start, end int64) {
+	must(apply(a.Store, deletion(a.Store, selector, start, end)))
+	a.model.remove(filterFor(selector), start, end)
+}
+
+var archivedChanges = map[string]func(*archivedStore){
+	"a late write":  func(a *archivedStore) { saveOne(a.model, epoch+1, 5, false, a.Store) },
+	"a replacement": func(a *archivedStore) { saveOne(a.model, epoch, 5, true, a.Store) },
+	"a deletion":    func(a *archivedStore) { a.delete(`{id="meter-0000000"}`, epoch, epoch+day) },
+	"a cut":         func(a *archivedStore) { a.delete(`{id="meter-0000000"}`, epoch+1, epoch+60*minute) },
+}
+
+func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
+	for name, change := range archivedChanges {
+		t.Run(name, func(t *testing.T) {
+			a := newArchivedStore(t, 20, 1, 1<<30)
+			old := a.backUp(a.model, epoch, 1)
+			change(a)
+			check(t, a.Archive(t.Context(), old.ArchivedDay, old.index()))
+			holds(t, a.Store, a.model)
+			if stubs := a.view.Load().Segments; len(stubs) != 1 || stubs[0].Size*4 > stubs[0].RemoteBytes {
+				t.Errorf("the other series are not left to the archive: %+v", stubs[0])
+			}
+		})
+	}
+}
+
+func TestANewBackupTakesLateSamplesWithoutAFetch(t *testing.T) {
+	a := newArchivedStore(t, 20, 1, 1<<30)
+	saveOne(a.model, epoch+1, 5, false, a.Store)
+	a.objects.Clear()
+	before := a.Requests.Load()
+	if a.archive(t, a.model, 1, a.Store); a.Requests.Load() > before || len(a.Archived().Sources) != 1 {
+		t.Errorf("it has made %d requests, and reads %v", a.Requests.Load()-before, a.Archived().Sources)
+	}
+	holds(t, a.Store, a.model)
+}
+
+func TestADeadArchiveFailsOnlyWhatNeedsAChunk(t *testing.T) {
+	a := newArchivedStore(t, 30, 3, 1<<30)
+	a.isDown.Store(true)
+	a.delete(`{zone="2"}`, series.MinTime, series.MaxTime)
+	a.delete("*", epoch+day, epoch+2*day-1)
+	saveMinute(t, a.Store, a.model, 0, 40, epoch+3*day)
+	saveMinute(t, a.Store, a.model, 0, 40, epoch+day-1) // after each chunk's last sample
+	flush(t, a.Store)
+	check(t, sweep(a.Store))
+	scrubAll(t, a.Store)
+	must(a.Tally(t.Context(), &Slice{End: series.MaxTime}, 0))
+	for _, content := range []stream.Content{stream.Digests, stream.Keys, stream.LabelValues} {
+		a.read(stream.Request{Content: content, Label: "zone", Start: epoch, End: epoch + 4*day}, "*")
+	}
+	a.read(stream.Request{Start: epoch + 3*day, End: epoch + 4*day}, "*")
+	if left := len(a.view.Load().Tombstones); a.Requests.Load() > 0 || left > 0 {
+		t.Errorf("there were %d requests, and %d deletions are not purged", a.Requests.Load(), left)
+	}
+}
+
+func TestACutAndRetentionFetchNothing(t *testing.T) {
+	a := newArchivedStore(t, 60, 3, 1<<30)
+	before := a.Archived().Bytes
+	for _, cmd := range [][]byte{a.CutCommand(2, nil), CutoffCommand(epoch + day), PurgeCommand(epoch + day)} {
+		must(apply(a.Store, cmd))
+	}
+	flush(t, a.Store)
+	after := a.Archived()
+	if a.Requests.Load() > 0 || len(a.view.Load().Tombstones) > 0 || len(after.Sources) != 2 || after.Bytes > before/2 {
+		t.Errorf("after %d requests, %d bytes are %+v", a.Requests.Load(), before, after)
+	}
+}
+
+func TestABadArchiveFailsReadsAndIsNoDamage(t *testing.T) {
+	for symptom, spoil := range map[string]func(*archivedStore){
+		"the bucket is down": func(a *archivedStore) { a.isDown.Store(true) },
+		"is missing":         func(a *archivedStore) { a.objects.Clear() },
+		"is damaged at byte": func(a *archivedStore) {
+			for _, content := range a.objects.Range {
+				content.([]byte)[100] ^= 1
+			}
+		},
+		"its topology has no archive": func(a *archivedStore) {
+			check(t, a.Close())
+			a.Client, a.Store = nil, openStore(t, Options{FS: a.fs})
+		},
+	} {
+		a := newArchivedStore(t, 5, 1, 1<<30)
+		spoil(a)
+		for _, req := range []stream.Request{{End: series.MaxTime}, {End: series.MaxTime, Archive: a.Batch()}} {
+			_, err := drain(a.Scan(req, everything))
+			if !fault.Is(err, fault.Unavailable) || !strings.Contains(err.Error(), symptom) || a.Stats().DamagedFiles > 0 {
+				t.Errorf("%s: the scan ends with %v, and %d files are damaged", symptom, err, a.Stats().DamagedFiles)
+			}
+		}
+	}
+}
+
+func TestAScanAsksForAllItsDaysAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const days = 40
+		a := newArchivedStore(t, 30, days, 1<<30)
+		a.delay = 100 * time.Millisecond
+		for _, c := range []struct {
+			stream.Request
+			selector string
+			requests int64
+		}{
+			{stream.Request{Start: epoch, End: epoch + days*day}, `{id="meter-0000007"}`, days},
+			{stream.Request{Start: epoch, End: epoch + days*day}, "*", days},
+			{stream.Request{Start: epoch + 1, End: epoch + 30*day + 1, Content: stream.Digests}, "*", 2},
+			{stream.Request{Start: epoch + 1, End: epoch + 2, Content: stream.Keys}, "*", 1},
+			{stream.Request{Start: epoch + 1, End: epoch + 60*minute, Content: stream.LabelValues, Label: "__name__"}, "*", 3},
+		} {
+			began := time.Now()
+			if requests := a.read(c.Request, c.selector); requests != c.requests || time.Since(began) > a.delay {
+				t.Errorf("content %d of %s takes %d requests and %v", c.Content, c.selector, requests, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestAScanThatIsParkedFetchesNothingTwice(t *testing.T) {
+	for _, selector := range []string{"*", `{zone="2"}`, `{zone=~"1|3"}`} {
+		a := newArchivedStore(t, 100, 10, 2<<20)
+		req, chunks := stream.Request{End: series.MaxTime, Archive: a.Batch()}, 0
+		var records []stream.Record
+		for ; ; req.After = records[len(records)-1].Position() {
+			scan := must(a.Scan(req, filterFor(selector)))
+			record, err := scan.Next()
+			for err == nil && record.Kind() == stream.Progress {
+				record, err = scan.Next()
+			}
+			if scan.Close(); err != nil {
+				break
+			}
+			if held := a.ledger.Reserved(); held == 0 || held > a.ledger.Limit(flow.Archive) {
+				t.Fatalf("%d bytes are reserved", held)
+			}
+			records, chunks = append(records, record), chunks+len(record.Chunk())
+		}
+		req.Archive.Close()
+		check(t, compare(records, a.model.records(stream.Request{End: series.MaxTime}, filterFor(selector))))
+		if fetched := a.Bytes.Load(); fetched > 2*int64(chunks) || selector == "*" && fetched != int64(chunks) || a.ledger.Reserved() > 0 {
+			t.Errorf("%s: %d bytes were fetched for %d, and %d are still reserved", selector, fetched, chunks, a.ledger.Reserved())
+		}
+	}
+}
+
+func TestAWriteToArchivedDaysWaitsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newArchivedStore(t, 30, 10, 1<<30)
+		a.delay = 100 * time.Millisecond
+		var items []write
+		for i := range 30 {
+			items = append(items, write{numbered(i), evenly(epoch+int64(i%10)*day+10*minute, minute, 2, 1)})
+		}
+		reading, began := toTheEnd(), time.Now()
+		reading.Archive = a.Batch()
+		reading.Fetch = func() error { return reading.Archive.FetchAndWait(t.Context(), time.Second) }
+		v := must(judge(a.Store, new(verdict.Pending), items, false, reading))
+		isOther := func(r batch.Refusal) bool { return r.Reason != batch.Conflict || r.Count != 1 }
+		if len(v.Refusals) != len(items) || slices.ContainsFunc(v.Refusals, isOther) || time.Since(began) > a.delay {
+			t.Errorf("after %v, the refusals are %+v", time.Since(began), v.Refusals)
+		}
+	})
+}
+
+func TestAMendKeepsTheSoundRowsOfAStub(t *testing.T) {
+	a := newArchivedStore(t, 600, 1, 1<<30)
+	peer := newArchivedStore(t, 600, 1, 1<<30)
+	stub := a.view.Load().Segments[0]
+	flipBit(t, a.fs, stub.disk.Path, 0.3)
+	scrubAll(t, a.Store)
+	check(t, mend(a.Store, peer.Store))
+	if left := a.Archived().Bytes; a.Requests.Load() > 0 || left < stub.RemoteBytes/2 || left == stub.RemoteBytes {
+		t.Errorf("after %d requests, %d of %d bytes are left to the archive", a.Requests.Load(), left, stub.RemoteBytes)
+	}
+	if holds(t, a.Store, a.model); !a.NeedsArchiving(ArchivedDay{epoch, stub.Stub.Source}) {
+		t.Error("the chunks that the peer has supplied stay local")
+	}
+}
+
+func TestADayIsFetchedBack(t *testing.T) {
+	a := newArchivedStore(t, 300, 1, 1<<30)
+	check(t, a.Archive(t.Context(), ArchivedDay{Start: epoch}, nil))
+	a.objects.Clear()
+	if holds(t, a.Store, a.model); len(a.Archived().Sources) > 0 || a.Requests.Load() > 10 {
+		t.Errorf("after %d requests, the store reads %v", a.Requests.Load(), a.Archived().Sources)
+	}
+}
+
+func TestStubsAreNeverPacked(t *testing.T) {
+	var c contents
+	for d := range int64(3 * maxSegments) {
+		f := &segmentFile{record: record{Number: d + 1, handle: new(handle)}, Stub: stub{Source: fmt.Sprint(d)}}
+		f.Times.Start, f.Times.End, f.Size, f.Samples = epoch+d*day, epoch+d*day, 1000, 1000
+		c.Segments = append(c.Segments, f)
+	}
+	l := newLayout(&c, conditions{room: 1 << 40, mayDivide: true})
+	if jobs := slices.Collect(l.rewrites(rearrangements)); len(jobs) > 0 {
+		t.Errorf("the layout wants %v", jobs)
+	}
+}
