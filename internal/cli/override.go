@@ -70,6 +70,8 @@ before the loss stay protected.`,
 	cmd.Flags().BoolVar(&request.All, "all", false, "override every shard that waits")
 	cmd.Flags().BoolVar(&accept, "accept-data-loss", false,
 		"confirm that writes held only by the missing replicas may be lost")
+	cmd.Flags().StringVar((*string)(&request.KeepFounding), "keep-founding", "",
+		"if a shard was founded again by \"sluice init\", `which` founding to keep: first or last")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
 }

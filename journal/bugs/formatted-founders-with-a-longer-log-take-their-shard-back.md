@@ -1,6 +1,6 @@
 # Formatted founders with a longer log take their shard back
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed before any release.
 
 **Found by** a model, as the limit of [its own fix](a-rebuilt-map-seated-formatted-founders.md).
 
@@ -8,10 +8,6 @@
 
 **Cause.** Every founding history has the same id. The map gets the same report as if the shard had really moved back to its founders.
 
-**Fix.** None yet. Each founding needs an id of its own, in the log, the reports and the layout. Until then, never run `sluice init` for a node of a cluster that has been in use: start it on an empty folder.
+**Fix.** [Each founding has an id](../an-id-for-each-founding.md). The map takes no report of another, an override that meets two refuses until an operator chooses, and only a disk of the voters' own founding is erased.
 
-The real replicas would also have erased their disks. Now a replica moves its disk to `data_dir/overridden` if two of the voters that release it are founders which its own log has retired. That is no proof of descent. If two founders really return before the replica is released, as in a quick drain of two nodes, it keeps a needless copy. A replica still erases its disk if it has lost its log, or if the false shard has moved off two founders before it asks.
-
-Setting aside every disk without such a proof was rejected: the voters trim their logs, so most replaced nodes that return would keep a whole store, with samples that have since been deleted.
-
-**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/placer`, expected to fail. `TestADiskIsSetAsideIfRetiredFoundersHaveItsShardAgain` in `internal/storage/replica` shows that the disk is kept.
+**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/placer`, `TestADiskOfAnotherFoundingIsNeverErased` in `internal/storage/replica`, and `TestAnOperatorChoosesBetweenTwoFoundings` in `internal/dev/e2e/healing`.

@@ -16,6 +16,8 @@ import (
 type OverrideRequest struct {
 	Shards []int `json:"shards,omitempty"`
 	All    bool  `json:"all,omitempty"`
+	// KeepFounding decides for the shards that have had more than one.
+	KeepFounding override.Choice `json:"keep_founding,omitempty"`
 	// RollCall changes nothing. The client of release fd531f7c sends it.
 	RollCall bool `json:"roll_call,omitempty"`
 }
@@ -46,6 +48,9 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	shards, err := req.shards(overriding.Topology)
 	if err != nil {
 		return nil, err
+	}
+	if overriding.Keep = req.KeepFounding; !slices.Contains([]override.Choice{"", override.KeepFirst, override.KeepLast}, req.KeepFounding) {
+		return nil, fault.New(fault.BadRequest, "the founding to keep is first or last, not %q", req.KeepFounding)
 	}
 	verdicts, err := override.Run(ctx, overriding, shards)
 	return append([]Overridden{}, verdicts...), err

@@ -44,11 +44,14 @@ type Layout struct {
 	// Seats names the nodes of the shards that have moved, and Learners those that are being filled.
 	Seats    map[int][Replicas]string `json:",omitempty"`
 	Learners map[int]Learner          `json:",omitempty"`
-	// SeatedAt has the term and index of the roster that each shard's Seats are from.
-	SeatedAt map[int][2]uint64 `json:",omitempty"`
+	// SeatedAt has the roster that each shard's Seats are from.
+	SeatedAt map[int]Seating `json:",omitempty"`
 	// DailyJobs are those that the cluster has learned. The slice is replaced, and never changed.
 	DailyJobs []daily.Job `json:",omitempty"`
 }
+
+// A Seating names a roster: by its shard's founding, and its place in the log.
+type Seating struct{ Founding, Term, Index uint64 }
 
 // A Learner is a node that is to take a seat, once it has caught up.
 type Learner struct {
@@ -76,7 +79,7 @@ func (l Layout) Supersedes(other Layout) bool {
 func (l Layout) Clone() Layout {
 	c := l
 	c.Added, c.Removed = slices.Clone(l.Added), slices.Clone(l.Removed)
-	c.Seats, c.Learners, c.SeatedAt = map[int][Replicas]string{}, map[int]Learner{}, map[int][2]uint64{}
+	c.Seats, c.Learners, c.SeatedAt = map[int][Replicas]string{}, map[int]Learner{}, map[int]Seating{}
 	maps.Copy(c.SeatedAt, l.SeatedAt)
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)

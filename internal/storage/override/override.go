@@ -3,11 +3,13 @@
 package override
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +53,7 @@ type Config struct {
 	Placer   *placer.Placer
 	Log      *slog.Logger
 	Random   func() uint64
+	Keep     Choice
 }
 
 // A Verdict says whether a node was waiting, and has taken part in an override.
@@ -68,9 +71,10 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	defer cancel()
 	verdicts := make([][]Verdict, len(shards)+1)
 	cfg.Network = &rollCall{Network: cfg.Network}
-	reports := make(chan []placer.Request, 1)
-	go func(cfg Config) { reports <- cfg.gatherReports(ctx) }(cfg) // the map may be waiting for the same machines meanwhile
-	rebuilt, err := cfg.Placer.Rebuild(ctx, func() []placer.Request { return <-reports })
+	gather := cfg.gatherReports
+	reports := sync.OnceValues(func() ([]placer.Request, error) { return gather(ctx) })
+	go reports() //nolint:errcheck // Rebuild does, and may be waiting for the same machines meanwhile
+	rebuilt, err := cfg.Placer.Rebuild(ctx, reports)
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
@@ -88,17 +92,23 @@ func each(shards []int, do func(i, shard int)) {
 	_ = running.Wait() // none fails
 }
 
-// gatherReports returns what the running replicas know that a rebuilt map may lack.
-func (cfg Config) gatherReports(ctx context.Context) []placer.Request {
-	reports := make([][]placer.Request, cfg.Topology.Shards)
+// gatherReports returns what the running replicas know that a rebuilt map may lack. It fails if the operator has yet to
+// choose between two foundings, since the map's own might be the wrong one.
+func (cfg Config) gatherReports(ctx context.Context) ([]placer.Request, error) {
+	reports, undecided := make([][]placer.Request, cfg.Topology.Shards), make([]error, cfg.Topology.Shards)
 	each(cfg.Topology.AllShards(), func(_, shard int) {
-		for _, survey := range cfg.survey(ctx, shard).surveys {
-			if survey.Report != nil {
+		s := cfg.survey(ctx, shard)
+		kept, _, err := s.foundings.choose(cfg.Keep)
+		if err != nil {
+			undecided[shard] = fmt.Errorf("the map is not rebuilt beside shard %d: %w", shard, err)
+		}
+		for _, survey := range s.surveys {
+			if survey.Report != nil && !survey.Founding.Excludes(kept) {
 				reports[shard] = append(reports[shard], placer.Request{Shard: shard, Report: survey.Report})
 			}
 		}
 	})
-	return slices.Concat(reports...)
+	return slices.Concat(reports...), cmp.Or(undecided...)
 }
 
 // override takes one shard. mapFailure is why the map cannot record a reseed, if it cannot.
@@ -106,6 +116,9 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 	s := cfg.survey(ctx, shard)
 	for began := time.Now(); mapFailure == nil && s.isBusy() && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
 		s = cfg.survey(ctx, shard)
+	}
+	if _, _, err := s.foundings.choose(cfg.Keep); err != nil {
+		return []Verdict{{fmt.Sprint("shard ", shard), wire.OverrideReply{Waiting: err.Error()}}}
 	}
 	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
 		return refusals
@@ -169,29 +182,28 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	if err != nil {
 		return err
 	}
-	history := raft.History{ID: raft.NewHistoryID(cfg.Random()), LostAt: time.Now().UnixMilli()}
-	history.LostAt = max(history.LostAt, noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
-	var (
-		ids     [raft.Size]raft.NodeID
-		disks   [raft.Size]raft.Disk
-		freezes errgroup.Group
-	)
-	for seat, node := range s.nodes {
-		if ids[seat] = raft.NodeID(node.ID()); s.errs[seat] == nil {
-			freezes.Go(func() (err error) {
-				if disks[seat], err = call[raft.Disk](ctx, cfg, node, FreezeCall, Freeze{s.seat(seat), history.ID, s.surveys[seat].IsGuest}); err != nil {
-					return fmt.Errorf("%s has not taken the override: %w", node.Name, err)
-				}
-				return nil
-			})
-		}
-	}
-	if err := freezes.Wait(); err != nil {
+	s.foundings.add(noted.Row.Founding)
+	kept, others, err := s.foundings.choose(cfg.Keep)
+	if err != nil {
 		return err
 	}
-	record := placer.Record{Revision: noted.Row.Revision}
-	for _, d := range disks {
-		if d.Node != 0 {
+	if len(others) > 0 && s.count(func(v Survey) bool { return v.Founding == kept }) == 0 {
+		return fmt.Errorf("no replica that answers is of the founding at %s", kept)
+	}
+	random, now := cfg.Random(), time.Now()
+	history := raft.History{ID: raft.NewHistoryID(random), Founding: cmp.Or(kept, raft.NewFounding(now, random))}
+	history.LostAt = max(now.UnixMilli(), noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
+	disks, err := cfg.freeze(ctx, s, history.ID, others)
+	if err != nil {
+		return err
+	}
+	record := placer.Record{Revision: noted.Row.Revision, GivesUp: others}
+	var ids [raft.Size]raft.NodeID
+	for seat, d := range disks {
+		if d.History.Founding != s.surveys[seat].Founding {
+			return errVoided
+		}
+		if ids[seat] = raft.NodeID(s.nodes[seat].ID()); d.Node != 0 {
 			history.LostAt, record.Abandons = max(history.LostAt, d.History.LostAt+1), append(record.Abandons, d.History.ID)
 		}
 	}
@@ -205,6 +217,31 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	}
 	cfg.Log.Warn("an operator has overridden a shard", "shard", s.shard, "keeps_through", record.Reseed.After.Index)
 	return nil
+}
+
+// freeze returns the disks of the replicas that have answered. It also stops the nodes of the foundings that are given up.
+func (cfg Config) freeze(ctx context.Context, s *shardSurvey, id raft.HistoryID, givenUp []raft.Founding) (disks [raft.Size]raft.Disk, err error) {
+	var freezes errgroup.Group
+	freeze := func(node *topology.Node, req Freeze, disk *raft.Disk) {
+		freezes.Go(func() (err error) {
+			if *disk, err = call[raft.Disk](ctx, cfg, node, FreezeCall, req); err != nil {
+				return fmt.Errorf("%s has not taken the override: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	for seat, node := range s.nodes {
+		if s.errs[seat] == nil {
+			freeze(node, Freeze{s.seat(seat), id, s.surveys[seat].IsGuest}, &disks[seat])
+		}
+	}
+	for _, founding := range givenUp {
+		for _, node := range s.foundings[founding] {
+			freeze(node, Freeze{node.Seat(), id, true}, new(raft.Disk))
+		}
+	}
+	err = freezes.Wait()
+	return disks, err
 }
 
 func call[Reply any](ctx context.Context, cfg Config, node *topology.Node, method string, request any) (Reply, error) {

@@ -20,6 +20,7 @@ type Survey struct {
 	Waiting  string
 	Obstacle raft.Obstacle
 	History  raft.HistoryID
+	Founding raft.Founding
 	// IsGuest says that another node has its seat, as far as it knows.
 	IsGuest bool
 	// Nodes are those that it takes to have the seats, and Last is the end of its log.
@@ -45,6 +46,8 @@ type shardSurvey struct {
 	nodes   [raft.Size]*topology.Node
 	surveys [raft.Size]Survey
 	errs    [raft.Size]error
+	// foundings also has those that were met on other nodes.
+	foundings foundings
 }
 
 func (s *shardSurvey) seat(replica int) topology.Seat {
@@ -53,9 +56,42 @@ func (s *shardSurvey) seat(replica int) topology.Seat {
 
 // survey asks the layout's nodes, and then any others that the best log names. A shard may have been stopped before it
 // could tell the map of those, or the map may have gone back.
+// It also asks the shard's first nodes, since only they can have founded it again.
 func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
-	s := cfg.surveyNodes(ctx, shard, cfg.Topology.Replicas(shard))
-	seated := slices.DeleteFunc(slices.Clone(s.surveys[:]), func(v Survey) bool { return v.IsGuest })
+	nodes, refounded := cfg.Topology.Replicas(shard), make(chan *shardSurvey, 1)
+	if first := cfg.firstNodes(shard); first == nodes {
+		close(refounded)
+	} else {
+		go func() { refounded <- cfg.surveyNodes(ctx, shard, first) }()
+	}
+	s := cfg.surveyNodes(ctx, shard, nodes)
+	first, mapped, met := cmp.Or(<-refounded, s), raft.Founding(cfg.Topology.Layout().SeatedAt[shard].Founding), foundings{}
+	met.add(mapped)
+	met.addSurvey(s)
+	met.addSurvey(first)
+	kept, _, _ := met.choose(cfg.Keep) // the caller refuses, if none is chosen
+	if kept.Excludes(mapped) {
+		s = first
+	}
+	s = cfg.followBestLog(ctx, s, kept)
+	met.addSurvey(s)
+	s.foundings = met
+	return s
+}
+
+// firstNodes returns those that the topology file has for a shard, or in place of one that has been removed, its successor.
+func (cfg Config) firstNodes(shard int) [raft.Size]*topology.Node {
+	nodes := cfg.Topology.Replicas(shard)
+	if file := cfg.Topology.File(); shard < file.Shards {
+		for seat, first := range file.Replicas(shard) {
+			nodes[seat] = cmp.Or(cfg.Topology.Node(first.Name), nodes[seat])
+		}
+	}
+	return nodes
+}
+
+func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.Founding) *shardSurvey {
+	seated := slices.DeleteFunc(slices.Clone(s.surveys[:]), func(v Survey) bool { return v.IsGuest || v.Founding.Excludes(kept) })
 	best := slices.MaxFunc(append(seated, Survey{}), func(a, b Survey) int {
 		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
 	})
@@ -66,7 +102,7 @@ func (cfg Config) survey(ctx context.Context, shard int) *shardSurvey {
 		}
 	}
 	if named != s.nodes {
-		s = cfg.surveyNodes(ctx, shard, named)
+		s = cfg.surveyNodes(ctx, s.shard, named)
 	}
 	for seat, node := range s.nodes { // a guest that the best log names has only missed its addition
 		if s.surveys[seat].IsGuest && best.Nodes[seat] != raft.NodeID(node.ID()) {
@@ -139,6 +175,8 @@ func (s *shardSurvey) need() need {
 	switch {
 	case present < 2, s.count(func(v Survey) bool { return v.IsHalted }) > 0:
 		return nothing
+	case len(s.foundings) > 1, waitsFor(raft.OtherFounding):
+		return giveUp
 	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0:
 		return salvage
 	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:

@@ -34,9 +34,17 @@ func (m *Map) admit(spare *topology.Node) {
 }
 
 // catchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
+// The shards that have moved thus get their foundings back.
 func (m *Map) catchUp(known topology.Layout) {
-	if known.Origin == m.Origin && known.Revision > m.Layout.Revision {
-		m.Layout = known
+	if known.Origin != m.Origin || known.Revision <= m.Layout.Revision {
+		return
+	}
+	m.Layout = known
+	for shard, at := range known.SeatedAt {
+		if row, founding := m.Rows[shard], raft.Founding(at.Founding); row.Founding != founding {
+			row.Row, row.Revision = raft.Row{Founding: founding}, row.Revision+1
+			m.setRow(shard, row)
+		}
 	}
 }
 
@@ -48,7 +56,7 @@ func (m *Map) followMarks(t *topology.Topology) {
 	}
 	for shard, row := range m.Rows {
 		at := m.Layout.SeatedAt[shard]
-		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(raft.Position{Term: at[0], Index: at[1]}) {
+		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(raft.Position{Term: at.Term, Index: at.Index}) {
 			continue
 		}
 		var names [topology.Replicas]string
@@ -61,7 +69,7 @@ func (m *Map) followMarks(t *topology.Topology) {
 		}
 		if hasMoved {
 			m.Relayout(func(l *topology.Layout) {
-				l.SeatedAt[shard] = [2]uint64{row.Mark.Term, row.Mark.Index}
+				l.SeatedAt[shard] = row.seating()
 				if l.Seats[shard] = names; slices.Contains(names[:], l.Learners[shard].Node) {
 					delete(l.Learners, shard)
 				}

@@ -7,6 +7,7 @@
 package placer
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -86,6 +87,8 @@ type Record struct {
 	// Parent is the seed's history, and Abandons lists any others that the disks which take part have.
 	Parent   raft.HistoryID
 	Abandons []raft.HistoryID `json:",omitempty"`
+	// GivesUp lists the foundings that an operator has decided against. Only so can the row get another.
+	GivesUp []raft.Founding `json:",omitempty"`
 }
 
 // A Reply answers a Request.
@@ -110,27 +113,32 @@ func (m *Map) Apply(req Request) {
 	if req.Voids {
 		row.Revision++
 	}
-	if req.Report != nil && !m.isFromAnotherLog(req.Shard, *req.Report) {
+	if req.Report != nil && !row.Founding.Excludes(req.Report.History.Founding) {
 		row.report(*req.Report)
 	}
-	if req.Record != nil && req.Record.Revision == row.Revision {
+	if req.Record != nil && row.admits(*req.Record) {
 		row.record(*req.Record)
 		if _, hasMoved := m.Layout.SeatedAt[req.Shard]; hasMoved { // a reseed's seats hold, whatever its term
-			m.Relayout(func(l *topology.Layout) { l.SeatedAt[req.Shard] = [2]uint64{row.Mark.Term, row.Mark.Index} })
+			m.Relayout(func(l *topology.Layout) { l.SeatedAt[req.Shard] = row.seating() })
 		}
 	}
 	row.Lineage = row.Lineage.With(req.Lineage)
+	m.setRow(req.Shard, row)
+}
+
+func (m *Map) setRow(shard int, row Row) {
 	if m.Rows == nil {
 		m.Rows = map[int]Row{}
 	}
-	m.Rows[req.Shard] = row
+	m.Rows[shard] = row
 }
 
-// isFromAnotherLog reports whether a roster has a later term than the shard's last move, but an earlier index.
-// No log has both. It is that of retired founders which were formatted again, and must not take their seats back.
-func (m *Map) isFromAnotherLog(shard int, rep Report) bool {
-	moved := m.Layout.SeatedAt[shard]
-	return rep.History.ID.IsFounding() && rep.Roster.Term > moved[0] && rep.Roster.Index < moved[1]
+func (r *Row) seating() topology.Seating {
+	return topology.Seating{Founding: uint64(r.Founding), Term: r.Mark.Term, Index: r.Mark.Index}
+}
+
+func (r *Row) admits(rec Record) bool {
+	return rec.Revision == r.Revision && (!r.Founding.Excludes(rec.Reseed.History.Founding) || slices.Contains(rec.GivesUp, r.Founding))
 }
 
 func (r *Row) record(rec Record) {
@@ -146,7 +154,8 @@ func (r *Row) record(rec Record) {
 	for _, id := range append(rec.Abandons, current) {
 		ancestors = addAncestor(ancestors, raft.Ancestor{ID: id})
 	}
-	r.Row = raft.Row{Reseed: rec.Reseed, Ancestors: ancestors, Mark: rec.Reseed.Roster}
+	r.Founding, r.GivenUp = cmp.Or(rec.Reseed.History.Founding, r.Founding), slices.Concat(r.GivenUp, rec.GivesUp)
+	r.Reseed, r.Ancestors, r.Mark = rec.Reseed, ancestors, rec.Reseed.Roster
 	r.Revision++
 }
 
@@ -166,7 +175,7 @@ func (r *Row) report(rep Report) {
 	_, isEarlier := r.Continues(rep.History.ID)
 	switch {
 	case r.IsCurrent(rep.History.ID):
-		r.Mark = rep.Roster
+		r.Founding, r.Mark = cmp.Or(r.Founding, rep.History.Founding), rep.Roster
 	case !isEarlier:
 		r.record(Record{Parent: r.Reseed.History.ID, Reseed: raft.Reseed{History: rep.History}})
 		r.Mark = rep.Roster

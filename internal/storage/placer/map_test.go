@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -87,39 +86,41 @@ func TestARequestChangesOnlyItsOwnRow(t *testing.T) {
 	}
 }
 
+const trueFounding, falseFounding = 7, 8
+
 // A rebuilt map has the layout, but no marks. Founders that were formatted again draw their terms anew.
-func TestARebuiltMapSeatsNoRosterFromAShorterLog(t *testing.T) {
-	file := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}})
-	for index, want := range map[uint64]string{2: "spare-0", 20: "storage-0-a"} {
-		var m Map
-		m.Relayout(func(l *topology.Layout) {
-			l.Seats[0], l.SeatedAt[0] = [...]string{"spare-0", "spare-1", "spare-2"}, [...]uint64{100, 14}
-		})
-		m.Apply(foundersReport(file, index))
-		if m.followMarks(file); m.Layout.Seats[0][0] != want {
-			t.Errorf("after a roster at index %d, the seats are %v", index, m.Layout.Seats[0])
-		}
-	}
-}
-
 func TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog(t *testing.T) {
-	knownbug.Expect(t, "the shard has gone to [storage-0-a", func(t *testing.T) {
-		file := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}})
-		holders := [...]string{"spare-0", "spare-1", "spare-2"}
-		var m Map
-		m.Relayout(func(l *topology.Layout) { l.Seats[0], l.SeatedAt[0] = holders, [...]uint64{100, 14} })
-		m.Apply(foundersReport(file, 20)) // a report cannot yet say that it is of a second founding
-		if m.followMarks(file); m.Layout.Seats[0] != holders {
-			t.Errorf("the shard has gone to %v", m.Layout.Seats[0])
-		}
+	file := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}})
+	var moved Map
+	moved.Relayout(func(l *topology.Layout) {
+		l.Seats[0], l.SeatedAt[0] = [...]string{"spare-0", "spare-1", "spare-2"}, topology.Seating{Founding: trueFounding, Term: 100, Index: 14}
 	})
-}
-
-// foundersReport says that an entry of term 200 has seated shard 0's founders.
-func foundersReport(file *topology.Topology, index uint64) Request {
-	roster := raft.Roster{Term: 200, Index: index}
-	for seat, founder := range file.Replicas(0) {
-		roster.Nodes[seat] = raft.NodeID(founder.ID())
+	seated := func(founding raft.Founding, index uint64) *Report {
+		roster := raft.Roster{Term: 200, Index: index, Founding: founding}
+		for seat, founder := range file.Replicas(0) {
+			roster.Nodes[seat] = raft.NodeID(founder.ID())
+		}
+		return &Report{raft.History{Founding: founding}, roster}
 	}
-	return Request{Report: &Report{Roster: roster}}
+	reseeded := func(givesUp ...raft.Founding) *Record {
+		r := raft.Reseed{History: raft.History{ID: first, Founding: falseFounding}, Roster: seated(falseFounding, 20).Roster}
+		return &Record{Revision: 1, Reseed: r, GivesUp: givesUp}
+	}
+	for name, test := range map[string]struct {
+		req  Request
+		want string
+	}{
+		"a shorter log of another founding": {Request{Report: seated(falseFounding, 2)}, "spare-0"},
+		"a longer one":                      {Request{Report: seated(falseFounding, 20)}, "spare-0"},
+		"its reseed":                        {Request{Record: reseeded()}, "spare-0"},
+		"an operator's choice":              {Request{Record: reseeded(trueFounding)}, "storage-0-a"},
+		"a true move back":                  {Request{Report: seated(trueFounding, 20)}, "storage-0-a"},
+	} {
+		var m Map
+		m.catchUp(moved.Layout)
+		m.Apply(test.req)
+		if m.followMarks(file); m.Layout.Seats[0][0] != test.want {
+			t.Errorf("after %s, the seats are %v", name, m.Layout.Seats[0])
+		}
+	}
 }

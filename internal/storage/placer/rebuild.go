@@ -16,7 +16,7 @@ const rollCallTimeout = 2500 * time.Millisecond
 
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
-func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited string, _ error) {
+func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error)) (waited string, _ error) {
 	isServed := make(chan bool, 1)
 	go func() { isServed <- p.isServedByAnother(ctx) }()
 	_, err := p.look(ctx, rollCallTimeout)
@@ -45,7 +45,10 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() []Request) (waited 
 	if running != nil {
 		return "", running
 	}
-	requests := reports()
+	requests, err := reports()
+	if err != nil {
+		return "", err
+	}
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, register.Change{Ask: p.order(), Force: true}, func(m *Map) {

@@ -105,6 +105,7 @@ func (e *envelope) extension(outer *codec) {
 		codeNumber(&c, &e.History.ID, math.MaxUint64)
 		codeNumber(&c, &e.History.LostAt, math.MaxInt64)
 		codeNumber(&c, &e.History.LostBy, math.MaxUint64)
+		codeNumber(&c, &e.History.Founding, math.MaxUint64)
 		c.flags(&e.Refills, &e.Frozen, &e.Guest)
 		c.roster(&e.Roster)
 		c.rosterUnless(&e.LastRoster, e.Roster)
@@ -182,6 +183,7 @@ func (c *codec) roster(r *raft.Roster) {
 	for seat := range r.Nodes {
 		codeNumber(c, &r.Nodes[seat], math.MaxUint64)
 	}
+	codeNumber(c, &r.Founding, math.MaxUint64)
 	c.bad = c.bad || r.Index > 0 && r.Seat == raft.None && !r.Full
 }
 

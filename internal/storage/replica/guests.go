@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -50,6 +51,13 @@ func (g *guestList) step() {
 	if isSilent {
 		g.heard = time.Time{}
 	}
+}
+
+// isUnseated reports whether the layout has another node in the seat that the log gives this one.
+// Either is behind, or they are of two foundings.
+func (g *guestList) isUnseated(seat int) bool {
+	voter := g.node.Voters()[seat]
+	return voter != 0 && voter != raft.NodeID(g.nodes.Snapshot().Replicas(g.shard)[seat].ID())
 }
 
 // hear comes before the node gets a guest's request.
@@ -98,7 +106,8 @@ const releaseCall = "shard.release"
 type releaseRequest struct {
 	Seat topology.Seat
 	// IsCopy says that the disk's own log gives the seat to another node, as a learner's does.
-	IsCopy bool
+	IsCopy   bool
+	Founding raft.Founding
 }
 
 // answerRelease consents only if this replica is whole, and the map has a roster of three without the caller.
@@ -122,6 +131,8 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 		return voters, err
 	case !s.isReady():
 		return voters, s.notReady()
+	case req.Founding != 0 && req.Founding != v.History.Founding:
+		return voters, fault.New(fault.Unavailable, "it is of another founding of the shard")
 	case !isSettled:
 		return voters, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
 	case v.excluded != raft.None && (!req.IsCopy || v.excluded == req.Seat.Replica):
@@ -137,6 +148,7 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 // A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
 // disk is a copy from before its release. The voters may be waiting for it in that seat.
 //
+// A disk that holds anything may be erased only if it is known to be of the shard's founding.
 // After success the replica has stopped, or it could become a voter again before its disk is emptied.
 func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase bool, err error) {
 	defer func() {
@@ -146,12 +158,17 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 	}()
 	s := r.session.Load()
 	v := s.view.Load()
-	if isEmpty := v.Last.Index == 0 && s.store.Load().Applied() == 0; v.isGuest && (isEmpty || next != topology.NoSeat) {
+	isEmpty, founding := v.Last.Index == 0 && s.store.Load().Applied() == 0, v.History.Founding
+	switch {
+	case v.isGuest && isEmpty:
 		return true, nil
+	case v.isGuest && next != topology.NoSeat:
+		reply, err := r.cfg.Placers.Do(ctx, placer.Request{Shard: r.cfg.Self.Shard})
+		return founding != 0 && founding == reply.Row.Founding, err
 	}
 	var (
 		known     = cmp.Or(v.LastRoster.Nodes, r.founders())
-		req       = releaseRequest{r.cfg.Self.Seat(), known[r.self] != v.Node}
+		req       = releaseRequest{r.cfg.Self.Seat(), known[r.self] != v.Node, founding}
 		consented [raft.Size]raft.NodeID
 		named     [][raft.Size]raft.NodeID
 		failures  error
@@ -166,19 +183,7 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 		consented[seat], named = raft.NodeID(node.ID()), append(named, voters)
 	}
 	if slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented}) {
-		return !r.mayBeRefounded(known, consented), nil
+		return isEmpty || founding != 0, nil
 	}
 	return false, cmp.Or(failures, errors.New("the shard's voters are changing"))
-}
-
-// mayBeRefounded reports whether a quorum of the voters are founders that this replica knows as retired.
-// If they were formatted again, their log does not descend from this one, and nothing in it says so.
-func (r *Replica) mayBeRefounded(known, voters [raft.Size]raft.NodeID) bool {
-	returned := 0
-	for _, founder := range r.founders() {
-		if slices.Contains(voters[:], founder) && !slices.Contains(known[:], founder) {
-			returned++
-		}
-	}
-	return returned > raft.Size/2
 }

@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
-	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
@@ -279,29 +278,6 @@ func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
 		c.machines[G].fill(true)
 		release()
 		c.awaitHolders(A, B, H)
-	})
-}
-
-// To G, this is just as if they had been formatted again.
-func TestADiskIsSetAsideIfRetiredFoundersHaveItsShardAgain(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		c.machines[H].isGone, c.machines[I].isGone = false, false
-		c.start(H, I)
-		c.must(c.give(heal.Drain, D, E, F))
-		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(1)) == G && c.isWhole(1) })
-		c.must(c.give(heal.Undrain, D, E, F))
-		c.crash(G)
-		for i := G; i <= I; i++ { // in turn, so that H and I each miss the return of only one founder
-			c.must(c.give(heal.Drain, i))
-			c.awaitMoves("moved back", func() bool { return !slices.Contains(c.holders(1), i) && c.isWhole(1) })
-		}
-		c.start(G)
-		c.awaitMoves("released", func() bool { return c.isWhole(1) })
-		for i := D; i <= I; i++ {
-			if kept := c.has(i, datadir.OverriddenDir+"/"+datadir.StoreDir); kept != (i == G) {
-				c.t.Errorf("%s has kept its store: %t", c.machines[i].name, kept)
-			}
-		}
 	})
 }
 

@@ -19,20 +19,24 @@ var (
 
 // The log and the store each name their history, since either may go back to a copy alone.
 var (
-	errOlderStore = errors.New("the store is of an earlier history than the log")
+	errOlderStore = errors.New("the store is of an earlier history than the log, or of another founding")
 	errOtherLog   = errors.New("the log is not of the store's history")
 )
 
 // matchHistories makes the log and the store name the same history, or fails if they are of different ones.
 func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
-	stored, isNamed, err := datadir.ReadHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir))
+	name, isNamed, err := datadir.ReadHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir))
 	if err != nil {
 		return err
 	}
-	state, opened := &contents.State, s.store.Load()
+	state, opened, stored := &contents.State, s.store.Load(), name.ID
 	own := cmp.Or(state.History.ID, raft.FoundingHistory(raft.Era(state.Override.Term)))
 	switch reach, former := max(opened.Applied(), opened.Mended()), state.Former; {
-	case reach == 0, own.Admits(stored, state.Version):
+	case reach == 0:
+		name.Founding = 0
+	case name.Founding.Excludes(state.History.Founding):
+		return errOlderStore
+	case own.Admits(stored, state.Version):
 	case own == 0 && state.Lost && contents.Log.Last().Index == 0:
 		own = stored
 	case former != nil && former.ID.Admits(stored, 0) && reach <= former.Through: // a crash has come between the two
@@ -44,23 +48,25 @@ func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 	default:
 		return errOtherLog
 	}
-	state.History.ID, state.Former = own, nil
-	return s.nameStore(own)
+	state.History.ID, state.History.Founding, state.Former = own, cmp.Or(state.History.Founding, name.Founding), nil
+	s.storeFounding = state.History.Founding
+	return s.nameStore(state.History)
 }
 
-func (s *session) nameStore(id raft.HistoryID) error {
-	return datadir.NameHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir), id)
+func (s *session) nameStore(h raft.History) error {
+	return datadir.NameHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir), h)
 }
 
 // followLog gives the store the history that the log has just saved, before anything of it is applied.
 func (s *session) followLog() error {
 	state := s.node.State()
-	if state.Former == nil {
+	if state.Former == nil && state.History.Founding == s.storeFounding {
 		return nil
 	}
-	err := s.nameStore(state.History.ID)
+	err := s.nameStore(state.History)
 	if err == nil {
 		s.node.Stamped()
+		s.storeFounding = state.History.Founding
 	}
 	return err
 }

@@ -26,8 +26,8 @@ type liaison struct {
 	node    *raft.Node
 	placers Placers
 	shard   int
-	// wantsUpgrade reports whether to ask if the shard may go on to version 5.
-	wantsUpgrade func() bool
+	// wantsNews reports whether to ask, though the node has no question.
+	wantsNews func() bool
 	// stopBorrowing is called before the node hears of another history.
 	stopBorrowing func()
 
@@ -68,7 +68,7 @@ func (l *liaison) step() {
 		wait = max(wait, frozenPollEvery)
 	case l.wantedMark > l.mark:
 		wait = max(wait, pollEvery/4)
-	case hasQuestion, l.wantsUpgrade():
+	case hasQuestion, l.wantsNews():
 		wait = pollEvery
 	default:
 		return
@@ -96,7 +96,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 	if req.Report != nil {
 		l.mark = req.Report.Roster.Index
 	}
-	if reply.Row.IsCurrent(l.node.Status().History.ID) {
+	if own := l.node.Status().History; reply.Row.IsCurrent(own.ID) && !reply.Row.Founding.Excludes(own.Founding) {
 		l.mark = max(l.mark, reply.Row.Mark.Index)
 	} else {
 		l.stopBorrowing()

@@ -49,7 +49,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	}
 	calls.Wait()
 	v := s.view.Load()
-	survey.IsGuest, survey.Nodes, survey.Last = v.isGuest, v.occupants, v.Last
+	survey.IsGuest, survey.Nodes, survey.Last, survey.Founding = v.isGuest, v.occupants, v.Last, v.History.Founding
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)

@@ -35,7 +35,7 @@ func inStory(t *testing.T, o options, test func(*story)) {
 	t.Helper()
 	inShard(t, o, func(shard *shard) {
 		s := &story{shard: shard, want: values{x: 1}}
-		s.impose(false, func(r route) bool { return r.method == wire.Witness })
+		s.forgetWitnesses()
 		s.save(x.with(1))
 		s.settle(A, B, C)
 		for i := range s.first {

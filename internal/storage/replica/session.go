@@ -38,6 +38,8 @@ type session struct {
 	log      *wal.Log
 	entries  *logReader
 	syncTime time.Duration // of the last entries written
+	// storeFounding is the one that the store is known to name.
+	storeFounding raft.Founding
 	// probedAt is when the disk was last tried, and syncedAt when the log last synced entries.
 	probedAt, syncedAt time.Time
 	contacts           [raft.Size]contact
@@ -75,15 +77,18 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.mender.Recall()
 	opened := s.store.Load()
 	s.log, s.now = log, time.Now()
+	incarnation := max(s.cfg.random(), 1)
 	s.node = raft.New(raft.Config{
-		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Incarnation: max(s.cfg.random(), 1), Knows: s.cfg.knows,
+		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Knows: s.cfg.knows,
+		Incarnation: incarnation, NewFounding: raft.NewFounding(s.cfg.now(), incarnation),
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
 	})
 	s.borrowers = borrowers{loop: s.loop, node: s.node, store: s.store}
 	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
-		wantsUpgrade: s.mayUpgrade, stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
+		wantsNews:     func() bool { return s.mayUpgrade() || s.guests.isUnseated(s.self) },
+		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 	}
 	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard}
 	s.standIn = &standIn{

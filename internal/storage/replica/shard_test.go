@@ -57,6 +57,8 @@ type shard struct {
 	stopRoots context.CancelFunc
 	ledgers   []*flow.Ledger
 	trace     trace
+	// keep is the operator's choice in an override.
+	keep override.Choice
 	// patience is how long a read waits for a replica.
 	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
@@ -225,7 +227,7 @@ func (s *shard) override() bool {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
-		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())),
+		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep,
 	}, s.topology.AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
@@ -244,6 +246,11 @@ func (s *shard) mustOverride() {
 	if !s.override() {
 		s.t.Fatalf("the override is not taken:\n%s", s.describe())
 	}
+}
+
+// forgetWitnesses has the roots tell of no saved write, as if they had restarted.
+func (s *shard) forgetWitnesses() {
+	s.impose(false, func(r route) bool { return r.method == wire.Witness })
 }
 
 // cutMap loses all the messages of the placers.

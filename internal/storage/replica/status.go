@@ -106,10 +106,10 @@ func (s *session) waiting() string {
 		return "frozen for a reseed"
 	case v.salvages:
 		return s.salvager.explain()
-	case v.isGuest:
-		return s.explainGuest(v)
 	case v.blocked:
 		return s.explain(v)
+	case v.isGuest:
+		return s.explainGuest(v)
 	case v.awaitedSeed != raft.None:
 		return "waits for " + s.name(v, v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
 	case v.full:
@@ -175,6 +175,9 @@ func (r *Replica) explain(v *view) string {
 	const needsMap = "which needs a quorum of the map"
 	absent := strings.Join(away, " and ")
 	switch {
+	case v.obstacle == raft.OtherFounding:
+		return fmt.Sprintf("its disk is from a founding of the shard at %s, and the map has another; "+
+			"move its folder away, or see `sluice override`", v.History.Founding)
 	case v.neverUsed:
 		return "all three disks of its shard are empty; if the cluster is new, stop its storage nodes, " +
 			"run `sluice init`, and start them again; if the disks were lost, see `sluice override`"

@@ -128,12 +128,12 @@ func (s *session) publish() {
 	case raft.MapAway:
 		v.mapFailure = s.liaison.failure
 		v.blocked = v.mapFailure != nil
-	case raft.NoObstacle, raft.TwoLost, raft.MapOlder:
+	case raft.NoObstacle, raft.TwoLost, raft.MapOlder, raft.OtherFounding:
 	}
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
-	v.blocked = v.blocked && !v.isGuest
+	v.blocked = v.blocked && !v.isGuest || v.obstacle == raft.OtherFounding
 	v.caughtUp, v.behind = s.readiness.isCaughtUp(&v), s.readiness.isBehind(&v)
 
 	if old != nil && *old == v {

@@ -127,8 +127,49 @@ func TestASpareIsNeitherAShardNorAStore(t *testing.T) {
 }
 
 // Chance decides which of the two maps prevails.
-func TestRetiredFoundersThatAreFormattedAndStartedAloneLeaveTheirShardAlone(t *testing.T) {
+func TestAnOperatorChoosesBetweenTwoFoundings(t *testing.T) {
 	t.Parallel()
+	for _, keep := range []string{"first", "last"} {
+		t.Run(keep, func(t *testing.T) {
+			t.Parallel()
+			c := foundTwice(t)
+			want, losers := early, founders
+			if keep == "last" {
+				want, losers = late, spares
+			}
+			has := func(name, folder string) bool {
+				_, err := os.Stat(filepath.Join(c.Node(name).DataDir, folder))
+				return err == nil
+			}
+			e2e.Eventually(t, func() error {
+				said := c.Sluice("override", "--all", "--accept-data-loss").Exited(1, "nothing was overridden").Stdout
+				if !strings.Contains(said, "(spare-0, spare-1, spare-2), and at") || !strings.Contains(said, "--keep-founding") {
+					return errors.New("it says:\n" + said)
+				}
+				return nil
+			})
+			e2e.Eventually(t, func() error {
+				said := c.Sluice("override", "--all", "--accept-data-loss", "--keep-founding", keep)
+				if slices.ContainsFunc(losers, func(name string) bool { return has(name, "store") }) {
+					return errors.New("a node that is given up still has a store, after:\n" + said.Stdout + c.Sluice("status").Stdout)
+				}
+				return nil
+			})
+			for _, name := range slices.Concat(founders, spares) {
+				if kept := has(name, "overridden/store"); kept != slices.Contains(losers, name) {
+					t.Errorf("%s has set its store aside: %t", name, kept)
+				}
+			}
+			c.AwaitReady(slices.Concat(founders, spares)...)
+			c.Sluice("override", "--all", "--acknowledge").Succeeded()
+			c.RequireHolds(since, want)
+		})
+	}
+}
+
+// foundTwice returns a cluster whose spares hold early. Its retired founders were formatted again, ran alone, and hold late.
+func foundTwice(t *testing.T) *e2e.Cluster {
+	t.Helper()
 	c := e2e.Up(t, oneShard("--spares", "3")...)
 	c.Save(early)
 	c.Sluice("drain", founders...).Succeeded()
@@ -138,24 +179,11 @@ func TestRetiredFoundersThatAreFormattedAndStartedAloneLeaveTheirShardAlone(t *t
 		e2e.Run(t, "init", "--topology", c.TopologyFile(), "--name", name).Succeeded()
 		c.Start(name)
 	}
-	c.AwaitReady(founders...)
-	for _, name := range append([]string{"root-0"}, spares...) {
+	c.Start("root-0")
+	c.AwaitReady(append([]string{"root-0"}, founders...)...)
+	c.Save(late)
+	for _, name := range spares {
 		c.Start(name)
 	}
-	e2e.Eventually(t, func() error {
-		for _, name := range spares {
-			if _, err := os.Stat(filepath.Join(c.Node(name).DataDir, "store")); err != nil {
-				t.Fatal("a real replica has emptied its disk:", err)
-			}
-		}
-		said := c.Sluice("override", "--all", "--accept-data-loss")
-		if slices.ContainsFunc(founders, func(name string) bool {
-			_, err := os.Stat(filepath.Join(c.Node(name).DataDir, "store"))
-			return err == nil
-		}) {
-			return errors.New("a retired node still has a store, after:\n" + said.Stdout + c.Sluice("status").Stdout)
-		}
-		return nil
-	})
-	c.RequireHolds(since, early)
+	return c
 }

@@ -13,20 +13,23 @@ import (
 )
 
 // A store knows its entries only by index, and a reseed may give indexes out again. So an empty file in the store's
-// folder names its history, unless that is 0. It needs no room. Earlier releases named each era in the same way.
-const historyPrefix, eraPrefix = "HISTORY-", "ERA-"
+// folder names its history, and another its founding, unless that is 0. They need no room.
+// Earlier releases named each era in the same way.
+const historyPrefix, foundingPrefix, eraPrefix = "HISTORY-", "FOUNDING-", "ERA-"
 
-// ReadHistory returns that of the store in a folder, and whether this release has named it.
-func ReadHistory(fs vfs.FS, dir string) (id raft.HistoryID, isNamed bool, _ error) {
+// ReadHistory returns the id and the founding of the store in a folder, and whether this release has named that id.
+func ReadHistory(fs vfs.FS, dir string) (h raft.History, isNamed bool, _ error) {
 	names, err := fs.List(dir)
 	for _, name := range names {
 		if number, ok := numberAfter(historyPrefix, name, 16); ok {
-			id, isNamed = max(id, raft.HistoryID(number)), true
+			h.ID, isNamed = max(h.ID, raft.HistoryID(number)), true
 		} else if era, ok := numberAfter(eraPrefix, name, 10); ok {
-			id = max(id, raft.FoundingHistory(era))
+			h.ID = max(h.ID, raft.FoundingHistory(era))
+		} else if number, ok := numberAfter(foundingPrefix, name, 16); ok {
+			h.Founding = raft.Founding(number)
 		}
 	}
-	return id, isNamed, err
+	return h, isNamed, err
 }
 
 func numberAfter(prefix, name string, base int) (number uint64, ok bool) {
@@ -36,13 +39,20 @@ func numberAfter(prefix, name string, base int) (number uint64, ok bool) {
 }
 
 // NameHistory durably makes the store in a folder one of a history.
-func NameHistory(fs vfs.FS, dir string, id raft.HistoryID) error {
-	names, err := fs.List(dir)
-	if err != nil || id == 0 {
+func NameHistory(fs vfs.FS, dir string, h raft.History) error {
+	if err := setName(fs, dir, foundingPrefix, uint64(h.Founding)); err != nil {
 		return err
 	}
-	wanted := fmt.Sprintf("%s%016x", historyPrefix, uint64(id))
-	names = slices.DeleteFunc(names, func(name string) bool { _, ok := numberAfter(historyPrefix, name, 16); return !ok })
+	return setName(fs, dir, historyPrefix, uint64(h.ID))
+}
+
+func setName(fs vfs.FS, dir, prefix string, number uint64) error {
+	names, err := fs.List(dir)
+	names = slices.DeleteFunc(names, func(name string) bool { _, ok := numberAfter(prefix, name, 16); return !ok })
+	if err != nil || number == 0 && len(names) == 0 {
+		return err
+	}
+	wanted := fmt.Sprintf("%s%016x", prefix, number)
 	for _, name := range names { // a crash may have left two
 		if name == wanted {
 			continue

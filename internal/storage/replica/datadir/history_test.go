@@ -19,12 +19,12 @@ func TestAStoreWithTwoNamesKeepsOnlyTheNewOne(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := datadir.NameHistory(fs, "/", id); err != nil {
+		if err := datadir.NameHistory(fs, "/", raft.History{ID: id}); err != nil {
 			t.Fatal(err)
 		}
 		names, _ := fs.List("/")
-		if got, _, err := datadir.ReadHistory(fs, "/"); got != id || err != nil || len(names) != 1 {
-			t.Errorf("named %d, it reads as %d, %v, and has %q", id, got, err, names)
+		if got, _, err := datadir.ReadHistory(fs, "/"); got.ID != id || err != nil || len(names) != 1 {
+			t.Errorf("named %d, it reads as %d, %v, and has %q", id, got.ID, err, names)
 		}
 	}
 }
@@ -32,12 +32,12 @@ func TestAStoreWithTwoNamesKeepsOnlyTheNewOne(t *testing.T) {
 // A process that is killed may have renamed the file, and not synced that.
 func TestANameThatIsAlreadyRightOutlastsAPowerCut(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	err := errors.Join(datadir.NameHistory(fs, "/", 1),
-		fs.Rename("/HISTORY-0000000000000001", "/HISTORY-0000000000000002"), datadir.NameHistory(fs, "/", 2))
+	err := errors.Join(datadir.NameHistory(fs, "/", raft.History{ID: 1}),
+		fs.Rename("/HISTORY-0000000000000001", "/HISTORY-0000000000000002"), datadir.NameHistory(fs, "/", raft.History{ID: 2}))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, _, err := datadir.ReadHistory(fs.CrashClone(vfs.CrashCloneCfg{}), "/"); got != 2 || err != nil {
-		t.Errorf("it reads as %d, %v", got, err)
+	if got, _, err := datadir.ReadHistory(fs.CrashClone(vfs.CrashCloneCfg{}), "/"); got.ID != 2 || err != nil {
+		t.Errorf("it reads as %d, %v", got.ID, err)
 	}
 }

@@ -87,12 +87,14 @@ func (d *durable) commitTo(index uint64) {
 	}
 	d.noteLeaps(index)
 	d.commit = index
+	d.noteFounding()
 }
 
 // reset drops every entry, and begins the log anew after base.
 func (d *durable) reset(base Base) {
 	d.state.Base, d.log, d.commit = base, NewLog(base), base.Index
 	d.unsaved.Reset = true
+	d.noteFounding()
 }
 
 // add puts an entry in the log, in place of any that were at its index or later.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -27,15 +28,20 @@ type History struct {
 	// that began. Both are 0 if it never has.
 	LostAt int64     `json:",omitzero"`
 	LostBy HistoryID `json:",omitzero"`
+	// Founding is the one that it descends from.
+	Founding Founding `json:",omitzero"`
 }
 
 // named returns a history that continues h with no loss.
-func (h History) named(id HistoryID) History { return History{id, h.LostAt, h.LostBy} }
+func (h History) named(id HistoryID) History { return History{id, h.LostAt, h.LostBy, h.Founding} }
 
 // learn completes h, which a disk without its log knows only by id.
 func (h *History) learn(same History) {
 	if same.LostAt > h.LostAt {
-		*h = same.named(h.ID)
+		h.LostAt, h.LostBy = same.LostAt, same.LostBy
+	}
+	if !h.ID.IsFounding() { // all foundings begin with the same id
+		h.Founding = cmp.Or(h.Founding, same.Founding)
 	}
 }
 
@@ -52,6 +58,9 @@ const Everything = math.MaxUint64
 
 // A Row is what the map records of a shard.
 type Row struct {
+	// Founding is the shard's, and GivenUp holds those others that an operator has decided against.
+	Founding Founding   `json:",omitzero"`
+	GivenUp  []Founding `json:",omitempty"`
 	// Reseed began the current history. It is zero while the shard has its founding one.
 	Reseed Reseed `json:",omitzero"`
 	// Ancestors begins with the seed's history.
@@ -76,6 +85,14 @@ func (r Row) Continues(id HistoryID) (through uint64, known bool) {
 	return 0, id.IsFounding()
 }
 
+// least returns the position that a log must reach. A rebuilt map may know only that the shard has been founded.
+func (r Row) least() Position {
+	if r.Mark.Index == 0 && r.Founding != 0 {
+		return Position{Index: 1}
+	}
+	return r.Mark.Position()
+}
+
 // hasAllOf reports whether the current history has all that an earlier one had committed.
 func (r Row) hasAllOf(id HistoryID) bool {
 	return slices.ContainsFunc(r.Ancestors, func(a Ancestor) bool { return a.ID == id && a.Lossless })
@@ -97,7 +114,7 @@ func (n *Node) Question(giveUp bool) (_ Question, ok bool) {
 		return Question{Voids: true, thaws: n.state.Frozen}, true
 	case n.state.Frozen != 0:
 		return Question{}, true
-	case n.role == Recovering && !n.recovery.asked && !n.mapIsOlder:
+	case n.role == Recovering && !n.recovery.asked && n.mapObstacle == NoObstacle:
 		return Question{Voids: true}, true
 	default:
 		return Question{}, n.MeetsStranger() || n.Obstacle() != NoObstacle
@@ -107,8 +124,13 @@ func (n *Node) Question(giveUp bool) (_ Question, ok bool) {
 // Placed takes the map's answer to a Question. The caller asks one at a time.
 func (n *Node) Placed(q Question, row Row) {
 	through, known := row.Continues(n.state.History.ID)
-	n.mapIsOlder = false
+	wasStopped := n.mapObstacle == OtherFounding && n.state.Frozen == 0
+	n.mapObstacle = NoObstacle
 	switch isCurrent := row.IsCurrent(n.state.History.ID); {
+	case row.Founding.Excludes(n.state.History.Founding):
+		n.meetOtherFounding(q, row)
+	case wasStopped:
+		n.outcome = Restart
 	case isCurrent && n.state.Frozen == 0:
 		n.state.History.learn(row.Reseed.History)
 		for seat := range n.peers {
@@ -120,14 +142,16 @@ func (n *Node) Placed(q Question, row Row) {
 		n.begin(row.Reseed)
 		n.learnRoster(row.Mark)
 		n.recovery.asked = n.recovery.asked || q.Voids
-		if mark := row.Mark.Position(); n.recovery.mark.Less(mark) {
+		if mark := row.least(); n.recovery.mark.Less(mark) {
 			n.recovery.mark = mark
 		}
 		n.reseat()
 		n.plan()
 		n.recover()
 	case isCurrent, !known:
-		n.mapIsOlder = !isCurrent
+		if !isCurrent {
+			n.mapObstacle = MapOlder
+		}
 		if q.thaws != 0 && q.thaws == n.state.Frozen {
 			n.thaw()
 		}

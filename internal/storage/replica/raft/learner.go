@@ -25,7 +25,7 @@ func (ls *learners) Prefer(seat int, node NodeID) {
 // AnswerGuest is Answer for a node that is not known to occupy its seat: a learner, or one that has been retired.
 // Its request has no effect, except that a replica which is no voter may learn from it who is.
 func (n *Node) AnswerGuest(m Message) (reply Message) {
-	if n.outcome == GoesOn && m.History.ID == n.state.History.ID {
+	if own := n.state.History; n.outcome == GoesOn && m.History.ID == own.ID && !m.History.Founding.Excludes(own.Founding) {
 		if n.role == Recovering || n.Excluded() == n.self {
 			n.learnRoster(m.Roster)
 			n.reseat()

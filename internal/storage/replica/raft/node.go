@@ -9,6 +9,8 @@ type Config struct {
 	Founders [Size]NodeID
 	// Incarnation is a random number other than 0.
 	Incarnation uint64
+	// NewFounding is the one that it gives a shard which has none, if it leads that.
+	NewFounding Founding
 	// Knows is the newest version that its release knows.
 	Knows uint64
 	State State
@@ -27,14 +29,15 @@ type Node struct {
 	elector
 	learners
 	incarnation uint64
+	newFounding Founding
 	knows       uint64
 	recovery    recovery
 	// confirmed is the last index that two voters know to be committed.
 	confirmed uint64
 	// goal is the commit that the next to join must have.
 	goal uint64
-	// mapIsOlder says that the map does not know this disk's history.
-	mapIsOlder bool
+	// mapObstacle is MapOlder or OtherFounding, if the map's last answer did not fit this disk.
+	mapObstacle Obstacle
 	// thawsRecovered says that the replica had recovered when it froze.
 	thawsRecovered bool
 	// standIn is the learner with which a frozen seed is to make a pair.
@@ -48,12 +51,13 @@ func New(cfg Config) *Node {
 	disk := durable{state: cfg.State, log: cfg.Log, commit: max(cfg.Commit, cfg.State.Base.Index), stored: cfg.Stored, mended: cfg.Mended}
 	n := &Node{
 		elector:     elector{leader: None, seating: seating{durable: disk, self: cfg.Self, id: cfg.Node, founders: cfg.Founders}},
-		incarnation: cfg.Incarnation, knows: cfg.Knows,
+		incarnation: cfg.Incarnation, newFounding: cfg.NewFounding, knows: cfg.Knows,
 	}
 	// A roster is appended only once the one before it is committed.
 	if last := n.lastRoster(); last.Index > n.commit {
 		n.commit = max(n.commit, n.log.rosterAt(last.Index-1).Index)
 	}
+	n.noteFounding()
 	n.reseat()
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
 	// A crash may have come between saving entries and saving their term.
@@ -217,7 +221,7 @@ func (n *Node) admits(m Message) bool {
 		}
 		return false
 	}
-	if n.isForeign(m.Commit) {
+	if n.isForeign(m.Commit) || m.History.Founding.Excludes(n.state.History.Founding) {
 		n.outcome = Contradicted
 		return false
 	}

@@ -1,6 +1,9 @@
 package raft_test
 
 import (
+	"cmp"
+	"slices"
+
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -149,6 +152,16 @@ func (s *shard) decide(r *reseed, nodes [raft.Size]raft.NodeID, salvages bool) {
 		}
 	}
 	history := raft.History{ID: r.Reseed.History.ID, LostAt: int64(s.incarnations)}
+	// In a walk's first steps, all that take part may know of no founding. The operator then gives up any earlier one.
+	for _, d := range r.frozen {
+		history.Founding = max(history.Founding, d.History.Founding)
+	}
+	if slices.ContainsFunc(r.frozen[:], func(d raft.Disk) bool { return d.History.Founding == s.row().Founding }) || history.Founding == 0 {
+		history.Founding = cmp.Or(s.row().Founding, history.Founding, s.newFounding())
+	}
+	if history.Founding != s.row().Founding {
+		r.GivesUp = slices.Clone(s.foundings)
+	}
 	r.Reseed, r.Parent = raft.Override(s.row().Row, history, nodes, r.frozen, salvages)
 }
 

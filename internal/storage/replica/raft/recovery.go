@@ -56,6 +56,8 @@ const (
 	MapAway
 	// MapOlder means that the map does not know this disk's history.
 	MapOlder
+	// OtherFounding means that the map has another founding than this disk.
+	OtherFounding
 )
 
 // welcome leaves the current term when a peer has restarted.
@@ -103,7 +105,7 @@ func (n *Node) Witnessed(saved Position) {
 // plan sets the target if the replies allow it. Every target that they ever allowed is good enough, so the
 // least is kept: the peers' logs grow meanwhile, and may drop entries that were never committed.
 func (n *Node) plan() {
-	if n.role != Recovering || n.state.Frozen != 0 || n.IsSeeding() {
+	if n.role != Recovering || n.state.Frozen != 0 || n.IsSeeding() || n.mapObstacle == OtherFounding {
 		return
 	}
 	r := &n.recovery
@@ -199,8 +201,8 @@ func (n *Node) Readable() bool {
 // Obstacle says what keeps the replica from recovering, or the shard from committing.
 func (n *Node) Obstacle() Obstacle {
 	switch {
-	case n.mapIsOlder && n.role == Recovering:
-		return MapOlder
+	case n.mapObstacle != NoObstacle && n.role == Recovering:
+		return n.mapObstacle
 	case n.state.Frozen != 0, n.IsSeeding():
 		return NoObstacle
 	case n.role == Recovering && !n.recovery.planned:

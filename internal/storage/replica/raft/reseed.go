@@ -80,9 +80,10 @@ func (n *Node) thaw() {
 
 // Override returns the reseed that keeps the most of some frozen disks, and gives up whatever they lack.
 // disks holds two or three by seat, and is zero for one that is absent. nodes names all three.
+// Those of another founding than h's count for nothing, and one must be left.
 func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages bool) (r Reseed, parent HistoryID) {
 	h.LostBy = h.ID
-	r = Reseed{History: h, Roster: Roster{Seat: None, Full: true, Nodes: nodes}, Salvages: salvages}
+	r = Reseed{History: h, Roster: Roster{Seat: None, Full: true, Nodes: nodes, Founding: h.Founding}, Salvages: salvages}
 	latest := max(row.Reseed.Roster.Term, row.Mark.Term)
 	var present []Disk
 	for seat, d := range disks {
@@ -92,6 +93,7 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 		}
 		latest, present = max(latest, d.Term, d.Saved.Term, d.History.ID.firstTerm()), append(present, d)
 	}
+	present = slices.DeleteFunc(present, func(d Disk) bool { return d.History.Founding.Excludes(h.Founding) })
 	parent = slices.MaxFunc(present, func(a, b Disk) int { return a.compareHistory(b, row) }).History.ID
 	present = slices.DeleteFunc(present, func(d Disk) bool { return !d.History.ID.isBranchOf(parent) })
 

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 )
@@ -36,7 +37,8 @@ type Roster struct {
 	// Fixed says that nobody may stand in for one of this pair.
 	Fixed bool `json:",omitzero"`
 	// Nodes is zero until version 5 has named them. They are the Founders until then.
-	Nodes [Size]NodeID `json:",omitzero"`
+	Nodes    [Size]NodeID `json:",omitzero"`
+	Founding Founding     `json:",omitzero"`
 }
 
 // Position returns that of the roster's entry.
@@ -72,6 +74,7 @@ func (r Roster) entry() Entry {
 		for _, node := range r.Nodes {
 			e.Data = binary.LittleEndian.AppendUint64(e.Data, uint64(node))
 		}
+		e.Data = binary.LittleEndian.AppendUint64(e.Data, uint64(r.Founding))
 	case r.Full:
 		e.Kind = Lift
 	}
@@ -89,13 +92,14 @@ func (e Entry) Roster() (Roster, error) {
 	case Fence, Lift:
 		r.Term = 0
 	case Seats:
-		if len(e.Data) != 2+8*Size {
+		if len(e.Data) != 2+8*Size+8 {
 			return Roster{}, errBadRoster
 		}
 		r.Seat, r.Full, r.Fixed = int(e.Data[0])+None, e.Data[1] == fullFlag, e.Data[1] == fixedFlag
 		for seat := range r.Nodes {
 			r.Nodes[seat] = NodeID(binary.LittleEndian.Uint64(e.Data[2+8*seat:]))
 		}
+		r.Founding = Founding(binary.LittleEndian.Uint64(e.Data[2+8*Size:]))
 	}
 	if r.Seat >= Size || r.Seat == None && !r.Full {
 		return Roster{}, errBadRoster
@@ -195,6 +199,7 @@ func (n *Node) change(seat int, full bool, nodes [Size]NodeID) bool {
 	r := Roster{Seat: seat, Full: full}
 	if n.state.Version >= NamesNodes {
 		r.Nodes, r.Fixed = nodes, n.fixesPairs && !full
+		r.Founding = cmp.Or(n.state.History.Founding, n.newFounding)
 	}
 	n.append(r.entry())
 	n.reseat()

@@ -23,6 +23,8 @@ type shard struct {
 	// forgetful says that no writer remembers what it was told.
 	forgetful bool
 	placers   placer.Map
+	// foundings holds all that may have been committed.
+	foundings []raft.Founding
 	promises
 	// onStep, if set, is told of every change of a node.
 	onStep func(r *replica, what string)
@@ -100,7 +102,8 @@ func (d *disk) save(update raft.Update) {
 
 // A store stands for the samples by a digest of the entries that have made them.
 type store struct {
-	history raft.HistoryID
+	history  raft.HistoryID
+	founding raft.Founding
 	// applied is what it holds whole, and mended what a peer has given it parts of.
 	applied, mended stamp
 	// salvaged stands for the samples that it has given up.
@@ -141,7 +144,7 @@ func (s *shard) start(r *replica) {
 	r.checked, r.incarnation = 0, s.incarnations
 	r.node = raft.New(raft.Config{
 		Self: r.seat, Node: r.id, Founders: founders, Incarnation: r.incarnation, Knows: cmp.Or(r.knows, raft.NamesNodes),
-		State: d.state, Log: log, Commit: d.hint.Index, Stored: d.store.applied.index, Mended: d.store.mended.index,
+		NewFounding: s.newFounding(), State: d.state, Log: log, Commit: d.hint.Index, Stored: d.store.applied.index, Mended: d.store.mended.index,
 	})
 	var saved raft.Position
 	if !s.forgetful {
@@ -154,14 +157,26 @@ func (s *shard) start(r *replica) {
 func (d *disk) matchHistories() {
 	own, stored := d.state.History.ID, d.store.history
 	switch {
-	case d.store.applied.index == 0 && d.store.mended.index == 0, own.Admits(stored, d.state.Version):
+	case d.store.applied.index == 0 && d.store.mended.index == 0:
+		d.store.founding = 0
+	case own.Admits(stored, d.state.Version):
 	case stored.IsFounding() && stored < own:
 		d.store = store{}
 	default:
 		*d = disk{state: raft.NewState(true), store: d.store}
 		d.state.History.ID = stored
 	}
-	d.store.history = d.state.History.ID
+	d.state.History.Founding = cmp.Or(d.state.History.Founding, d.store.founding)
+	d.nameStore()
+}
+
+func (d *disk) nameStore() {
+	d.store.history, d.store.founding = d.state.History.ID, d.state.History.Founding
+}
+
+func (s *shard) newFounding() raft.Founding {
+	s.foundings = append(s.foundings, raft.Founding(len(s.foundings)+1))
+	return s.foundings[len(s.foundings)-1]
 }
 
 // crash stops a replica. Its requests stay on their way, and their replies are lost.
@@ -202,7 +217,7 @@ func (s *shard) do(r *replica, what string, change func(*raft.Node)) {
 		r.disk = disk{state: raft.NewState(true), store: r.disk.store}
 	default:
 		r.disk.save(n.Update())
-		r.disk.store.history = r.disk.state.History.ID
+		r.disk.nameStore()
 		n.Stamped()
 	}
 	if s.onStep != nil {

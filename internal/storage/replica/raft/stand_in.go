@@ -33,7 +33,7 @@ func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
 	learner, _ := n.candidate(seat)
 	last := n.log.last
 	roster := Roster{Term: leap(n.state.Term, uint64(id)), Index: last.Index + 1, Seat: Third(n.self, seat), Nodes: n.lastRoster().Nodes}
-	roster.Nodes[seat], n.standIn = learner.Node, learner.Node
+	roster.Nodes[seat], roster.Founding, n.standIn = learner.Node, n.state.History.Founding, learner.Node
 	n.Freeze(id)
 	n.Greet(seat)
 	return Reseed{

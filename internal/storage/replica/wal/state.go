@@ -21,7 +21,7 @@ const (
 	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the version,
 	// the commit position, the length of the state, the state in JSON, zeros, and a checksum.
 	// Version 4 has small slots. It finds a later version in a small one that comes first, and holds nothing else.
-	smallSlotBytes, slotBytes = 1024, 1536
+	smallSlotBytes, slotBytes = 1024, 2048
 	slotHeaderBytes           = 4 + 8 + 8 + 4
 	maxStateBytes             = smallSlotBytes + 2*slotBytes
 )

@@ -25,6 +25,7 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 	defer log.Close()
 	base := raft.Base{Position: raft.Position{Term: n, Index: n}, Roster: raft.Roster{
 		Term: n, Index: n, Seat: raft.None, Fixed: true, Nodes: [...]raft.NodeID{math.MaxUint64, math.MaxUint64, math.MaxUint64},
+		Founding: math.MaxUint64,
 	}}
 	far := place{math.MaxUint32, math.MaxUint32}
 	largest := state{
@@ -33,8 +34,8 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 		Raft: raft.State{
 			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},
 			Override: raft.OldOverride{Term: n, Absent: raft.None}, Version: NewestVersion, EraBegan: n,
-			History: raft.History{ID: math.MaxUint64, LostAt: 10 * n, LostBy: math.MaxUint64}, Former: &raft.Ancestor{ID: math.MaxUint64, Through: n},
-			Frozen: math.MaxUint64, Seeds: true, Salvages: true,
+			History: raft.History{ID: math.MaxUint64, LostAt: 10 * n, LostBy: math.MaxUint64, Founding: math.MaxUint64},
+			Former:  &raft.Ancestor{ID: math.MaxUint64, Through: n}, Frozen: math.MaxUint64, Seeds: true, Salvages: true,
 		},
 	}
 	for i := range largest.Raft.Leaps {

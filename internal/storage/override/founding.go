@@ -1,0 +1,68 @@
+package override
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A Choice says which founding to keep, of a shard that has had several. Nothing else can tell which has the data.
+type Choice string
+
+// The choices. Without one, such a shard is left alone.
+const (
+	KeepFirst Choice = "first"
+	KeepLast  Choice = "last"
+)
+
+// foundings holds those of one shard, each with the nodes whose disks have it, in their seats.
+// One that only the map names has no nodes.
+type foundings map[raft.Founding][]*topology.Node
+
+func (fs foundings) add(f raft.Founding, nodes ...*topology.Node) {
+	if f != 0 {
+		fs[f] = append(fs[f], nodes...)
+	}
+}
+
+func (fs foundings) addSurvey(s *shardSurvey) {
+	for seat, node := range s.nodes {
+		if f := s.surveys[seat].Founding; !slices.ContainsFunc(fs[f], node.Is) {
+			fs.add(f, node.In(s.seat(seat)))
+		}
+	}
+}
+
+// choose returns the founding to keep, which is 0 if none is known, and those to give up.
+func (fs foundings) choose(keep Choice) (kept raft.Founding, others []raft.Founding, _ error) {
+	switch all := slices.Sorted(maps.Keys(fs)); {
+	case len(all) == 0:
+		return 0, nil, nil
+	case len(all) == 1, keep == KeepFirst:
+		return all[0], all[1:], nil
+	case keep == KeepLast:
+		return all[len(all)-1], all[:len(all)-1], nil
+	default:
+		return 0, nil, fmt.Errorf("it was founded more than once, as when `sluice init` is run again: %s; "+
+			"add --keep-founding first or last, and the disks of any other are set aside", fs)
+	}
+}
+
+func (fs foundings) String() string {
+	var each []string
+	for _, f := range slices.Sorted(maps.Keys(fs)) {
+		var names []string
+		for _, node := range fs[f] {
+			names = append(names, node.Name)
+		}
+		if names == nil {
+			names = []string{"no node that answers"}
+		}
+		each = append(each, fmt.Sprintf("at %s (%s)", f, strings.Join(names, ", ")))
+	}
+	return strings.Join(each, ", and ")
+}
