@@ -44,4 +44,4 @@ At commit 04dd593c, 63,500 further schedules ran from seed 6000001 on, and two f
 | Seed | Symptom | Outcome |
 |---|---|---|
 | 6001530 | A sample that the test had damaged on all three disks came back. | A refill under way held a fourth, sound copy. The test now damages nothing during one. |
-| 6059354 | The survivor of two lost disks gave up a sample in the override, and logged that. | Not yet settled. Its own file had been mended from ahead a quarter of a second before, and [such a mend is provisional](provisional-mends.md). So all three disks were bad, but the test counts the survivor as sound. |
+| 6059354 | The survivor of two lost disks gave up a sample in the override, and logged that. | [Fixed](bugs/a-power-cut-made-an-override-undo-a-sound-mend.md). The first guess was that all three disks had been bad, and the test wrong. |

@@ -81,8 +81,8 @@ func (d *durable) commitTo(index uint64) {
 	if index <= d.commit || d.state.Frozen != 0 { // a reseed keeps a disk by the commit that it has shown
 		return
 	}
-	// After a crash, a pair would otherwise wait for the replica that is out.
-	if d.log.rosterAt(index).Index > d.commit {
+	// After a crash, a pair would otherwise wait for the replica that is out, or an override would undo a mend.
+	if d.log.rosterAt(index).Index > d.commit || d.commit < d.mended && d.mended <= index {
 		d.unsaved.SaveCommit = true
 	}
 	d.noteLeaps(index)
@@ -107,7 +107,12 @@ func (d *durable) add(e Entry) {
 }
 
 // Mended says that the store may hold the effects of the entries through index, though it has not applied them all.
-func (d *durable) Mended(index uint64) { d.mended = index }
+func (d *durable) Mended(index uint64) {
+	if index > d.mended { // a seed gives up a mend that is beyond the commit on its disk
+		d.unsaved.SaveCommit = true
+	}
+	d.mended = index
+}
 
 // Needed returns an index that the store cannot reach by this log or a peer's, or 0 if there is none.
 // The store must then be refilled from a peer's.
