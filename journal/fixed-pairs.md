@@ -11,6 +11,6 @@ So the usual small cluster paid both prices and got nothing: when C returned aft
 
 Nothing but an override can go on without both of a fixed pair. So either, once it has recovered, has every confirmed write, and that cannot change behind its back. It may be read beside C, and any replica may recover from it alone, as in version 4.
 
-**The price.** A fixed pair stays so if a machine is added meanwhile, and a slow link beside it is not ended by a stand-in. After an override, a given-up replica that still runs could vouch for an old disk. But on three machines those two are a quorum of the old map as well.
+**The price.** A fixed pair stays so if a machine is added meanwhile, and a slow link beside it is not ended by a stand-in. After an override, a given-up replica that still runs [can vouch for an old disk](bugs/a-given-up-replica-vouches-for-an-old-disk.md).
 
-**Evidence.** A fifth of the random walks make most pairs fixed, and their overrides stop every absent node. `TestAReplicaThatReturnsIsReadOnThreeMachines` has the case.
+**Evidence.** A fifth of the random walks make most pairs fixed, and stop a node that an override has left running before the next disk goes bad. `TestAReplicaThatReturnsIsReadOnThreeMachines` has the case.

@@ -10,4 +10,12 @@
 
 **Fix.** None is known. Nodes that an override gives up must be stopped, and should return while the rest can be reached.
 
+No recorded fact can help, since it would be on the other side of the cut. Three ways to narrow the case were weighed:
+
+| Idea | Why not |
+|---|---|
+| Refuse to rebuild the map if the absent placers would be a quorum | That is just when it has to be rebuilt. |
+| List the ended histories in the layout, so that a query server refuses them | It helps only a server that has heard of the override, and is then cut off with the old replicas. At least one of those has to start on an old disk, and a replica that starts already asks the roots. |
+| A lease for the map | Clocks would then decide answers, and a cluster that was off for longer could not start. |
+
 **Test.** `TestMembersThatAForcedRoundLeftOutFormNoQuorum` and `TestRetiredMembersOnOldDisksFormNoQuorum` in `internal/storage/placer/register` are expected to fail.

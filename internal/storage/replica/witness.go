@@ -23,7 +23,9 @@ func (s *session) askWitnesses() {
 	}
 	calls.Wait()
 	// A disk from before version 5 cannot insist on a map, since there may be none. So it takes that as one more witness.
-	_, _ = receive(ctx, s.loop, s.liaison.tried)
+	if s.view.Load().Version < raft.NamesNodes {
+		_, _ = receive(ctx, s.loop, s.liaison.tried)
+	}
 	var last raft.Position
 	for _, position := range saved {
 		if last.Less(raft.Position(position)) {

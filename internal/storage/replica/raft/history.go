@@ -205,7 +205,7 @@ func (n *Node) sharesHistory(m Message) bool {
 	}
 	shares := own.ID == m.History.ID || own.ID.IsFounding() && m.History.ID.IsFounding() && n.sharesFounding(m)
 	if p := &n.peers[m.From]; m.Node == p.node {
-		p.history, p.isStranger = m.History.ID, !shares
+		p.history, p.term, p.isStranger = m.History.ID, m.Term, !shares
 	}
 	if shares {
 		own.learn(m.History)

@@ -10,8 +10,9 @@ func Third(a, b int) int { return Size - a - b }
 type peer struct {
 	// node occupies the seat.
 	node NodeID
-	// history is that of its latest message. If that is not this replica's, it is a stranger, and counts as unreachable.
+	// history and term are from its latest message. In another history it is a stranger, and counts as unreachable.
 	history    HistoryID
+	term       uint64
 	isStranger bool
 	// status is from its latest message. It is only a hint, since a request may be long delayed.
 	status Status

@@ -467,6 +467,7 @@ func (w *walk) tryDisk(r *replica, d disk) {
 		return
 	}
 	seen[badDisks].Add(1)
+	w.stopGivenUpVouchers()
 	w.replaceDisk(r, d)
 	w.bad[r.id] = isCounted
 	w.restart(r)
@@ -572,13 +573,22 @@ func (w *walk) override(*replica) {
 	w.deliver(false, func() { w.recordOverride(r) })
 }
 
-// stopAllBut stops the nodes that take no part in an override. One may go on, but not on three machines.
-// There it would have a quorum of the map too, with one old disk.
+// stopAllBut stops the nodes that take no part in an override. One may go on.
 func (w *walk) stopAllBut(members []*replica) {
 	survivor := pick(w, w.replicas...)
 	for _, r := range w.replicas {
-		if (r != survivor || w.fixesPairs) && !slices.Contains(members, r) {
+		if r != survivor && !slices.Contains(members, r) {
 			w.crash(r, false)
+		}
+	}
+}
+
+// stopGivenUpVouchers comes before a disk goes bad. One of a fixed pair that an override has left running would
+// vouch for that disk, if they met alone.
+func (w *walk) stopGivenUpVouchers() {
+	for _, r := range w.replicas {
+		if w.fixesPairs && w.lineOf(r.disk.state.History.ID).losses < w.current.losses {
+			w.crash(r, true)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 	r := &n.recovery
 	committed, last := n.outlook()
 	if reply, ok := n.voucher(); ok {
-		return []Status{reply}, NoObstacle
+		return n.believe(reply)
 	}
 	if n.state.Version < NamesNodes {
 		committed, last = Roster{}, Roster{}
@@ -153,7 +153,6 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		end, ahead = max(end, reply.Last.Index), max(ahead, reply.Ahead)
 	}
 	isCold := slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })
-	peers := Peers(n.self)
 	switch {
 	case hasBadPeer && n.state.Lost:
 		return nil, TwoLost
@@ -161,7 +160,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		return nil, TwoLost
 	case n.state.Version >= NamesNodes && !r.asked && (isCold || committed != last || committed.Out() != None):
 		return nil, MapAway
-	case isCold && (!r.witnessed || !r.tried[peers[0]] || !r.tried[peers[1]]): // those may yet show two bad disks
+	case isCold && !n.hasAskedAround(): // those may yet show two bad disks
 		return nil, NoObstacle
 	case best.Less(r.mark), Era(r.saved.Term) >= Era(n.state.Term) && best.Less(r.saved):
 		return nil, TwoLost
@@ -234,4 +233,24 @@ func (n *Node) voucher() (_ Status, ok bool) {
 		}
 	}
 	return Status{}, false
+}
+
+// believe makes a voucher the only source, unless an override has given it up while it was cut off.
+// It cannot know that itself, but the third replica or a root may.
+func (n *Node) believe(voucher Status) ([]Status, Obstacle) {
+	peers := Peers(n.self)
+	switch latest := max(n.recovery.saved.Term, n.peers[peers[0]].term, n.peers[peers[1]].term); {
+	case n.state.Version < NamesNodes:
+	case !n.hasAskedAround():
+		return nil, NoObstacle
+	case Era(latest) > Era(voucher.Term):
+		return nil, TwoLost
+	}
+	return []Status{voucher}, NoObstacle
+}
+
+// hasAskedAround reports whether the roots and both peers have answered or failed.
+func (n *Node) hasAskedAround() bool {
+	peers := Peers(n.self)
+	return n.recovery.witnessed && n.recovery.tried[peers[0]] && n.recovery.tried[peers[1]]
 }
