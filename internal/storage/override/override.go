@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,10 +70,13 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	defer cancel()
 	verdicts := make([][]Verdict, len(shards)+1)
 	cfg.Network = &rollCall{Network: cfg.Network}
-	gather := cfg.gatherReports
-	reports := sync.OnceValues(func() ([]placer.Request, error) { return gather(ctx) })
-	go reports() //nolint:errcheck // Rebuild does, and may be waiting for the same machines meanwhile
-	rebuilt, err := cfg.Placer.Rebuild(ctx, reports)
+	var (
+		reports   []placer.Request
+		gathering errgroup.Group
+	)
+	gather := cfg.gatherReports                                                 // with the layout as it is now
+	gathering.Go(func() (err error) { reports, err = gather(ctx); return err }) // the map may be waiting for the same machines
+	rebuilt, err := cfg.Placer.Rebuild(ctx, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
