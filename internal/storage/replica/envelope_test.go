@@ -13,7 +13,7 @@ import (
 func fullEnvelope(t testing.TB) envelope {
 	var e envelope
 	roster := func(index uint64) raft.Roster {
-		return raft.Roster{Term: 2, Index: index, Seat: 1, Full: true, Fixed: true, Nodes: [...]raft.NodeID{1, math.MaxUint64, 3}}
+		return raft.Roster{Term: 2, Index: index, Seat: 1, Full: true, Fixed: true, Nodes: [...]raft.NodeID{1, math.MaxUint64, 3}, Founding: 8}
 	}
 	e.Header = raft.Header{
 		Kind: raft.Fetch, From: 2, OK: true, Guest: true, Prev: raft.Position{Term: 3, Index: 40}, Trimmed: true,
@@ -25,7 +25,7 @@ func fullEnvelope(t testing.TB) envelope {
 			Last: raft.Position{Term: 5, Index: 50}, Commit: raft.Position{Term: 4, Index: 45},
 			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.OldOverride{Term: 1 << 32, Absent: 2},
 			Knows: 5, Version: 3, Stored: 44, Ahead: 60, EraBegan: 7, Refills: true, Frozen: true,
-			Node: 1, History: raft.History{ID: math.MaxUint64, LostAt: 9, LostBy: 1 << 63}, Roster: roster(31), LastRoster: roster(46),
+			Node: 1, History: raft.History{ID: math.MaxUint64, LostAt: 9, LostBy: 1 << 63, Founding: 8}, Roster: roster(31), LastRoster: roster(46),
 			Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
 		},
 	}
