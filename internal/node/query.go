@@ -58,7 +58,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	})
 	task.Register(n.mux, task.Config{
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
-		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask,
+		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask, Coordinator: q.writer,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})

@@ -204,6 +204,9 @@ func (q *quorum) Next() (stream.Record, error) {
 		case b.Kind() == stream.Progress:
 			b = nil
 		}
+		if q.req.Content == stream.Digests {
+			return q.nameDifference(a, b)
+		}
 		if b != nil && b.Kind() == stream.Digest {
 			q.openFetch(b.Key())
 			q.mismatch = min(q.mismatch+fetchCost, maxMismatch)

@@ -77,12 +77,35 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	}
 
 	u.encoded = u.encoder.Append(u.encoded[:0], samples)
-	size := flow.BufferSize(stream.HeaderBytes + len(key) + len(u.encoded))
-	if err := q.run.account.Require(size); err != nil {
+	if err := q.makeRoom(len(key) + len(u.encoded)); err != nil {
 		return nil, err
 	}
-	q.united = flow.NewBuffer(size)
 	return stream.AppendPiece(q.united.Bytes, key, samples.Summarize(), u.encoded), nil
+}
+
+// makeRoom readies q.united for a record whose key and body have so many bytes.
+func (q *quorum) makeRoom(bytes int) error {
+	size := flow.BufferSize(stream.HeaderBytes + bytes)
+	if err := q.run.account.Require(size); err != nil {
+		return err
+	}
+	q.united = flow.NewBuffer(size)
+	return nil
+}
+
+// nameDifference is reconcile for a reader of digests, which cannot be united. A Name stands for the rest of the series.
+func (q *quorum) nameDifference(a, b stream.Record) (stream.Record, error) {
+	if a == nil {
+		a = b
+	}
+	if a.Kind() == stream.Digest {
+		if err := q.makeRoom(len(a.Key())); err != nil {
+			return nil, err
+		}
+		a = stream.AppendName(q.united.Bytes, a.Key())
+	}
+	q.cursor.Set(a.Position())
+	return a, nil
 }
 
 // findDoubts lists the times of a union that the data input or the second one lacks.

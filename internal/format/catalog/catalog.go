@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -23,7 +24,6 @@ const Version = 1
 
 // The Head lists the backups. It is replaced only on the condition that it has not changed.
 type Head struct {
-	Version int `json:"version"`
 	// Cluster is the id of the one that may add backups.
 	Cluster string `json:"cluster"`
 	// Run is the number of the last run of `sluice backup` to begin, and RunID is random. No other run may publish.
@@ -93,7 +93,6 @@ func (h *Head) Release(id string) {
 
 // A Manifest lists a backup's days that have samples, the oldest first.
 type Manifest struct {
-	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
 	// Lineage is the cluster's, at a time after all that the manifest names had been read.
 	Lineage result.Lineage `json:"lineage"`
@@ -115,8 +114,7 @@ type Day struct {
 
 // A List has the parts of a day, which cover every hash exactly once.
 type List struct {
-	Version int   `json:"version"`
-	Start   int64 `json:"start_ms"`
+	Start int64 `json:"start_ms"`
 	// ShardBy is the label by which series are hashed, if any.
 	ShardBy string `json:"shard_by,omitempty"`
 	Parts   []Part `json:"parts"`
@@ -137,6 +135,16 @@ type File struct {
 	dayfile.Info
 	// ReadBack says that it was fetched from the store after its upload, and that all its chunks were decoded.
 	ReadBack bool `json:"read_back,omitempty"`
+}
+
+// Open returns p's files for a dayfile.Index, given its list's ShardBy and a reader for each.
+func (p Part) Open(shardBy string, reader func(i int) io.ReaderAt) []dayfile.File {
+	placement, files := series.Placement{By: shardBy}, make([]dayfile.File, len(p.Files))
+	keeps := func(key series.Key) bool { return p.Holds(placement.Hash(key)) }
+	for i, f := range p.Files {
+		files[i] = dayfile.File{Name: f.Name, Info: f.Info, ReaderAt: reader(i), Keeps: keeps}
+	}
+	return files
 }
 
 // IsWhole reports whether the parts cover every hash exactly once.

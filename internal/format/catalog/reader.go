@@ -2,15 +2,13 @@ package catalog
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 
-	"github.com/cespare/xxhash/v2"
-
 	"kestrelgrid.example/sluice/internal/format/dayfile"
-	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/format/envelope"
 )
 
 // Objects is what a Reader needs of an s3.Bucket.
@@ -27,21 +25,9 @@ type Reader struct {
 	Prefix  string
 }
 
-// A sealed object has its content beside a checksum of just those bytes.
-type sealed struct {
-	Checksum string          `json:"xxh64"`
-	Content  json.RawMessage `json:"content"`
-}
-
-func checksum(content []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(content)) }
-
-// Encode returns the bytes of an object. Its Version must be set.
+// Encode returns the bytes of an object.
 func Encode[T Head | Manifest | List](object T) ([]byte, error) {
-	content, err := json.Marshal(object)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(sealed{checksum(content), content})
+	return envelope.Marshal(Version, object)
 }
 
 func (r Reader) read(ctx context.Context, name string, object any) (tag string, _ error) {
@@ -49,17 +35,10 @@ func (r Reader) read(ctx context.Context, name string, object any) (tag string, 
 	if err != nil || tag == "" {
 		return "", err
 	}
-	var (
-		s      sealed
-		stated struct{ Version int }
-	)
-	switch {
-	case json.Unmarshal(text, &s) != nil || s.Checksum != checksum(s.Content) || json.Unmarshal(s.Content, &stated) != nil:
-		return "", fmt.Errorf("%s is damaged, or is no part of a backup", name)
-	case stated.Version != Version:
-		return "", fmt.Errorf("%s has version %d, and this release reads only %d", name, stated.Version, Version)
+	if err := envelope.Unmarshal(text, Version, object); err != nil {
+		return "", fmt.Errorf("%s: %w", name, err)
 	}
-	return tag, json.Unmarshal(s.Content, object)
+	return tag, nil
 }
 
 // readIn reads an object that must exist.
@@ -105,12 +84,8 @@ func (r Reader) List(ctx context.Context, day Day) (l List, _ error) {
 
 // Open returns the files of some of a list's parts, for one dayfile.Index. Their reads end with ctx.
 func (r Reader) Open(ctx context.Context, shardBy string, parts ...Part) (files []dayfile.File) {
-	placement := series.Placement{By: shardBy}
 	for _, p := range parts {
-		keeps := func(key series.Key) bool { return p.Holds(placement.Hash(key)) }
-		for _, f := range p.Files {
-			files = append(files, dayfile.File{Name: f.Name, Info: f.Info, ReaderAt: object{ctx, r.Objects, path.Join(r.Prefix, f.Name)}, Keeps: keeps})
-		}
+		files = append(files, p.Open(shardBy, func(i int) io.ReaderAt { return object{ctx, r.Objects, path.Join(r.Prefix, p.Files[i].Name)} })...)
 	}
 	return files
 }

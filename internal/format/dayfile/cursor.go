@@ -26,7 +26,7 @@ type File struct {
 
 // ReaderBytes is the most that an Index holds for the file.
 func (i Info) ReaderBytes() int64 {
-	return int64(i.TailBytes) + min(i.Bytes-int64(i.TailBytes), maxSectionIndexBytes) + 2*maxBlockBytes
+	return int64(min(max(i.TailBytes, 0), maxTailBytes)) + min(max(i.Bytes, 0), maxSectionIndexBytes) + 2*maxBlockBytes
 }
 
 func (f File) read(p []byte, offset int64) error {

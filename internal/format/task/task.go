@@ -79,6 +79,8 @@ type Task struct {
 	Trailers bool `json:"trailers,omitempty"`
 	// List asks for the file's series as blocks of a series file, which polls fetch. A worker may leave that out.
 	List bool `json:"list,omitempty"`
+	// Day, if set, takes the place of the fields that describe Parquet.
+	Day *Day `json:"day,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
 }
@@ -98,6 +100,8 @@ type Outcome struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Layout is the one that the file has. A worker of release fd531f7c ignores the task's.
 	Layout table.Layout `json:"layout,omitzero"`
+	// Day is all that a task with a Day has beside its Parts.
+	Day DayOutcome `json:"day,omitzero"`
 	// ZoneDigest is that of the calendar which the task has followed, if any. Earlier releases give none.
 	ZoneDigest string `json:"tz_digest,omitempty"`
 }
@@ -108,6 +112,8 @@ type Poll struct {
 	// Signed has the URLs of parts with an MD5, by their numbers. Trailed is for the others.
 	Signed  map[int32]string `json:"signed,omitempty"`
 	Trailed []s3.Signature   `json:"trailed,omitempty"`
+	// Sources, if set, replaces those of the task's Day.
+	Sources []string `json:"sources,omitempty"`
 	// ListBytes is how much of the list of series the driver has.
 	ListBytes int `json:"list_bytes,omitempty"`
 }

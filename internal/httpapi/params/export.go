@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -46,6 +47,9 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	req.Query, req.Zone, req.ZoneRules, req.CheckLookback = f.Get("query"), f.Get("tz"), f.Get("tz_rules"), true
 	if req.Selectors, err = f.Selectors(); err != nil {
 		return req, nil, err
+	}
+	if f.Get("written") == "true" {
+		req.Selectors = selector.Written(req.Selectors)
 	}
 	digest := f.Get("tz_digest")
 	if err := CheckExport(req); err != nil || req.Step == 0 {

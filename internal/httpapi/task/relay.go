@@ -1,4 +1,4 @@
-// Package task serves in-cluster exports. A root passes the driver's messages on to the worker that
+// Package task serves in-cluster exports, backups and restores. A root passes the driver's messages on to the worker that
 // they name, over the links between nodes. Every query server can be both.
 package task
 
@@ -21,19 +21,21 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 // The calls between nodes, which carry the messages of the paths. A change of encoding needs a new name.
 const (
-	offerCall = "task.offer" // task.Search → task.Worker
-	runCall   = "task.run"
-	pollCall  = "task.poll"
+	offerCall   = "task.offer" // task.Search → task.Worker
+	runCall     = "task.run"
+	restoreCall = "task.restore"
+	pollCall    = "task.poll"
 )
 
 // poolOf returns where a call's message is kept until its answer. A task's stays for minutes, so it
 // must leave Forms to the polls that keep the task alive, and to other clients' parameters.
 func poolOf(method string) flow.Pool {
-	if method == runCall {
+	if method == runCall || method == restoreCall {
 		return flow.Overdraft
 	}
 	return flow.Forms
@@ -48,13 +50,14 @@ const maxFormBytes = 3 * params.MaxFormBytes
 
 // Config is what the endpoints need.
 type Config struct {
-	Open     backend.Opener
-	Topology *topology.Holder
-	Self     *topology.Node
-	Network  wire.Network
-	Ledger   *flow.Ledger
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	Open        backend.Opener
+	Coordinator *write.Coordinator
+	Topology    *topology.Holder
+	Self        *topology.Node
+	Network     wire.Network
+	Ledger      *flow.Ledger
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
 	// Cancelled may be nil.
 	Cancelled *export.Cancellations
 	// Abandon is query.Engine.AbandonTask. It may be nil.
@@ -69,8 +72,11 @@ func Register(mux *http.ServeMux, config Config) {
 	for method, handle := range s.calls {
 		config.Network.Handle(method, handle)
 	}
-	mux.HandleFunc("POST "+task.WorkersPath, s.serve(native.HeartbeatInterval, offerCall, s.findWorkers))
-	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
+	s.registerInventory(mux)
+	for _, path := range []string{task.WorkersPath, task.RestoreWorkersPath} {
+		mux.HandleFunc("POST "+path, s.serve(native.HeartbeatInterval, offerCall, s.findWorkers))
+	}
+	for path, method := range map[string]string{task.RunPath: runCall, task.RestorePath: restoreCall, task.PollPath: pollCall} {
 		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, method, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
 			to := s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {

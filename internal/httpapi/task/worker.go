@@ -46,9 +46,10 @@ func newServer(config Config) *server {
 		}),
 	}
 	s.calls = map[string]transport.CallHandler{
-		offerCall: inJSON(s.Ledger, offerCall, s.offer),
-		runCall:   inJSON(s.Ledger, runCall, s.run),
-		pollCall:  inJSON(s.Ledger, pollCall, s.poll),
+		offerCall:   inJSON(s.Ledger, offerCall, s.offer),
+		runCall:     inJSON(s.Ledger, runCall, s.runReading),
+		restoreCall: inJSON(s.Ledger, restoreCall, s.run),
+		pollCall:    inJSON(s.Ledger, pollCall, s.poll),
 	}
 	factory := promauto.With(config.Metrics)
 	s.tasks = factory.NewCounterVec(prometheus.CounterOpts{
@@ -103,15 +104,24 @@ func (s *server) poll(ctx context.Context, _ *topology.Node, poll task.Poll) (ta
 	return s.worker.Poll(ctx, poll), nil
 }
 
+// runReading is run for a client that need only have the right to read.
+func (s *server) runReading(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+	if t.Day != nil && t.Day.Action.Saves() {
+		return task.Outcome{}, fault.New(fault.BadRequest, "a task that writes to the cluster must go to %s", task.RestorePath)
+	}
+	return s.run(ctx, root, t)
+}
+
 func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
 	began := time.Now()
 	written, err := s.write(ctx, root, t)
-	outcome, detail := "written", []any{"samples", written.File.Rows, "bytes", written.File.Bytes}
+	samples, bytes := written.File.Rows+written.Day.Tally.Samples+written.Day.Restored.Saved, written.File.Bytes+written.Day.File.Bytes
+	outcome, detail := "written", []any{"samples", samples, "bytes", bytes}
 	if err != nil {
 		outcome, detail = string(fault.From(err).Code), []any{"error", err.Error()}
 	}
 	s.tasks.WithLabelValues(outcome).Inc()
-	s.bytes.Add(float64(written.File.Bytes))
+	s.bytes.Add(float64(bytes))
 	s.Log.Info("export task", append([]any{
 		"outcome", outcome, "id", fmt.Sprintf("%.64s", t.Job), "task", fmt.Sprintf("%.64s", t.Name),
 		"seconds", time.Since(began).Seconds(),
@@ -141,6 +151,16 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
 		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, Overrides: new(stream.OverrideSet),
+	}
+	if t.Day != nil {
+		who.Purpose = fmt.Sprintf("%.64s", t.Name)
+		memory, err := s.Ledger.Reserve(poolOf(runCall), form.Bytes())
+		if err != nil {
+			return task.Outcome{}, err
+		}
+		defer memory.Release()
+		form.Release()
+		return s.doDay(ctx, t, req, who)
 	}
 	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64, ending func()) (worker.Source, error) {
 		who.Overhead, who.Ending = taskBytes+form.Bytes(), ending

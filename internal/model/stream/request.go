@@ -20,6 +20,7 @@ const (
 	// Samples asks for Piece records.
 	Samples Content = iota
 	// Digests asks a replica for the pieces' summaries alone, as Digest records.
+	// A leaf that is asked so ends a series with a Name where two replicas differ.
 	Digests
 	// Keys asks for a Name record for each series with a sample in the range.
 	Keys

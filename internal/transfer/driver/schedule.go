@@ -16,6 +16,8 @@ const (
 	defaultTasks, defaultMachines = 32, 64
 	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
 	silentAfter = 1500 * time.Millisecond
+	// remembered is how many of the last wins set the usual rate. A first backup may have a million.
+	remembered = 256
 	// raceAfter is the least age of an attempt that counts as slow.
 	raceAfter = time.Second
 	// paceWindow is the time over which an attempt's present rate is taken. It is longer than a task waits for its first frames.
@@ -161,6 +163,12 @@ func tasksFor(workers []task.Worker) (tasks int) {
 	return max(tasks, 1)
 }
 
+// add puts one more lane behind the others.
+func (s *schedule) add() *laneSchedule {
+	s.lanes = append(s.lanes, new(laneSchedule))
+	return s.lanes[len(s.lanes)-1]
+}
+
 func (s *schedule) done() bool { return len(s.lanes) == 0 }
 
 // next returns an attempt to start now, or nil.
@@ -228,8 +236,12 @@ func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time)
 
 // unattended returns the lanes without an attempt that answers.
 func (s *schedule) unattended(now time.Time) (lanes []*laneSchedule) {
+	attended := make(map[*laneSchedule]bool, len(s.running))
+	for _, a := range s.running {
+		attended[a.lane] = attended[a.lane] || !a.isSilent(now)
+	}
 	for _, lane := range s.lanes {
-		if !slices.ContainsFunc(s.running, func(a *attempt) bool { return a.lane == lane && !a.isSilent(now) }) {
+		if !attended[lane] {
 			lanes = append(lanes, lane)
 		}
 	}
@@ -261,11 +273,7 @@ func (s *schedule) slowest(othersWait bool, now time.Time) (lane *laneSchedule) 
 	return lane
 }
 
-// median sorts values.
-func median[T cmp.Ordered](values []T) T {
-	slices.Sort(values)
-	return values[len(values)/2]
-}
+func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
 	return slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.lane != lane })
@@ -330,7 +338,8 @@ func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) 
 	*a.worker, *a.lane = workerState{Worker: a.worker.Worker, slots: a.worker.slots}, laneSchedule{index: a.lane.index}
 	s.recalled = false
 	if a.written.Samples > 0 {
-		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
+		older := max(len(s.rates)-remembered+1, 0)
+		s.durations, s.rates = append(s.durations[older:], now.Sub(a.began)), append(s.rates[older:], a.rate(now))
 	}
 	if laneDone {
 		s.lanes = slices.DeleteFunc(s.lanes, func(lane *laneSchedule) bool { return lane == a.lane })

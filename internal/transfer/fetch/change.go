@@ -55,6 +55,19 @@ func (c *Client) Change(ctx context.Context, request Request) (*http.Response, e
 	}
 }
 
+// NewAttempt returns a name for changes that Withdraw can stop.
+func (c *Client) NewAttempt() string {
+	return withdrawal.NewName(max(c.epoch.Load(), withdrawal.FirstEpoch))
+}
+
+// NoteEpoch gives later attempts the epoch that a server has asked for.
+func (c *Client) NoteEpoch(epoch uint64) { c.epoch.Store(epoch) }
+
+// Withdraw returns nil once an attempt can change nothing more.
+func (c *Client) Withdraw(ctx context.Context, name string) error {
+	return c.withdraw(ctx, c.newAttempts(0), name)
+}
+
 // nextEpoch returns the epoch that a refusal asks for, or 0.
 func nextEpoch(err error) (epoch uint64) {
 	if refusal, ok := errors.AsType[*StatusError](err); ok {

@@ -30,6 +30,8 @@ type Query struct {
 	ShardCount int
 	// ShardWait is the server's default if it is nil.
 	ShardWait *time.Duration
+	// Written leaves generated series out.
+	Written bool
 	// Cluster, if set, is the id of the only cluster that may answer.
 	Cluster string
 	// Cutoff, if set, is what Client.Cutoff has given. A Start that means "from the beginning" moves up to it.
@@ -71,6 +73,7 @@ func (q Query) values() url.Values {
 	set("after_time", q.After.AfterTime() != nil, strconv.FormatInt(q.After.Time, 10))
 	set("through", len(q.Through) > 0, string(q.Through.AppendJSON(nil)))
 	set("thin", q.Thin > 1, strconv.Itoa(q.Thin))
+	set("written", q.Written, "true")
 	set("cluster", q.Cluster != "", q.Cluster)
 	if q.Cutoff != nil {
 		v.Set("cutoff", seconds(*q.Cutoff))

@@ -25,10 +25,19 @@ func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
 
 // Workers asks which servers can write to address.
 func (c *Client) Workers(ctx context.Context, address string) (task.Workers, error) {
+	return c.workers(ctx, task.WorkersPath, address)
+}
+
+// RestoreWorkers is Workers for tasks that write to the cluster. It fails without the right to run those.
+func (c *Client) RestoreWorkers(ctx context.Context, address string) (task.Workers, error) {
+	return c.workers(ctx, task.RestoreWorkersPath, address)
+}
+
+func (c *Client) workers(ctx context.Context, path, address string) (task.Workers, error) {
 	attempts := c.newAttempts(0)
 	ask := func() (workers task.Workers, err error) {
 		route := Route{root: &root{client: c, url: attempts.server()}}
-		err = route.ask(ctx, task.WorkersPath, attempts.silenceLimit(), task.Search{Address: address}, &workers)
+		err = route.ask(ctx, path, attempts.silenceLimit(), task.Search{Address: address}, &workers)
 		return workers, err
 	}
 	found, err := ask()
@@ -98,7 +107,11 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
 	t.ShardCount = query.statedCount(t.Parameters)
-	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
+	path := task.RunPath
+	if t.Day != nil && t.Day.Action.Saves() {
+		path = task.RestorePath
+	}
+	err = r.ask(ctx, path, maxSilence, t, &outcome)
 	if err == nil && outcome.Layout != t.Layout {
 		return task.Outcome{}, fault.New(fault.Unavailable,
 			"the server runs an older release, which lacks --table and --row-group-rows; upgrade it, or leave out --in-cluster")

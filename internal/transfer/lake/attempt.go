@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
@@ -92,10 +93,10 @@ func (a *attempt) begin(ctx context.Context) error {
 		return err
 	}
 	for _, wrong := range []string{"", `"00000000000000000000000000000000"`} {
-		err := a.at.put(ctx, mark, wrong, []byte("again"))
+		err := a.at.Put(ctx, mark, wrong, []byte("again"))
 		if err == nil {
 			return fault.New(fault.BadRequest, "the store of %v ignores If-Match or If-None-Match, so it cannot hold a table", a.at)
-		} else if !errors.Is(err, errChanged) {
+		} else if !errors.Is(err, objects.ErrChanged) {
 			return err
 		}
 	}
@@ -104,10 +105,10 @@ func (a *attempt) begin(ctx context.Context) error {
 
 // putNew writes a file whose name is random. If it is there already, an earlier try has written it.
 func putNew(ctx context.Context, at folder, name string, content []byte) error {
-	if err := at.put(ctx, name, "", content); !errors.Is(err, errChanged) {
+	if err := at.Put(ctx, name, "", content); !errors.Is(err, objects.ErrChanged) {
 		return err
 	}
-	_, err := at.size(ctx, name)
+	_, err := at.Size(ctx, name)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
@@ -44,7 +45,7 @@ func (c *catalog) change(ctx context.Context, edit edit) (*version, error) {
 	defer func() { <-c.turn }()
 	for range contests {
 		err := c.load(ctx)
-		if errors.Is(err, errChanged) {
+		if errors.Is(err, objects.ErrChanged) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -55,9 +56,9 @@ func (c *catalog) change(ctx context.Context, edit edit) (*version, error) {
 		}
 		text, err := next.Encode(c.now())
 		if err == nil {
-			err = c.at.put(ctx, versionFile(next.number), "", text)
+			err = c.at.Put(ctx, versionFile(next.number), "", text)
 		}
-		if err != nil && !errors.Is(err, errChanged) {
+		if err != nil && !errors.Is(err, objects.ErrChanged) {
 			return nil, err
 		}
 	}
@@ -69,9 +70,9 @@ func (c *catalog) current(ctx context.Context) (*version, error) {
 	return c.change(ctx, func(_, _ *version) (bool, error) { return false, nil })
 }
 
-// load sets c.latest, and makes the hint lead to it. It fails with errChanged if another job has come between.
+// load sets c.latest, and makes the hint lead to it. It fails with objects.ErrChanged if another job has come between.
 func (c *catalog) load(ctx context.Context) error {
-	hint, hintTag, err := c.at.get(ctx, inMetadata(hintName))
+	hint, hintTag, err := c.at.Get(ctx, inMetadata(hintName))
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (c *catalog) load(ctx context.Context) error {
 		found = next
 	}
 	if found.number != hinted {
-		err = c.at.put(ctx, inMetadata(hintName), hintTag, []byte(strconv.FormatInt(found.number, 10)))
+		err = c.at.Put(ctx, inMetadata(hintName), hintTag, []byte(strconv.FormatInt(found.number, 10)))
 	} else if found != c.latest {
 		err = c.checkHint(ctx, hintTag)
 	}
@@ -102,11 +103,11 @@ func (c *catalog) load(ctx context.Context) error {
 	return err
 }
 
-// checkHint fails with errChanged if the hint has moved, after which files that were found by it may be gone.
+// checkHint fails with objects.ErrChanged if the hint has moved, after which files that were found by it may be gone.
 func (c *catalog) checkHint(ctx context.Context, was string) error {
-	_, tag, err := c.at.get(ctx, inMetadata(hintName))
+	_, tag, err := c.at.Get(ctx, inMetadata(hintName))
 	if err == nil && tag != was {
-		return errChanged
+		return objects.ErrChanged
 	}
 	return err
 }
@@ -120,7 +121,7 @@ func (c *catalog) find(ctx context.Context, hinted int64) (*version, error) {
 		}
 		return found, err
 	}
-	names, err := c.at.list(ctx, metadataDir)
+	names, err := c.at.List(ctx, metadataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +143,7 @@ func (c *catalog) find(ctx context.Context, hinted int64) (*version, error) {
 
 // read returns nil if there is no such version.
 func (c *catalog) read(ctx context.Context, number int64) (*version, error) {
-	text, tag, err := c.at.get(ctx, versionFile(number))
+	text, tag, err := c.at.Get(ctx, versionFile(number))
 	if err != nil || tag == "" {
 		return nil, err
 	}
@@ -167,7 +168,7 @@ func (c *catalog) errForeign() error {
 
 // readNeeded decodes a file of the folder metadata that must be there.
 func readNeeded[T any](ctx context.Context, at folder, name string, decode func([]byte) (T, error)) (decoded T, _ error) {
-	content, tag, err := at.get(ctx, inMetadata(name))
+	content, tag, err := at.Get(ctx, inMetadata(name))
 	switch {
 	case err != nil:
 		return decoded, err

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	columns "kestrelgrid.example/sluice/internal/format/table"
@@ -52,7 +53,7 @@ func (l *Lake) NewDraft(ctx context.Context, night Night) (*Draft, error) {
 	}
 	ctx, d.cancel = context.WithCancel(ctx)
 	// A table names its file only at the commit, and a local folder is locked while it is written.
-	if _, inStore := at.(bucketFolder); inStore && night.Table == "" {
+	if !objects.IsDisk(at) && night.Table == "" {
 		d.uploaded = make(chan error, 1)
 		go d.upload(ctx, at)
 	}
@@ -83,7 +84,7 @@ func (d *Draft) upload(ctx context.Context, at folder) {
 	defer close(d.uploaded)
 	list, _, err := d.await(ctx, 0) // so that a fresh night costs no request
 	if list != nil {
-		err = at.replace(ctx, files.SeriesList, func(w io.Writer) error {
+		err = at.Replace(ctx, files.SeriesList, func(w io.Writer) error {
 			_, err := d.write(ctx, w)
 			return err
 		})

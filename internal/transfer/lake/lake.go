@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 )
@@ -110,7 +111,7 @@ func (l *Lake) table(at folder, rows rows) *table {
 
 func (l *Lake) open(ctx context.Context, path string) (folder, error) {
 	if !s3.IsURL(path) {
-		return openDiskFolder(path)
+		return objects.OpenDisk(path)
 	}
 	at, err := s3.Parse(path)
 	if err != nil {
@@ -128,5 +129,5 @@ func (l *Lake) open(ctx context.Context, path string) (folder, error) {
 		}
 		l.buckets[at.Bucket] = bucket
 	}
-	return bucketFolder{l.buckets[at.Bucket], at}, l.buckets[at.Bucket].CheckWritable()
+	return objects.InBucket(l.buckets[at.Bucket], at), l.buckets[at.Bucket].CheckWritable()
 }

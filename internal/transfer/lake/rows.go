@@ -72,7 +72,7 @@ func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, er
 		group.Go(func() error {
 			if copied, isHeld := held[file]; isHeld {
 				data[i] = copied
-				if _, err := a.at.size(ctx, strings.TrimPrefix(copied.Path, a.base.path(""))); !errors.Is(err, fs.ErrNotExist) {
+				if _, err := a.at.Size(ctx, strings.TrimPrefix(copied.Path, a.base.path(""))); !errors.Is(err, fs.ErrNotExist) {
 					return err
 				}
 			}
@@ -100,7 +100,7 @@ func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFil
 		return nil, nil
 	}
 	name := a.dataName(0)
-	err := a.at.create(ctx, name, func(w io.Writer) error {
+	err := a.at.Create(ctx, name, func(w io.Writer) error {
 		file, err := writeSeries(ctx, w, a.source, a.night.Draft)
 		if err == nil {
 			data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size()}}

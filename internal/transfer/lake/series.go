@@ -40,7 +40,7 @@ func (f seriesFolder) check(ctx context.Context, night Night) error {
 
 // source returns what the folder's file was made from, if there is one.
 func (f seriesFolder) source(ctx context.Context) (digest, job string, _ error) {
-	size, err := f.size(ctx, files.SeriesList)
+	size, err := f.Size(ctx, files.SeriesList)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", "", nil
 	} else if err != nil {
@@ -84,14 +84,14 @@ func (f seriesFolder) write(ctx context.Context, from source, draft *Draft) erro
 	if draft != nil && draft.uploaded != nil && draft.settle(from) && <-draft.uploaded == nil {
 		return nil
 	}
-	return f.replace(ctx, files.SeriesList, func(w io.Writer) error {
+	return f.Replace(ctx, files.SeriesList, func(w io.Writer) error {
 		_, err := writeSeries(ctx, w, from, draft)
 		return err
 	})
 }
 
 func readFooter(ctx context.Context, at folder, name string, size int64) (*parquet.Footer, error) {
-	file, err := at.open(ctx, name)
+	file, err := at.Open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +176,7 @@ func (w *seriesWriter) add(ctx context.Context, name string, stretch parquet.Str
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	file, err := w.from.open(ctx, name)
+	file, err := w.from.Open(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ type source struct {
 }
 
 func (n Night) loadSource(ctx context.Context, at folder) (source, error) {
-	text, tag, err := at.get(ctx, files.FolderManifest)
+	text, tag, err := at.Get(ctx, files.FolderManifest)
 	if err != nil {
 		return source{}, err
 	} else if tag == "" {

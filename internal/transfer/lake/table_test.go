@@ -23,6 +23,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -55,7 +56,7 @@ func (f memoryFolder) do(request func() error) error {
 	return request()
 }
 
-func (f memoryFolder) get(_ context.Context, name string) (content []byte, tag string, err error) {
+func (f memoryFolder) Get(_ context.Context, name string) (content []byte, tag string, err error) {
 	err = f.do(func() error {
 		content = f.files[f.root+"/"+name]
 		return nil
@@ -63,45 +64,45 @@ func (f memoryFolder) get(_ context.Context, name string) (content []byte, tag s
 	return content, string(content), err
 }
 
-func (f memoryFolder) put(_ context.Context, name, tag string, content []byte) error {
+func (f memoryFolder) Put(_ context.Context, name, tag string, content []byte) error {
 	return f.do(func() error {
 		if string(f.files[f.root+"/"+name]) != tag {
-			return errChanged
+			return objects.ErrChanged
 		}
 		f.files[f.root+"/"+name] = content
 		return nil
 	})
 }
 
-func (f memoryFolder) create(context.Context, string, func(io.Writer) error) error {
+func (f memoryFolder) Create(context.Context, string, func(io.Writer) error) error {
 	return errors.ErrUnsupported
 }
 
-func (f memoryFolder) replace(context.Context, string, func(io.Writer) error) error {
+func (f memoryFolder) Replace(context.Context, string, func(io.Writer) error) error {
 	return errors.ErrUnsupported
 }
 
-func (f memoryFolder) open(context.Context, string) (reader, error) {
+func (f memoryFolder) Open(context.Context, string) (objects.Reader, error) {
 	return nil, errors.ErrUnsupported
 }
 
 // adopt takes whatever has the file's name, as a hard link does.
-func (f memoryFolder) adopt(_ context.Context, name string, from folder, file columns.File) (bool, error) {
+func (f memoryFolder) Adopt(_ context.Context, name string, from folder, file string, _ int64) (bool, error) {
 	return true, f.do(func() error {
-		f.files[f.root+"/"+name] = f.files[from.String()+"/"+file.Name]
+		f.files[f.root+"/"+name] = f.files[from.String()+"/"+file]
 		return nil
 	})
 }
 
-func (f memoryFolder) size(ctx context.Context, name string) (int64, error) {
-	content, _, err := f.get(ctx, name)
+func (f memoryFolder) Size(ctx context.Context, name string) (int64, error) {
+	content, _, err := f.Get(ctx, name)
 	if err == nil && content == nil {
 		err = fs.ErrNotExist
 	}
 	return int64(len(content)), err
 }
 
-func (f memoryFolder) list(_ context.Context, dir string) (names []string, err error) {
+func (f memoryFolder) List(_ context.Context, dir string) (names []string, err error) {
 	err = f.do(func() error {
 		for name := range f.files {
 			if rest, ok := strings.CutPrefix(name, path.Join(f.root, dir)+"/"); ok {
@@ -114,7 +115,7 @@ func (f memoryFolder) list(_ context.Context, dir string) (names []string, err e
 	return slices.Compact(names), err
 }
 
-func (f memoryFolder) remove(_ context.Context, name string) error {
+func (f memoryFolder) Remove(_ context.Context, name string) error {
 	return f.do(func() error {
 		delete(f.files, f.root+"/"+name)
 		return nil

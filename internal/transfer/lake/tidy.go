@@ -18,7 +18,7 @@ func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
 	if t.tidied.Swap(v.number) == v.number && own == nil {
 		return nil
 	}
-	names, err := t.at.list(ctx, metadataDir)
+	names, err := t.at.List(ctx, metadataDir)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (t *table) tidyNight(ctx context.Context, v *version, date string, needed m
 		}
 	}
 	dir := dataDir + "/" + date
-	names, err := t.at.list(ctx, dir)
+	names, err := t.at.List(ctx, dir)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (t *table) removeAll(ctx context.Context, dir string, names []string) error
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, name := range names {
-		group.Go(func() error { return t.at.remove(ctx, dir+"/"+name) })
+		group.Go(func() error { return t.at.Remove(ctx, dir+"/"+name) })
 	}
 	return group.Wait()
 }

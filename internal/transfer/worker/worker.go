@@ -1,5 +1,5 @@
 // Package worker does the tasks of in-cluster exports on a query server: it turns a range of keys
-// into one Parquet file, and uploads that with the URLs that the driver signs.
+// into one Parquet file, and uploads that with the URLs that the driver signs. It also does those of backups and restores.
 package worker
 
 import (
@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -51,12 +52,27 @@ type Source interface {
 type Opener func(ctx context.Context, taskBytes int64, ending func()) (Source, error)
 
 // Run does a task. It ends early with ctx, or when nobody polls.
-func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome task.Outcome, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (task.Outcome, error) {
 	size := sizeTask(w.Ledger, w.Cores)
 	size.lists = t.List && size.isRoomy()
-	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
+	return w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
+		source, err := open(ctx, size.bytes(), running.noteEnding)
+		if err != nil {
+			return task.Outcome{}, err
+		}
+		defer source.Close()
+		defer context.AfterFunc(source.Context(), func() { running.cancel(context.Cause(source.Context())) })()
+		return running.write(ctx, t, size, source)
+	})
+}
+
+// supervise lets polls find a task while it does its work.
+func (w *Worker) supervise(
+	ctx context.Context, t task.Task, partBytes int, work func(context.Context, *runningTask) (task.Outcome, error),
+) (outcome task.Outcome, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	running := &runningTask{worker: w, cancel: cancel, signatures: newSignatures(partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
 	running.abandoned = time.AfterFunc(driverSilence, func() {
 		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
 	})
@@ -66,17 +82,15 @@ func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome tas
 	}
 	defer w.tasks.Delete(t.ID)
 
-	defer func() { err = w.explain(err) }() // once the source has freed its memory
-	source, err := open(ctx, size.bytes(), running.noteEnding)
-	if err == nil {
-		defer source.Close()
-		defer context.AfterFunc(source.Context(), func() { cancel(context.Cause(source.Context())) })()
-		outcome, err = running.write(ctx, t, size, source)
-	}
-	if err != nil && ctx.Err() != nil {
+	if outcome, err = work(ctx, running); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return outcome, err
+	return outcome, w.explain(err)
+}
+
+func (w *Worker) link(t task.Task) (s3.Link, error) {
+	transport, err := w.Transport()
+	return s3.Link{Transport: transport, Patience: t.Patience, Trailers: t.Trailers}, err
 }
 
 // explain marks this server's refusal of memory if no query or write is in the way. A task may fit
@@ -104,6 +118,9 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 	running := found.(*runningTask)
 	running.abandoned.Reset(driverSilence)
 	running.signatures.accept(poll)
+	if poll.Sources != nil {
+		running.sources.Store(&poll.Sources)
+	}
 	for limit := time.After(task.PollWait); ; {
 		if status, urgent := running.status(poll); urgent {
 			return status
@@ -125,7 +142,9 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 
 type runningTask struct {
 	worker     *Worker
+	cancel     context.CancelCauseFunc
 	abandoned  *time.Timer
+	sources    atomic.Pointer[[]string]
 	signatures *signatures
 	list       *backlog
 	// news is signalled when the driver should have a status at once.
@@ -149,11 +168,10 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	if err != nil {
 		return task.Outcome{}, fault.New(fault.BadRequest, "%v", err)
 	}
-	transport, err := r.worker.Transport()
+	link, err := r.worker.link(t)
 	if err != nil {
 		return task.Outcome{}, err
 	}
-	link := s3.Link{Transport: transport, Patience: t.Patience, Trailers: t.Trailers}
 	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
 	upload := encode.NewParquetUpload(parts, columns, t.Layout)
 	defer upload.Discard()

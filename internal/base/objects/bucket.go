@@ -1,4 +1,4 @@
-package lake
+package objects
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
-	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
 const (
@@ -22,22 +21,25 @@ type bucketFolder struct {
 	at     s3.Location
 }
 
+// InBucket returns the folder of the objects below a location, which must be in that bucket.
+func InBucket(bucket *s3.Bucket, at s3.Location) Folder { return bucketFolder{bucket, at} }
+
 func (b bucketFolder) String() string { return strings.TrimSuffix(b.at.String(), "/") }
 
-func (b bucketFolder) get(ctx context.Context, name string) ([]byte, string, error) {
+func (b bucketFolder) Get(ctx context.Context, name string) ([]byte, string, error) {
 	return b.bucket.Get(ctx, b.at.Child(name))
 }
 
-func (b bucketFolder) put(ctx context.Context, name, tag string, content []byte) error {
+func (b bucketFolder) Put(ctx context.Context, name, tag string, content []byte) error {
 	_, err := b.bucket.Replace(ctx, b.at.Child(name), tag, content)
 	return err
 }
 
-func (b bucketFolder) create(ctx context.Context, name string, fill func(io.Writer) error) error {
-	return b.replace(ctx, name, fill)
+func (b bucketFolder) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return b.Replace(ctx, name, fill)
 }
 
-func (b bucketFolder) replace(ctx context.Context, name string, fill func(io.Writer) error) error {
+func (b bucketFolder) Replace(ctx context.Context, name string, fill func(io.Writer) error) error {
 	upload, err := b.bucket.Begin(ctx, b.at.Child(name))
 	if err != nil {
 		return err
@@ -58,24 +60,24 @@ func (b bucketFolder) replace(ctx context.Context, name string, fill func(io.Wri
 	return err
 }
 
-func (b bucketFolder) adopt(ctx context.Context, name string, from folder, file columns.File) (bool, error) {
+func (b bucketFolder) Adopt(ctx context.Context, name string, from Folder, file string, size int64) (bool, error) {
 	source, inStore := from.(bucketFolder)
-	if !inStore || file.Bytes > s3.MaxCopyBytes {
+	if !inStore || size > s3.MaxCopyBytes {
 		return false, nil
 	}
-	return true, b.bucket.Copy(ctx, s3.Location{Bucket: source.at.Bucket, Key: source.at.Child(file.Name)}, file.Bytes, b.at.Child(name))
+	return true, b.bucket.Copy(ctx, s3.Location{Bucket: source.at.Bucket, Key: source.at.Child(file)}, size, b.at.Child(name))
 }
 
-func (b bucketFolder) size(ctx context.Context, name string) (int64, error) {
+func (b bucketFolder) Size(ctx context.Context, name string) (int64, error) {
 	object, err := b.bucket.Head(ctx, b.at.Child(name))
 	return object.Size, err
 }
 
-func (b bucketFolder) open(ctx context.Context, name string) (reader, error) {
+func (b bucketFolder) Open(ctx context.Context, name string) (Reader, error) {
 	return objectReader{ctx, b.bucket, b.at.Child(name)}, nil
 }
 
-func (b bucketFolder) list(ctx context.Context, dir string) ([]string, error) {
+func (b bucketFolder) List(ctx context.Context, dir string) ([]string, error) {
 	names, err := b.bucket.List(ctx, b.at.Child(strings.TrimPrefix(dir+"/", "/")))
 	for i := range names {
 		names[i] = strings.TrimSuffix(names[i], "/")
@@ -83,7 +85,7 @@ func (b bucketFolder) list(ctx context.Context, dir string) ([]string, error) {
 	return names, err
 }
 
-func (b bucketFolder) remove(ctx context.Context, name string) error {
+func (b bucketFolder) Remove(ctx context.Context, name string) error {
 	return b.bucket.Delete(ctx, b.at.Child(name))
 }
 

@@ -1,4 +1,4 @@
-package lake
+package objects
 
 import (
 	"cmp"
@@ -16,7 +16,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/ospath"
-	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
 // Whoever holds a folder's lock may write its temporary file. Readers pass over both names.
@@ -25,7 +24,8 @@ const lockName, temporaryName = ".lock", ".tmp"
 // A diskFolder is an absolute path.
 type diskFolder string
 
-func openDiskFolder(path string) (folder, error) {
+// OpenDisk returns the folder at path, which need not exist yet.
+func OpenDisk(path string) (Folder, error) {
 	path, err := ospath.Abs(path)
 	if info, unknown := os.Stat(path); unknown == nil && !info.IsDir() {
 		return nil, fault.New(fault.BadRequest, "%s is a file, and not a folder", path)
@@ -33,11 +33,17 @@ func openDiskFolder(path string) (folder, error) {
 	return diskFolder(path), err
 }
 
+// IsDisk reports whether f came from OpenDisk.
+func IsDisk(f Folder) bool {
+	_, is := f.(diskFolder)
+	return is
+}
+
 func (d diskFolder) String() string { return string(d) }
 
 func (d diskFolder) path(name string) string { return filepath.Join(string(d), name) }
 
-func (d diskFolder) get(_ context.Context, name string) ([]byte, string, error) {
+func (d diskFolder) Get(_ context.Context, name string) ([]byte, string, error) {
 	content, err := os.ReadFile(d.path(name))
 	if err != nil {
 		return nil, "", unlessMissing(err)
@@ -45,21 +51,21 @@ func (d diskFolder) get(_ context.Context, name string) ([]byte, string, error) 
 	return content, fmt.Sprint(xxhash.Sum64(content)), nil
 }
 
-func (d diskFolder) put(ctx context.Context, name, tag string, content []byte) error {
-	return d.replace(ctx, name, func(w io.Writer) error {
-		if _, found, err := d.get(ctx, name); err != nil || found != tag {
-			return cmp.Or(err, errChanged)
+func (d diskFolder) Put(ctx context.Context, name, tag string, content []byte) error {
+	return d.Replace(ctx, name, func(w io.Writer) error {
+		if _, found, err := d.Get(ctx, name); err != nil || found != tag {
+			return cmp.Or(err, ErrChanged)
 		}
 		_, err := w.Write(content)
 		return err
 	})
 }
 
-func (d diskFolder) create(_ context.Context, name string, fill func(io.Writer) error) error {
+func (d diskFolder) Create(_ context.Context, name string, fill func(io.Writer) error) error {
 	return inFolderOf(d.path(name), func(string) error { return writeFile(d.path(name), fill) })
 }
 
-func (d diskFolder) replace(ctx context.Context, name string, fill func(io.Writer) error) error {
+func (d diskFolder) Replace(ctx context.Context, name string, fill func(io.Writer) error) error {
 	return inFolderOf(d.path(name), func(dir string) error {
 		lock := flock.New(filepath.Join(dir, lockName), flock.SetPermissions(0o666))
 		defer lock.Close()
@@ -74,23 +80,20 @@ func (d diskFolder) replace(ctx context.Context, name string, fill func(io.Write
 	})
 }
 
-// adopt makes a hard link. Where that fails, as between file systems, a copy works or says why not.
-func (d diskFolder) adopt(_ context.Context, name string, from folder, file columns.File) (linked bool, _ error) {
+// Adopt makes a hard link. Where that fails, as between file systems, a copy works or says why not.
+func (d diskFolder) Adopt(_ context.Context, name string, from Folder, file string, size int64) (linked bool, _ error) {
 	source, isLocal := from.(diskFolder)
 	if !isLocal {
 		return false, nil
 	}
-	if err := file.Check(columns.Disk{}, string(source)); err != nil {
-		return false, err
-	}
 	err := inFolderOf(d.path(name), func(string) error {
-		linked = os.Link(source.path(file.Name), d.path(name)) == nil
+		linked = os.Link(source.path(file), d.path(name)) == nil
 		return nil
 	})
 	return linked, err
 }
 
-func (d diskFolder) size(_ context.Context, name string) (int64, error) {
+func (d diskFolder) Size(_ context.Context, name string) (int64, error) {
 	info, err := os.Stat(d.path(name))
 	if err != nil {
 		return 0, err
@@ -98,11 +101,11 @@ func (d diskFolder) size(_ context.Context, name string) (int64, error) {
 	return info.Size(), nil
 }
 
-func (d diskFolder) open(_ context.Context, name string) (reader, error) {
+func (d diskFolder) Open(_ context.Context, name string) (Reader, error) {
 	return os.Open(d.path(name))
 }
 
-func (d diskFolder) list(_ context.Context, dir string) (names []string, _ error) {
+func (d diskFolder) List(_ context.Context, dir string) (names []string, _ error) {
 	entries, err := os.ReadDir(d.path(dir))
 	for _, entry := range entries {
 		names = append(names, entry.Name())
@@ -110,7 +113,7 @@ func (d diskFolder) list(_ context.Context, dir string) (names []string, _ error
 	return names, unlessMissing(err)
 }
 
-func (d diskFolder) remove(_ context.Context, name string) error {
+func (d diskFolder) Remove(_ context.Context, name string) error {
 	return unlessMissing(os.Remove(d.path(name)))
 }
 

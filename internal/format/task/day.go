@@ -1,0 +1,73 @@
+package task
+
+import (
+	"cmp"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/dayfile"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// The paths for tasks that write to the cluster. They are like WorkersPath and RunPath, but need the admin token.
+const (
+	RestoreWorkersPath = "/api/v1/admin/restore/workers"
+	RestorePath        = "/api/v1/admin/restore/task"
+)
+
+// An Action is what a task does with one shard's day.
+type Action string
+
+const (
+	// Write makes a day file of the task's query. If the part has files, it gets only the series that differ from them.
+	Write Action = "write"
+	// Check decodes the part's files that are not marked as read back, and compares their indexes with its tally.
+	Check Action = "check"
+	// Count counts the part's samples that the task's query selects.
+	Count Action = "count"
+	// Restore writes those samples to the cluster, and Replace puts them in the place of saved ones.
+	Restore Action = "restore"
+	Replace Action = "replace"
+)
+
+// Saves reports whether the action writes to the cluster.
+func (a Action) Saves() bool { return a == Restore || a == Replace }
+
+// A Day turns a Task into one of a backup or a restore.
+type Day struct {
+	Action  Action       `json:"action"`
+	Start   int64        `json:"start_ms"`
+	ShardBy string       `json:"shard_by,omitempty"`
+	Part    catalog.Part `json:"part"`
+	// Sources has a signed URL from which to read each of the part's files. Polls bring new ones.
+	Sources []string `json:"sources,omitempty"`
+	// Attempt is the name under which the driver can withdraw the task's writes.
+	Attempt string `json:"attempt,omitempty"`
+}
+
+// A DayOutcome is the result of a Day.
+type DayOutcome struct {
+	// File is zero if Write has found nothing to write. Tally is the part's, with that file.
+	File  dayfile.Info `json:"file,omitzero"`
+	Tally stream.Tally `json:"tally,omitzero"`
+	// NeedsWhole says that Write has given up, since samples have been deleted or most series differ.
+	NeedsWhole bool `json:"needs_whole,omitempty"`
+
+	Restored Restored `json:"restored,omitzero"`
+	// Epoch, if set, says that the task has stopped, and needs an Attempt of that epoch.
+	Epoch uint64 `json:"epoch,omitempty"`
+}
+
+// Restored accounts for the samples that were sent to a cluster.
+type Restored struct {
+	Saved int64 `json:"saved"`
+	// Expired ones lie before the retention cutoff.
+	Expired int64 `json:"expired,omitempty"`
+	// Refused counts the others that were not saved, and Refusal gives an example.
+	Refused int64  `json:"refused,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Add counts more samples.
+func (r *Restored) Add(more Restored) {
+	*r = Restored{r.Saved + more.Saved, r.Expired + more.Expired, r.Refused + more.Refused, cmp.Or(r.Refusal, more.Refusal)}
+}

@@ -1,0 +1,74 @@
+package task
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+func (s *server) registerInventory(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+task.ShapePath, s.serveInventory(s.shape))
+	mux.HandleFunc("POST "+task.OccupiedPath, s.serveInventory(s.occupied))
+	mux.HandleFunc("POST "+task.TalliesPath, s.serveInventory(s.tallies))
+}
+
+func (s *server) serveInventory(answer func(context.Context, stream.Request, query.Client) (any, error)) http.HandlerFunc {
+	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
+		form, err := params.Read(w, r, s.Ledger)
+		if err != nil {
+			return err
+		}
+		defer form.Release()
+		req, plan, err := form.ExportPlan(s.Topology.Snapshot())
+		if err := cmp.Or(err, form.RefuseUnread()); err != nil {
+			return err
+		}
+		if plan != nil || req.AllowPartial || !req.After.IsZero() || len(req.Through) > 0 {
+			return fault.New(fault.BadRequest, "%s takes no step, no range of keys and no allow_partial", r.URL.Path)
+		}
+		who := query.Client{Address: r.RemoteAddr, Purpose: "backup"}
+		return export.AnswerJSON(w, r, func() (any, error) { return answer(r.Context(), req, who) })
+	})
+}
+
+func (s *server) shape(context.Context, stream.Request, query.Client) (any, error) {
+	t := s.Topology.Snapshot()
+	return task.Shape{Cluster: t.Cluster, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy}, nil
+}
+
+func (s *server) occupied(ctx context.Context, req stream.Request, who query.Client) (any, error) {
+	req.Content = stream.Keys
+	for record, err := range s.scan(ctx, req, who) {
+		if err != nil || record.Kind() == stream.Name {
+			return task.Occupied{Any: true}, err
+		}
+	}
+	return task.Occupied{}, nil
+}
+
+func (s *server) tallies(ctx context.Context, req stream.Request, who query.Client) (any, error) {
+	req.Tally = new(stream.Bounds)
+	var all task.Tallies
+	for record, err := range s.scan(ctx, req, who) {
+		switch {
+		case fault.ReasonOf(err) == fault.TooNew:
+			return nil, fault.New(fault.BadRequest, "a backup needs every node to be upgraded: %v", err)
+		case err != nil:
+			return nil, err
+		case record.Kind() != stream.Tallied:
+		case record.Tallied().Unconfirmed:
+			all.Shards = append(all.Shards, nil)
+		default:
+			all.Shards = append(all.Shards, new(record.Tallied().Tally))
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,108 @@
+package daytask
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	// A stretch goes on over that many unchanged series, which cost about as much as opening the next.
+	maxGapSeries = 64
+	// Beyond maxStretchBytes, the last stretch takes in all further series that differ.
+	maxStretchBytes = 2 << 20
+	stretchBytes    = 64
+	// maxChanged is how many series a patch may have. A set of so many hashes takes changedBytes.
+	maxChanged, changedBytes = 1 << 18, 3 << 20
+)
+
+// changes are what a scan of digests has found.
+type changes struct {
+	// stretches hold all series that differ, and hashes has those of their keys.
+	stretches []stream.Bounds
+	hashes    []uint64
+	bytes     int
+	// unchanged counts the series since the last that differed, and last is the one before this.
+	unchanged int
+	last      series.Key
+	// before is the tally of the earlier files. Of their samples, superseded belong to series that differ.
+	before     stream.Tally
+	superseded int64
+}
+
+func (c *changes) note(key series.Key, was, now stream.Tally) {
+	c.before = c.before.Plus(was)
+	if c.unchanged++; was != now {
+		if len(c.stretches) == 0 || c.unchanged > maxGapSeries && c.bytes < maxStretchBytes {
+			c.stretches = append(c.stretches, stream.Bounds{After: series.After(bytes.Clone(c.last), nil)})
+			c.bytes += stretchBytes + len(c.last)
+		}
+		through := &c.stretches[len(c.stretches)-1].Through
+		c.bytes += len(key) - len(*through)
+		*through, c.hashes, c.unchanged = bytes.Clone(key), append(c.hashes, xxhash.Sum64(key)), 0
+		if now != doubted {
+			c.superseded += was.Samples
+		}
+	}
+	c.last = append(c.last[:0], key...)
+}
+
+func (j *Job) findChanges(ctx context.Context) (*changes, error) {
+	c, files := new(changes), j.openEarlier()
+	ignore := func(stream.Record) error { return nil }
+	err := j.eachSeries(ctx, stream.Digests, stream.Bounds{}, ignore, func(key series.Key, now stream.Tally) error {
+		was, err := files.take(key, now)
+		if c.note(key, was, now); len(c.hashes) > maxChanged {
+			return errNeedsWhole
+		}
+		return err
+	})
+	if err := cmp.Or(err, files.checkEndsAfter(nil)); err != nil {
+		return nil, err
+	}
+	if c.superseded > c.before.Samples/2 {
+		return nil, errNeedsWhole
+	}
+	slices.Sort(c.hashes)
+	return c, nil
+}
+
+func (c *changes) has(key series.Key) bool {
+	_, found := slices.BinarySearch(c.hashes, xxhash.Sum64(key))
+	return found
+}
+
+// patch writes the series that differ from the earlier files, as they are at the second scan. It returns the part's new tally.
+func (j *Job) patch(ctx context.Context, w *fileWriter) (stream.Tally, error) {
+	changed, err := j.findChanges(ctx)
+	if err != nil {
+		return stream.Tally{}, err
+	}
+	tally, files := changed.before, j.openEarlier()
+	add := func(piece stream.Record) error {
+		if !changed.has(piece.Key()) {
+			return nil
+		}
+		return w.add(piece)
+	}
+	end := func(key series.Key, now stream.Tally) error {
+		was, err := files.take(key, now)
+		if changed.has(key) {
+			tally = tally.Minus(was).Plus(now)
+		}
+		return err
+	}
+	for _, stretch := range changed.stretches {
+		files.skipThrough(stretch.After.Key)
+		if err := cmp.Or(j.eachSeries(ctx, stream.Samples, stretch, add, end), files.checkEndsAfter(stretch.Through)); err != nil {
+			return tally, err
+		}
+	}
+	return tally, nil
+}

@@ -1,0 +1,50 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// AllWritten is the query for every sample but the generated ones.
+func AllWritten() Query {
+	return Query{Match: []string{selector.Everything}, Written: true, Start: series.MinTime, End: series.MaxTime}
+}
+
+// Shape asks how the cluster's series are placed.
+func (c *Client) Shape(ctx context.Context) (shape task.Shape, _ error) {
+	err := c.ask(ctx, 0, Form(task.ShapePath, AllWritten().values()), &shape)
+	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+		err = fault.New(fault.BadRequest, "the server knows no backups; is it a query server of this release? (%v)", err)
+	}
+	return shape, err
+}
+
+// RetainedFrom returns the retention cutoff, or series.MinTime. It fails if the shards disagree by more than a day.
+func (c *Client) RetainedFrom(ctx context.Context) (int64, error) {
+	cutoff, _, err := c.askCutoff(ctx, AllWritten(), AllWritten().values())
+	return cutoff, err
+}
+
+// IsOccupied reports whether query has any sample.
+func (c *Client) IsOccupied(ctx context.Context, query Query) (bool, error) {
+	var answer task.Occupied
+	err := c.ask(ctx, 0, Form(task.OccupiedPath, query.values()), &answer)
+	return answer.Any, err
+}
+
+// ShardTallies returns a task.Tallies for a query of all its ShardCount shards.
+func (c *Client) ShardTallies(ctx context.Context, query Query) ([]*stream.Tally, error) {
+	var answer task.Tallies
+	err := c.ask(ctx, 0, Form(task.TalliesPath, query.values()), &answer)
+	if err == nil && len(answer.Shards) != query.ShardCount {
+		err = fault.New(fault.Internal, "the server has tallied %d of %d shards", len(answer.Shards), query.ShardCount)
+	}
+	return answer.Shards, err
+}
