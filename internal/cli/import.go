@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/cancelio"
@@ -112,10 +111,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	if f.dryRun {
 		return previewImport(cmd, cfg)
 	}
-	bar := progressbar.NewOptions64(-1,
-		progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(isTerminal(cmd.ErrOrStderr())),
-		progressbar.OptionSetDescription("samples saved"), progressbar.OptionShowCount(),
-		progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))
+	bar := newBar(cmd, false, "samples saved")
 	cfg.Progress = func(samples int64) { _ = bar.Add64(samples) } // a bar that cannot be drawn fails no import
 	if cfg.Cluster, err = f.server.connect(cmd); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -135,6 +136,14 @@ func (m *meter) statistics() []byte {
 		"wire_bytes":            m.progress.WireBytes,
 	}})
 	return text
+}
+
+// newBar returns a count that shows on a terminal. A bar that cannot be drawn fails no command, so its errors are ignored.
+func newBar(cmd *cobra.Command, quiet bool, description string, options ...progressbar.Option) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(-1, append(options,
+		progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(!quiet && isTerminal(cmd.ErrOrStderr())),
+		progressbar.OptionSetDescription(description), progressbar.OptionShowCount(),
+		progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))...)
 }
 
 func isTerminal(w io.Writer) bool {

@@ -44,6 +44,8 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		// Data.
 		newExportCommand(),
 		newImportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newDeleteCommand(),
 		newSeriesCommand(),
 		newLabelsCommand(),

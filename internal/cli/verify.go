@@ -19,7 +19,7 @@ func newVerifyCommand() *cobra.Command {
 	var servers serverFlags
 	cmd := &cobra.Command{
 		Use:   "verify PATH...",
-		Short: "Check an export's order, counts and checksum against its trailer",
+		Short: "Read exports or backups back, and check their counts and checksums",
 		Long: `Verify reads exports back, in any format and compressed or not, recomputes their
 checksums and prints their trailers. A PATH may be s3://BUCKET/KEY, and - is
 standard input. A folder, a prefix or a pattern stands for all that it holds.
@@ -27,6 +27,8 @@ standard input. A folder, a prefix or a pattern stands for all that it holds.
 Given the parts of a job that was split by key, it also proves that they are of one
 plan and join with no gap or overlap, and prints the one trailer of the whole. That
 must not be empty, nor below the --min-series or --min-samples of the job's plan.
+
+Given the place of backups, it reads and decodes every file that any of them needs.
 
 With --server, it also asks whether that cluster still agrees with each export,
 and names those that are stale. $SLUICE_SERVER alone does not turn this on.
@@ -41,6 +43,12 @@ or the parts' manifests cannot prove that they join,
   sluice verify --server $URL s3://lake/night`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if from := findRepository(cmd, paths[0], &servers); from != nil {
+				if len(paths) > 1 {
+					return usagef("%v holds backups; verify it by itself", from)
+				}
+				return verifyBackups(cmd, from, &servers, minimum)
+			}
 			verified, err := verifyPaths(cmd, paths)
 			if err != nil {
 				return err

@@ -81,7 +81,7 @@ func (d diskFolder) Replace(ctx context.Context, name string, fill func(io.Write
 }
 
 // Adopt makes a hard link. Where that fails, as between file systems, a copy works or says why not.
-func (d diskFolder) Adopt(_ context.Context, name string, from Folder, file string, size int64) (linked bool, _ error) {
+func (d diskFolder) Adopt(_ context.Context, name string, from Folder, file string, _ int64) (linked bool, _ error) {
 	source, isLocal := from.(diskFolder)
 	if !isLocal {
 		return false, nil

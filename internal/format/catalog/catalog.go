@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -99,6 +100,22 @@ type Manifest struct {
 	Days    []Day          `json:"days"`
 }
 
+// Starts returns that of each day.
+func (m Manifest) Starts() (starts []int64) {
+	for _, day := range m.Days {
+		starts = append(starts, day.Start)
+	}
+	return starts
+}
+
+// Day returns the entry of the day with that start. It is zero if there is none.
+func (m Manifest) Day(start int64) Day {
+	if i, found := slices.BinarySearchFunc(m.Days, start, func(day Day, start int64) int { return cmp.Compare(day.Start, start) }); found {
+		return m.Days[i]
+	}
+	return Day{}
+}
+
 // A Day is one in UTC. Days with the same List have the same files.
 type Day struct {
 	Start int64  `json:"start_ms"`
@@ -135,6 +152,20 @@ type File struct {
 	dayfile.Info
 	// ReadBack says that it was fetched from the store after its upload, and that all its chunks were decoded.
 	ReadBack bool `json:"read_back,omitempty"`
+}
+
+// IsReadBack reports whether all of p's files are.
+func (p Part) IsReadBack() bool {
+	return !slices.ContainsFunc(p.Files, func(f File) bool { return !f.ReadBack })
+}
+
+// WithReadBack returns a copy of p in which each file is marked as is says.
+func (p Part) WithReadBack(is func(File) bool) Part {
+	p.Files = slices.Clone(p.Files)
+	for i, f := range p.Files {
+		p.Files[i].ReadBack = is(f)
+	}
+	return p
 }
 
 // Open returns p's files for a dayfile.Index, given its list's ShardBy and a reader for each.
@@ -188,7 +219,7 @@ func (l List) Day(name string) Day {
 	day := Day{Start: l.Start, List: name, ReadBack: true, Unfinished: !l.IsWhole()}
 	for _, p := range l.Parts {
 		day.Tally = day.Plus(p.Tally)
-		day.ReadBack = day.ReadBack && !slices.ContainsFunc(p.Files, func(f File) bool { return !f.ReadBack })
+		day.ReadBack = day.ReadBack && p.IsReadBack()
 	}
 	for _, f := range l.Files() {
 		day.Bytes += f.Bytes

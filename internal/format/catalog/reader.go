@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/format/envelope"
@@ -71,7 +72,7 @@ func (r Reader) List(ctx context.Context, day Day) (l List, _ error) {
 	if err := r.readIn(ctx, folder, day.List, &l); err != nil {
 		return List{}, err
 	}
-	if l.Day(day.List) != day {
+	if l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() }) {
 		return List{}, fmt.Errorf("%s is not as its manifest says", day.List)
 	}
 	for _, f := range l.Files() {

@@ -41,28 +41,9 @@ func EngineOpener(engine *query.Engine) Opener {
 // IsWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
 func IsWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
 
-// Records yields the records of source, each valid until the next. A failure is its last element.
-// If that is only the end of ctx, nothing has been skipped, and Records may be called again.
+// Records is result.Records.
 func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error] {
-	return func(yield func(stream.Record, error) bool) {
-		for ctx.Err() == nil {
-			frame, err := source.Next(ctx)
-			if err != nil {
-				if !IsWhole(err) {
-					yield(nil, err)
-				}
-				return
-			}
-			for record, err := range stream.All(frame.Bytes) {
-				if !yield(record, err) || err != nil {
-					source.Done(frame)
-					return
-				}
-			}
-			source.Done(frame)
-		}
-		yield(nil, context.Cause(ctx))
-	}
+	return result.Records(ctx, source)
 }
 
 // Retained opens the part of req that retention has not deleted. It fails if the shards do not agree on what that is.

@@ -84,6 +84,9 @@ func (p *Pool) Start(ctx context.Context) {
 	p.helpers.Go(func() { p.stop(p.loop(p.ctx, &p.helpers, p.prepare, func() bool { return false }, func() {})) })
 }
 
+// AtOnce is how many calls of Do keep the workers busy. Some are always completing their uploads.
+func (p *Pool) AtOnce() int { return p.Tasks + (p.Tasks+1)/2 }
+
 // Close ends the tasks that still run. If it returns nil, no worker can write to the cluster any more,
 // not even one that has been frozen meanwhile.
 func (p *Pool) Close(ctx context.Context) error {

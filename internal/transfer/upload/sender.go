@@ -40,7 +40,7 @@ func newSender(ctx context.Context, cfg Config) *sender {
 		s.free <- new(writeproto.Encoder)
 	}
 	s.send = func(request *writeproto.Encoder) error {
-		answer, err := post(ctx, cfg, request)
+		answer, err := Post(ctx, cfg.Cluster, cfg.Replace, request)
 		if errors.Is(err, fetch.ErrNoChunks) {
 			s.isPlain.Store(true)
 			answer, err = postPlainly(ctx, cfg, request)
@@ -98,24 +98,24 @@ func (s *sender) finish(report *Report) error {
 	return err
 }
 
-// postPlainly is post for a server that takes no chunks.
+// postPlainly is Post for a server that takes no chunks.
 func postPlainly(ctx context.Context, cfg Config, request *writeproto.Encoder) (all Report, err error) {
 	err = request.SendAsV1(func(part *writeproto.Encoder) error {
-		answer, err := post(ctx, cfg, part)
+		answer, err := Post(ctx, cfg.Cluster, cfg.Replace, part)
 		all.addAnswers(answer)
 		return err
 	})
 	return all, err
 }
 
-// post sends one request, again while the cluster asks for that, and says what became of its samples.
-func post(ctx context.Context, cfg Config, request *writeproto.Encoder) (Report, error) {
+// Post sends one request, again while the cluster asks for that, and says what became of its samples.
+func Post(ctx context.Context, cluster *fetch.Client, replace bool, request *writeproto.Encoder) (Report, error) {
 	sent := int64(request.Samples())
 	path := writeproto.Path
-	if cfg.Replace {
+	if replace {
 		path = writeproto.ReplacePath
 	}
-	err := cfg.Cluster.PostSamples(ctx, path, request.Version(), request.AppendBody(nil))
+	err := cluster.PostSamples(ctx, path, request.Version(), request.AppendBody(nil))
 	if err == nil {
 		return Report{Saved: sent}, nil
 	}

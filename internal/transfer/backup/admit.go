@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// A loss looks like a deletion. If a cluster that has lost data went on making backups,
+// a restore would take the poorer one, and --keep would in time remove the last good copy.
+
+// lineagePause lies between two questions to a cluster of which too few nodes answer.
+const lineagePause = 500 * time.Millisecond
+
+// lineageOf waits until two replicas of each shard have told their lineage.
+func lineageOf(ctx context.Context, client *fetch.Client) (result.Lineage, error) {
+	for began := time.Now(); ; {
+		lineage, err := client.Lineage(ctx)
+		switch {
+		case err != nil || !lineage.Partial:
+			return lineage, err
+		case time.Since(began) >= client.RetryFor():
+			return lineage, fault.New(fault.ShardUnavailable, "fewer than two replicas of some shard answer, and a backup needs every shard; see `sluice status`")
+		case !timing.Sleep(ctx, lineagePause):
+			return lineage, context.Cause(ctx)
+		}
+	}
+}
+
+// admit fails unless the run's cluster may add to the backups.
+func (r *run) admit(head catalog.Head) error {
+	for _, id := range r.Release {
+		if !head.Holds(id, 0) {
+			r.Notify(fmt.Sprintf("warning: %v has no holder %.64q; --list shows them", r.To, id))
+		}
+	}
+	isRestored := slices.ContainsFunc(head.Restores, func(restore catalog.Restore) bool {
+		return restore.Cluster == r.cluster.Cluster && restore.Finished.UnixMilli() >= r.began.Began
+	})
+	switch isOther := head.Cluster != r.cluster.Cluster; {
+	case isOther && !isRestored:
+		return fault.New(fault.BadRequest, "%v holds the backups of another cluster, %.64q; choose another place, "+
+			"or restore all of a backup from there and then add --take-over", r.To, head.Cluster)
+	case r.TakeOver:
+		return nil
+	case isOther:
+		return fault.New(fault.BadRequest, "%v holds the backups of another cluster, %.64q, from which this one was restored; "+
+			"if it takes that one's place for good, add --take-over once", r.To, head.Cluster)
+	case len(head.Backups) == 0:
+		return nil
+	}
+	if err := r.began.CheckContinues(r.latest.Lineage); err != nil {
+		return fault.New(fault.BadRequest, "the last backup in %v may be the better copy: %v; "+
+			"restore what the cluster lacks, and then add --take-over once", r.To, err)
+	}
+	return nil
+}
+
+// review fails if a finished manifest must not be published.
+func (r *run) review(m catalog.Manifest) error {
+	if err := m.Lineage.CheckContinues(r.began); err != nil {
+		return fmt.Errorf("nothing is published, because of what has happened since the backup began: %w", err)
+	}
+	if r.TakeOver && len(m.Days) == 0 && len(r.latest.Days) > 0 {
+		return fault.New(fault.BadRequest, "the cluster is empty, so it does not take over %v; restore it first", r.To)
+	}
+	return nil
+}

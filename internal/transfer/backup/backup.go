@@ -1,0 +1,160 @@
+// Package backup adds a cluster's present state to its backups, removes those that are too old, and verifies them.
+//
+// A run takes the next number in the catalog's head, which ends any run before it. It compares the cluster's tallies with
+// the last backup, and has each shard's day that differs written, whole or as a patch. One conditional write of the head then
+// publishes it. Nothing that an earlier backup names is ever changed.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
+)
+
+// A Job is one run of `sluice backup`.
+type Job struct {
+	Client *fetch.Client
+	To     *repository.Repository
+	// TakeOver accepts a cluster that does not continue the one of the last backup.
+	TakeOver bool
+	// Rewrite lists the starts of days that are written anew, whatever the catalog says of them.
+	Rewrite []int64
+	// Keep, if set, removes afterwards what no backup of that long ago or later needs.
+	Keep *time.Duration
+	// Release lists holders that are gone for good.
+	Release []string
+	// Parallel is how many tasks run at once. Zero means what there are cores for.
+	Parallel int
+
+	// Notify and Progress are called from any goroutine. The latter is told of more bytes written.
+	Notify   func(message string)
+	Progress func(bytes int64)
+}
+
+// A Report says what a run has done. Its Backup is zero unless that was published.
+type Report struct {
+	catalog.Backup
+	Removed
+}
+
+type run struct {
+	Job
+	claim   *claim
+	cluster *cluster
+	archive archive
+	// began is the cluster's lineage before anything else was read.
+	began result.Lineage
+	// latest is the last backup's manifest, and drafted what an interrupted run has added to it. Either may be empty.
+	latest, drafted catalog.Manifest
+
+	runner repository.Runner
+	// slots bounds the shards' days that are being worked on.
+	slots *semaphore.Weighted
+	draft *draft
+}
+
+// Run makes a backup.
+func (j Job) Run(ctx context.Context) (report Report, err error) {
+	r := &run{Job: j}
+	if err := r.look(ctx); err != nil {
+		return report, err
+	}
+	tasks := repository.Tasks{Client: j.Client, Parallel: j.Parallel, Notify: j.Notify}
+	if r.runner = j.To.Local(tasks); j.To.IsInBucket() {
+		if r.runner, err = j.To.InCluster(ctx, tasks); err != nil {
+			return report, err
+		}
+	}
+	defer r.runner.Close(ctx) //nolint:errcheck // its tasks change nothing in the cluster
+	if err := r.begin(ctx); err != nil {
+		return report, err
+	}
+	if err := r.draft.keepSaved(ctx, r.backUpDays); err != nil {
+		return report, err
+	}
+	if report.Backup, err = r.publish(ctx); err != nil || j.Keep == nil {
+		return report, err
+	}
+	if report.Removed, err = r.prune(ctx, report.Finished); err != nil {
+		err = fmt.Errorf("the backup is whole, but --keep has not removed all that it should: %w", err)
+	}
+	return report, err
+}
+
+// look asks the cluster about itself, and changes nothing.
+func (r *run) look(ctx context.Context) (err error) {
+	if r.began, err = lineageOf(ctx, r.Client); err != nil {
+		return err
+	}
+	if r.cluster, err = meet(ctx, r.Client); err != nil {
+		return err
+	}
+	r.archive, err = findArchive(ctx, r.Client, r.To)
+	return err
+}
+
+// begin claims the repository, if this cluster may add to it.
+func (r *run) begin(ctx context.Context) (err error) {
+	r.claim, err = newClaim(ctx, r.To, func(head *catalog.Head) (err error) {
+		head.Cluster = cmp.Or(head.Cluster, r.cluster.Cluster)
+		if r.drafted = (catalog.Manifest{}); head.Draft != "" {
+			r.drafted, _ = r.To.Manifest(ctx, head.Draft) // without it, its work is done again
+		}
+		if last, found := head.Latest(); found {
+			if r.latest, err = r.To.Manifest(ctx, last.Manifest); err != nil {
+				return err
+			}
+		}
+		return r.admit(*head)
+	})
+	r.slots, r.draft = semaphore.NewWeighted(int64(r.runner.AtOnce())), newDraft(r.claim, r.drafted)
+	return err
+}
+
+func (r *run) publish(ctx context.Context) (catalog.Backup, error) {
+	ended, err := lineageOf(ctx, r.Client)
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	manifest := catalog.Manifest{Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays()}
+	if err := r.review(manifest); err != nil {
+		return catalog.Backup{}, err
+	}
+	b := catalog.Backup{
+		Run: r.claim.run, Manifest: catalog.NewManifestName(r.claim.run), Cluster: r.cluster.Cluster, Days: len(manifest.Days),
+		Began: time.UnixMilli(r.began.Now).UTC(), Finished: time.UnixMilli(ended.Now).UTC(), Written: r.draft.written.Load(),
+	}
+	for _, day := range manifest.Days {
+		b.Samples, b.Bytes = b.Samples+day.Samples, b.Bytes+day.Bytes
+	}
+	if err := repository.Add(ctx, r.To, b.Manifest, manifest); err != nil {
+		return catalog.Backup{}, err
+	}
+	_, err = r.claim.update(ctx, func(head *catalog.Head) {
+		if last, _ := head.Latest(); last.Manifest != b.Manifest {
+			head.Backups = append(head.Backups, b)
+		}
+		head.Cluster, head.Draft = b.Cluster, ""
+		head.Restores = slices.DeleteFunc(head.Restores, func(restore catalog.Restore) bool { return restore.Cluster == b.Cluster })
+		for _, id := range r.Release {
+			head.Release(id)
+		}
+		if r.archive.holder != "" {
+			head.Hold(r.archive.holder, b.Run)
+		}
+	})
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	r.draft.dropScraps(ctx)
+	return b, nil
+}

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
+)
+
+// A claim is a run's right to change the head. There is no lease: the newest run
+// always takes it, since it cannot tell a dead owner from a slow one.
+type claim struct {
+	on  *repository.Repository
+	run int
+	id  string
+}
+
+// newClaim takes the next number, unless admit objects to the head.
+func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalog.Head) error) (*claim, error) {
+	id := rand.Text()
+	head, err := on.Update(ctx, func(head *catalog.Head) error {
+		if head.Run == 0 {
+			if err := checkUnused(ctx, on); err != nil {
+				return err
+			}
+		}
+		if head.RunID != id {
+			head.Run, head.RunID = head.Run+1, id
+		}
+		return admit(head)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &claim{on, head.Run, id}, on.CheckConditions(ctx, head)
+}
+
+// checkUnused also keeps a place whose head was lost from beginning again, after which --keep would remove all its files.
+func checkUnused(ctx context.Context, place *repository.Repository) error {
+	names, err := place.Folder.List(ctx, "")
+	if slices.Contains(names, catalog.HeadName) { // another run has just written it, so this one's write will be refused
+		return err
+	}
+	for _, name := range names {
+		if !files.IsIncidental(name) {
+			return fault.New(fault.BadRequest, "%v holds %q, but no %s; choose a new or an empty place", place, name, catalog.HeadName)
+		}
+	}
+	return err
+}
+
+// update changes the head if the run still has the claim. change may be called twice.
+func (c *claim) update(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
+	return c.on.Update(ctx, func(head *catalog.Head) error {
+		if head.RunID != c.id {
+			return fault.New(fault.Cancelled, "a newer backup has begun in %v, and this one gives way", c.on)
+		}
+		change(head)
+		return nil
+	})
+}

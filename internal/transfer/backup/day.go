@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/transfer/driver"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// backUpDays puts every day into the draft. It begins with the newest, which are needed first after a loss.
+func (r *run) backUpDays(ctx context.Context) error {
+	days, err := r.cluster.findDays(ctx, append(r.latest.Starts(), r.drafted.Starts()...))
+	if err != nil {
+		return err
+	}
+	slices.Reverse(days)
+	atOnce := max(daysAtOnce, 2*r.runner.AtOnce()/r.cluster.Shards)
+	return forEach(ctx, days, atOnce, func(ctx context.Context, start int64) error {
+		entry := catalog.Day{Start: start}
+		err := r.cluster.whileRetained(ctx, start, start, func(q fetch.Query) (err error) {
+			entry, err = dayRun{r, start, q}.backUp(ctx)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", catalog.Date(start), err)
+		}
+		r.draft.finishDay(start, entry)
+		return nil
+	})
+}
+
+// A dayRun is a run's work on one day.
+type dayRun struct {
+	*run
+	start int64
+	query fetch.Query
+}
+
+// backUp returns the day's entry for the manifest, which has no samples if the day is empty.
+func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
+	tallies, err := d.Client.ShardTallies(ctx, d.query)
+	if err != nil {
+		return catalog.Day{}, err
+	}
+	latest, drafted := d.latest.Day(d.start), d.drafted.Day(d.start)
+	if slices.Contains(d.Rewrite, d.start) {
+		latest, drafted = catalog.Day{}, catalog.Day{}
+	}
+	now, isConfirmed := sum(tallies)
+	for _, was := range []catalog.Day{latest, drafted, {}} {
+		if isConfirmed && now == was.Tally && !was.Unfinished && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
+			return was, nil
+		}
+	}
+	list := catalog.List{Start: d.start, ShardBy: d.cluster.ShardBy}
+	if list.Parts, err = d.update(ctx, latest, drafted, tallies); err != nil {
+		return catalog.Day{}, err
+	}
+	return addList(ctx, d.claim, list)
+}
+
+// update returns a part for each shard.
+func (d dayRun) update(ctx context.Context, latest, drafted catalog.Day, tallies []*stream.Tally) ([]catalog.Part, error) {
+	published, err := d.list(ctx, latest)
+	if err != nil {
+		return nil, fmt.Errorf("%w; --rewrite %s writes that day anew", err, catalog.Date(d.start))
+	}
+	unpublished, _ := d.list(ctx, drafted) // without it, its work is done again
+	placement := d.cluster.Placement()
+	plans := planDay(published, placement, tallies)
+	for shard, p := range planDay(unpublished, placement, tallies) {
+		if len(p.Files) > 0 && !plans[shard].isCurrent {
+			plans[shard] = p
+		}
+	}
+	parts := make([]catalog.Part, len(plans))
+	if err := d.carryOut(ctx, plans, parts); err != nil {
+		return nil, err
+	}
+	plans = nil
+	for _, shard := range orphans(published, placement, parts) {
+		plans = append(plans, plan{Part: catalog.Part{Residue: placement.Residue(shard)}})
+	}
+	return parts, d.carryOut(ctx, plans, parts)
+}
+
+func (d dayRun) list(ctx context.Context, day catalog.Day) (catalog.List, error) {
+	if day.List == "" {
+		return catalog.List{}, nil
+	}
+	return d.To.List(ctx, day)
+}
+
+// carryOut sets the parts of the plans' shards.
+func (d dayRun) carryOut(ctx context.Context, plans []plan, parts []catalog.Part) error {
+	return forEach(ctx, plans, d.runner.AtOnce(), func(ctx context.Context, p plan) (err error) {
+		if err := d.slots.Acquire(ctx, 1); err != nil {
+			return context.Cause(ctx)
+		}
+		defer d.slots.Release(1)
+		part := p.Part
+		if !p.isCurrent {
+			part, err = d.write(ctx, part)
+		}
+		if err == nil && d.archive.holder != "" {
+			part, err = d.readBack(ctx, part)
+		}
+		if err == nil {
+			parts[part.Remainder] = part
+			d.draft.addPart(d.start, d.cluster.ShardBy, part)
+		}
+		return err
+	})
+}
+
+func (d dayRun) order(action task.Action, part catalog.Part) driver.Order {
+	query := d.query
+	query.Shards = []int{part.Remainder}
+	return driver.Order{
+		Name: fmt.Sprintf("backup of %s, shard %d", catalog.Date(d.start), part.Remainder), Query: query,
+		Day: task.Day{Action: action, Start: d.start, ShardBy: d.cluster.ShardBy, Part: part},
+	}
+}
+
+// write adds to a part's files all that they lack, or replaces them.
+func (d dayRun) write(ctx context.Context, part catalog.Part) (catalog.Part, error) {
+	order := d.order(task.Write, part)
+	order.NewName = func() string { return catalog.NewFileName(d.start, d.claim.run) }
+	done, err := d.runner.Do(ctx, order)
+	if err != nil {
+		return part, err
+	}
+	if done.NeedsWhole {
+		return d.write(ctx, catalog.Part{Residue: part.Residue})
+	}
+	if part.Tally = done.Tally; done.File.Bytes > 0 {
+		part.Files = append(slices.Clip(part.Files), catalog.File{Name: done.Name, Info: done.File})
+		d.draft.written.Add(done.File.Bytes)
+		d.Progress(done.File.Bytes)
+	}
+	return part, nil
+}
+
+// readBack has a part's files fetched and decoded, since they may soon be the only copy.
+func (d dayRun) readBack(ctx context.Context, part catalog.Part) (catalog.Part, error) {
+	if part.IsReadBack() {
+		return part, nil
+	}
+	_, err := d.runner.Do(ctx, d.order(task.Check, part))
+	return part.WithReadBack(func(catalog.File) bool { return true }), err
+}

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
+)
+
+// requestsAtOnce is for each of the days that are swept at once.
+const requestsAtOnce = 8
+
+// Removed counts what --keep has removed.
+type Removed struct{ Backups, Objects int64 }
+
+// A sweep removes the objects that nothing needs. It takes only those of its own run and earlier ones.
+// A later run may begin meanwhile, but that builds on this one's backup, and its new objects have its number.
+type sweep struct {
+	*run
+	// days has the entries of the backups that stay, by their starts.
+	days map[int64][]catalog.Day
+	// heldThrough is the last run whose day files another cluster may read.
+	heldThrough int
+	removed     atomic.Int64
+}
+
+// prune takes the backups that are too old out of the head, and only then removes objects.
+func (r *run) prune(ctx context.Context, finished time.Time) (removed Removed, _ error) {
+	// One wrong clock must not remove every earlier backup.
+	oldest := slices.MinFunc([]time.Time{finished, time.Now()}, time.Time.Compare).Add(-*r.Keep)
+	head, err := r.claim.update(ctx, func(head *catalog.Head) {
+		before := len(head.Backups)
+		head.Backups = slices.DeleteFunc(head.Backups, func(b catalog.Backup) bool {
+			isHeld := slices.ContainsFunc(head.Holders, func(h catalog.Holder) bool { return h.Through == b.Run })
+			return b.Run != r.claim.run && b.Finished.Before(oldest) && !isHeld
+		})
+		removed.Backups = max(removed.Backups, int64(before-len(head.Backups)))
+	})
+	if err != nil {
+		return Removed{}, err
+	}
+	s := &sweep{run: r}
+	for _, h := range head.Holders {
+		if h.ID != r.archive.holder {
+			s.heldThrough = max(s.heldThrough, h.Through)
+			r.Notify(fmt.Sprintf("the day files of runs up to %d stay, since another cluster may read them; if it is gone for good, add --release %s", h.Through, h.ID))
+		}
+	}
+	err = s.all(ctx, head.Backups)
+	removed.Objects = s.removed.Load()
+	return removed, err
+}
+
+func (s *sweep) all(ctx context.Context, kept []catalog.Backup) (err error) {
+	if s.days, err = daysOf(ctx, s.To, kept); err != nil {
+		return err
+	}
+	manifests := make(map[string]bool)
+	for _, b := range kept {
+		manifests[b.Manifest] = true
+	}
+	unneeded, err := s.others(ctx, catalog.ManifestsFolder, manifests)
+	if err := cmp.Or(err, s.remove(ctx, unneeded)); err != nil {
+		return err
+	}
+	dates, err := s.To.Folder.List(ctx, catalog.DaysFolder)
+	if err != nil {
+		return err
+	}
+	var days errgroup.Group // one day's failure stops no other
+	days.SetLimit(daysAtOnce)
+	for _, date := range dates {
+		if day, err := time.Parse(time.DateOnly, date); err == nil {
+			days.Go(func() error { return s.day(ctx, day.UnixMilli()) })
+		}
+	}
+	return days.Wait()
+}
+
+func (s *sweep) day(ctx context.Context, start int64) error {
+	needed := make(map[string]bool)
+	for _, day := range s.days[start] {
+		list, err := s.To.List(ctx, day)
+		if err != nil {
+			return err
+		}
+		needed[day.List] = true
+		for _, f := range list.Files() {
+			needed[f.Name] = true
+		}
+	}
+	unneeded, err := s.others(ctx, catalog.FolderOf(start), needed)
+	if err != nil {
+		return err
+	}
+	unneeded = slices.DeleteFunc(unneeded, func(name string) bool {
+		run, _ := catalog.RunOf(name)
+		return catalog.IsDayFile(name) && run <= s.heldThrough
+	})
+	if s.archive.holder != "" && slices.ContainsFunc(unneeded, catalog.IsDayFile) {
+		held, err := s.archive.heldFiles(ctx, start)
+		if err != nil {
+			return err
+		}
+		unneeded = slices.DeleteFunc(unneeded, func(name string) bool { return held[name] })
+	}
+	return s.remove(ctx, unneeded)
+}
+
+// others lists the objects in a folder that this run or an earlier one has written, but for the needed.
+func (s *sweep) others(ctx context.Context, folder string, needed map[string]bool) (names []string, _ error) {
+	entries, err := s.To.Folder.List(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name := path.Join(folder, entry)
+		if run, isOwn := catalog.RunOf(name); isOwn && run <= s.claim.run && !needed[name] {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+func (s *sweep) remove(ctx context.Context, names []string) error {
+	return forEach(ctx, names, requestsAtOnce, func(ctx context.Context, name string) error {
+		err := s.To.Folder.Remove(ctx, name)
+		if err == nil {
+			s.removed.Add(1)
+		}
+		return err
+	})
+}

@@ -1,0 +1,216 @@
+// Package restore writes a backup, or a part of one, into a cluster of any shape. It deletes nothing.
+//
+// Each shard's day in the backup is a task. Its samples go through the cluster's logs like any other write,
+// so the first value for a series and time stays, and doing a task twice does no harm.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/driver"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
+)
+
+// tasksPerShard keep a shard's leader busy while each waits for the store now and then.
+const tasksPerShard = 2
+
+// A Job is one run of `sluice restore`.
+type Job struct {
+	// Client may be nil for a dry run.
+	Client *fetch.Client
+	From   *repository.Repository
+	// AsOf picks the last backup that had finished by then.
+	AsOf int64
+	// Match, Start and End select the samples. No selector means all series.
+	Match      []string
+	Start, End int64
+
+	Replace, DryRun bool
+	// Parallel is how many tasks run at once. Zero means what the cluster can take.
+	Parallel int
+
+	// Notify and Progress are called from any goroutine. The latter is told how many of the days' samples have been gone through.
+	Notify   func(message string)
+	Progress func(done, total int64)
+}
+
+// A Report says what has become of a backup's samples. In a dry run, those that would be sent count as saved.
+type Report struct {
+	Backup catalog.Backup
+	task.Restored
+}
+
+type run struct {
+	Job
+	selectors []selector.Selector
+	// cluster is zero if the client may not read.
+	cluster task.Shape
+	cutoff  int64
+	runner  repository.Runner
+
+	mu          sync.Mutex
+	report      Report
+	done, total int64
+}
+
+// Run restores. The report counts the tasks that were finished, also after a failure.
+func (j Job) Run(ctx context.Context) (_ Report, err error) {
+	r := &run{Job: j, cutoff: series.MinTime}
+	if len(j.Match) == 0 {
+		r.Match = []string{selector.Everything}
+	}
+	if r.selectors, err = selector.Parse(r.Match...); err != nil {
+		return Report{}, err
+	}
+	if r.report.Backup, err = j.choose(ctx); err != nil {
+		return Report{}, err
+	}
+	manifest, err := j.From.Manifest(ctx, r.report.Backup.Manifest)
+	if err == nil {
+		err = r.meetCluster(ctx)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	if err = r.restore(ctx, manifest); err == nil {
+		r.record(ctx)
+	}
+	return r.report, err
+}
+
+func (j Job) choose(ctx context.Context) (catalog.Backup, error) {
+	head, err := j.From.Backups(ctx)
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	for _, b := range slices.Backward(head.Backups) {
+		if b.Finished.UnixMilli() <= j.AsOf {
+			return b, nil
+		}
+	}
+	return catalog.Backup{}, fault.New(fault.BadRequest, "no backup in %v had finished by %s; the oldest did at %s",
+		j.From, result.FormatTime(j.AsOf), result.FormatTime(head.Backups[0].Finished.UnixMilli()))
+}
+
+func (r *run) meetCluster(ctx context.Context) (err error) {
+	if r.Client == nil {
+		return nil
+	}
+	if r.cluster, err = r.Client.Shape(ctx); fault.Is(err, fault.Unauthorized) { // the token may still write
+		return nil
+	} else if err == nil {
+		r.cutoff, err = r.Client.RetainedFrom(ctx)
+	}
+	return err
+}
+
+func (r *run) action() task.Action {
+	switch {
+	case r.DryRun:
+		return task.Count
+	case r.Replace:
+		return task.Replace
+	}
+	return task.Restore
+}
+
+// restore begins with the newest day, which users miss first.
+func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
+	days := slices.DeleteFunc(m.Days, func(day catalog.Day) bool { return day.Start > r.End || day.Start+calendar.Day <= r.Start })
+	for _, day := range days {
+		r.total += day.Samples
+	}
+	r.runner, err = r.From.Fastest(ctx, repository.Tasks{
+		Client: r.Client, Saves: !r.DryRun, Notify: r.Notify,
+		Parallel: cmp.Or(r.Parallel, min(tasksPerShard*r.cluster.Shards, driver.MaxPoolTasks)),
+	})
+	if err != nil {
+		return err
+	}
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.SetLimit(r.runner.AtOnce())
+	for _, day := range slices.Backward(days) {
+		if err = cmp.Or(r.startDay(running, tasks, day), context.Cause(running)); err != nil {
+			break
+		}
+	}
+	return cmp.Or(tasks.Wait(), err, r.runner.Close(context.WithoutCancel(ctx)))
+}
+
+// startDay adds a task for each of a day's parts that may have selected series.
+func (r *run) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.Day) error {
+	action, isExpired := r.action(), day.Start+calendar.Day <= r.cutoff
+	if isExpired {
+		action = task.Count
+	}
+	note := func(samples int64, restored task.Restored) {
+		if isExpired {
+			restored = task.Restored{Expired: restored.Saved}
+		}
+		r.note(samples, restored)
+	}
+	if action == task.Count && r.selectsAll(day.Start, day.Start+calendar.Day-1) {
+		note(day.Samples, task.Restored{Saved: day.Samples})
+		return nil
+	}
+	list, err := r.From.List(ctx, day)
+	if err != nil {
+		return err
+	}
+	for _, part := range list.Parts {
+		if len(part.Files) == 0 || !r.mayHaveSelected(part.Residue, list.ShardBy) {
+			note(part.Samples, task.Restored{})
+			continue
+		}
+		tasks.Go(func() error {
+			done, err := r.runner.Do(ctx, driver.Order{
+				Name:  fmt.Sprintf("restore of %s, shard %d", catalog.Date(day.Start), part.Remainder),
+				Day:   task.Day{Action: action, Start: day.Start, ShardBy: list.ShardBy, Part: part},
+				Query: fetch.Query{Match: r.Match, Start: r.Start, End: r.End, Cluster: r.cluster.Cluster},
+			})
+			if err == nil {
+				note(part.Samples, done.Restored)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
+// selectsAll reports whether the job takes every sample from start to end.
+func (r *run) selectsAll(start, end int64) bool {
+	return slices.Contains(r.Match, selector.Everything) && r.Start <= start && end <= r.End
+}
+
+// mayHaveSelected is false if the selectors spell out values of the label that placed the series, and none has those hashes.
+func (r *run) mayHaveSelected(hashes series.Residue, shardBy string) bool {
+	isAmong := func(value string) bool {
+		return series.Placement{Shards: hashes.Modulus}.ShardOfValue([]byte(value)) == hashes.Remainder
+	}
+	return shardBy == "" || slices.ContainsFunc(r.selectors, func(s selector.Selector) bool {
+		values := s.Values(shardBy)
+		return values == nil || slices.ContainsFunc(values, isAmong)
+	})
+}
+
+func (r *run) note(samples int64, restored task.Restored) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Add(restored)
+	r.done += samples
+	r.Progress(r.done, r.total)
+}
