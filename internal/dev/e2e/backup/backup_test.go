@@ -1,4 +1,4 @@
-// Package backup_test runs the procedures of docs/backup.md, as that page has them.
+// Package backup_test backs up to folders, and restores the exports that earlier releases used as backups.
 package backup_test
 
 import (
@@ -19,16 +19,20 @@ func TestMain(m *testing.M) { e2e.Main(m) }
 
 const day = 24 * 60 * 60 * 1000
 
-// These are the page's blocks, in order.
+// These are the procedures of fd531f7c's manual, which must keep working.
 const (
-	full = iota
-	daily
-	restore
-	move
-	compare
+	full    = `sluice export --server $OLD --match '*' --all-time --out backup/$(date -u +%F-%H%M%S-%3N)-full.native`
+	daily   = `sluice export --server $OLD --match '*' --day yesterday --out backup/$(date -u +%F-%H%M%S-%3N)-{day}.native`
+	restore = `sluice import --server $NEW backup/*.native
+sluice export --server $NEW --match '*' --all-time --format none`
+	move = `set -o pipefail
+sluice export --server $OLD --match '*' --all-time --format native | sluice import --server $NEW -`
+	compare = `set -o pipefail
+past="--start 0 --end $(date -d '10 minutes ago' +%s) --min-series 1"
+old=$(sluice export --server $OLD --match '*' $past --format native | sluice verify -) &&
+new=$(sluice export --server $NEW --match '*' $past --format native | sluice verify -) &&
+test "$old" = "$new" && echo 'the same'`
 )
-
-func block(t *testing.T, i int) string { return e2e.Snippets(t, "docs/backup.md", "sh")[i].Text }
 
 // An operator follows the page in a folder of their own.
 type operator struct {
@@ -41,9 +45,9 @@ func newOperator(t *testing.T, flags ...string) operator {
 	return operator{t, t.TempDir(), up(t, flags...)}
 }
 
-func (o operator) run(i int, target *e2e.Cluster) e2e.Outcome {
+func (o operator) run(script string, target *e2e.Cluster) e2e.Outcome {
 	o.t.Helper()
-	return o.shell(block(o.t, i), target)
+	return o.shell(script, target)
 }
 
 // shell goes on after a failure, as the shell at which somebody types does.
@@ -192,8 +196,8 @@ func TestTheComparisonFailsUnlessItHasComparedSomething(t *testing.T) {
 		return fmt.Sprintf("export SLUICE_CA_FILE=%[1]s/ca.pem SLUICE_TOKEN=$(cat %[1]s/%[2]s.token)\n", o.old.State().Credentials, role)
 	}
 	o.shell(as("write")+"printf 'timestamp,a\\n2026-01-01,1\\n' | sluice import --server $OLD -", o.old).Succeeded()
-	o.shell(as("read")+block(t, compare), o.old).Succeeded()
-	mustFail(o.shell(as("write")+block(t, compare), o.old), "token")
+	o.shell(as("read")+compare, o.old).Succeeded()
+	mustFail(o.shell(as("write")+compare, o.old), "token")
 }
 
 // CSV has no trailer, so a reader of a pipe cannot tell that it was cut.
@@ -204,7 +208,7 @@ func TestTheManualsPipesFailWhenTheExportIsCut(t *testing.T) {
 		samples[e2e.Point{Name: "m", Time: today() + i}] = 1
 	}
 	o.old.Save(samples)
-	cut := strings.Replace(block(t, move), "| sluice import", "| sed '$d' | sluice import", 1)
+	cut := strings.Replace(move, "| sluice import", "| sed '$d' | sluice import", 1)
 	o.shell(cut, up(t)).Exited(1, "sluice import")
 
 	pages, _ := filepath.Glob("../../../../docs/*.md")

@@ -75,6 +75,8 @@ type rig struct {
 	// environment is a client's. It names the cluster too.
 	environment []string
 	hook        atomic.Pointer[hook]
+	// proxy passes a request on to the store.
+	proxy http.Handler
 }
 
 // A hook stands before the store, and calls pass to let a request through.
@@ -96,7 +98,7 @@ func rigOn(t *testing.T, store *s3test.Server, flags ...string) *rig {
 		request.SetURL(target)
 		request.Out.Host = request.In.Host // which is signed
 	}}
-	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	r.proxy, proxy.ErrorLog = proxy, log.New(io.Discard, "", 0)
 	gateway := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if h := r.hook.Load(); h != nil {
 			(*h)(w, request, func() { proxy.ServeHTTP(w, request) })

@@ -1,0 +1,126 @@
+package backup_test
+
+import (
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const midnight = 1798934400000 // 2027-01-03
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// objects lists the files of a folder of backups whose names end so.
+func objects(t *testing.T, dir, suffix string) (paths []string) {
+	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && strings.HasSuffix(path, suffix) {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	return paths
+}
+
+func meters() e2e.Samples {
+	samples := e2e.Samples{}
+	for i := range int64(2000) {
+		samples[e2e.Point{Name: fmt.Sprint("m", i%100), Time: midnight + i*1000}] = float64(i)
+	}
+	return samples
+}
+
+func TestAFolderKeepsEveryTimeAndEveryBit(t *testing.T) {
+	t.Parallel()
+	old, restored, dir := up(t, "--shards", "2"), up(t, "--shards", "3"), t.TempDir()
+	old.Save(e2e.Interleaved(0, 3, 2000, 2000).With(e2e.Samples{
+		{Name: "a", Time: series.MinTime}: math.Inf(-1), {Name: "a", Time: series.MaxTime}: math.Copysign(0, -1),
+		{Name: "a", Time: -1}: math.Float64frombits(series.StaleNaN), {Name: "a", Time: 0}: math.NaN(),
+	}))
+	old.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	old.Sluice("verify", dir).Succeeded()
+	restored.Sluice("restore", "--from", dir).Succeeded()
+	all := func(c *e2e.Cluster) string {
+		return c.Sluice("export", "--match", "*", "--all-time").Succeeded().Stdout
+	}
+	if all(restored) != all(old) {
+		t.Error("the restored cluster differs")
+	}
+	restored.Sluice("verify", dir).Succeeded() // by tallies, which tell NaNs apart
+	old.Save(sample("b", midnight))
+	old.Sluice("verify", dir).Exited(4, "2027-01-03")
+}
+
+func TestDamageToAnyObjectIsFoundAndARewriteMendsIt(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	for _, samples := range []e2e.Samples{meters(), sample("m1", midnight+1)} {
+		c.Save(samples)
+		c.Sluice("backup", "--to", dir).Succeeded()
+	}
+	for _, path := range objects(t, dir, "") {
+		sound, err := os.ReadFile(path)
+		must(t, err)
+		damaged := append([]byte(nil), sound...)
+		damaged[len(damaged)/3] ^= 1
+		must(t, os.WriteFile(path, damaged, 0o600))
+		e2e.Run(t, "verify", dir).Exited(1, filepath.Base(path))
+		must(t, os.WriteFile(path, sound, 0o600))
+	}
+	must(t, os.Remove(objects(t, dir, ".day")[0]))
+	c.Sluice("restore", "--from", dir).Exited(1, "days/2027-01-03")
+	c.Sluice("backup", "--to", dir, "--rewrite", "2027-01-03", "--keep", "0s").Succeeded()
+	c.Sluice("verify", dir).Succeeded()
+
+	must(t, os.Remove(filepath.Join(dir, "catalog.json")))
+	c.Sluice("backup", "--to", dir, "--keep", "0s").Exited(1, "but no catalog.json")
+}
+
+func TestPatchesStayFewAndADeletionLeavesNoEarlierFile(t *testing.T) {
+	t.Parallel()
+	c, dir, saved := up(t), t.TempDir(), meters()
+	for i := range 11 {
+		saved = saved.With(sample(fmt.Sprint("m", i), midnight+1))
+		c.Save(saved)
+		c.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	}
+	files := objects(t, dir, ".day")
+	if len(files) != 4 || !strings.HasPrefix(filepath.Base(files[0]), "000001-") {
+		t.Errorf("the ninth backup should have joined the patches, and the folder has %v", files)
+	}
+	restored := up(t)
+	restored.Sluice("restore", "--from", dir).Succeeded()
+	restored.RequireHolds(0, saved)
+
+	c.Sluice("delete", "--match", "m50", "--start", "2027-01-03T00:00:00Z", "--end", "2027-01-03T00:01:00Z", "--yes").Succeeded()
+	c.Save(sample("m51", midnight+1).With(sample("m52", midnight+1))) // so the shard has no fewer samples
+	c.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	if now := objects(t, dir, ".day"); len(now) != 1 || now[0] == files[0] {
+		t.Errorf("after a deletion, the folder has %v", now)
+	}
+}
+
+// The folder was written by the first release that had day files. It must never be made again.
+func TestABackupOfVersion1Restores(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("testdata/version-1")))
+	e2e.Run(t, "verify", dir).Succeeded()
+	c.Sluice("restore", "--from", dir).Succeeded()
+	want := e2e.Samples{{Name: "a", Time: midnight + 1000}: 7}
+	for i, name := range strings.Fields("a b c d e f") {
+		want[e2e.Point{Name: name, Time: midnight}] = float64(i + 1)
+	}
+	c.RequireHolds(0, want)
+}
