@@ -45,7 +45,7 @@ func TestARestoreEqualsTheModel(t *testing.T) {
 				rig: newRig(t, "--spares", "8", "--heal-after", "3s"), random: rand.New(rand.NewPCG(seed, 0)),
 				today: today(), days: 12, shards: 2,
 			}
-			h.model = readings(h.today-11*oneDay, 12, 30, 24)
+			h.model = meterDays(h.today-11*oneDay, 12, 30, 24)
 			h.save(h.model)
 			h.backUpWhole()
 			usual := []func(){h.write, h.write, h.write, h.replace, h.delete, h.backUpWhole, h.backUpWhole, h.backUpAndKill, h.backUpAndPrune}

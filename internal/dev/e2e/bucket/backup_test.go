@@ -21,8 +21,8 @@ const oneDay = calendar.Day
 
 func today() int64 { return time.Now().Truncate(24 * time.Hour).UnixMilli() }
 
-// readings returns so many of each meter on each of some days, from the first on.
-func readings(first int64, days, meters, each int) e2e.Samples {
+// meterDays returns so many readings of each meter on each of some days, from the first on.
+func meterDays(first int64, days, meters, each int) e2e.Samples {
 	random, samples := rand.New(rand.NewPCG(uint64(first), 0)), e2e.Samples{}
 	for meter := range meters {
 		for i := range int64(days * each) {
@@ -94,11 +94,11 @@ func readsDayFile(r *http.Request) bool {
 func TestABackupWritesLittleMoreThanTheNewDay(t *testing.T) {
 	const days, meters, each = 15, 300, 288
 	r, random := newRig(t), rand.New(rand.NewPCG(1, 1))
-	saved := readings(midnight-days*oneDay, days, meters, each)
+	saved := meterDays(midnight-days*oneDay, days, meters, each)
 	r.save(saved)
 	day := r.uploads(func() { r.backUp().Succeeded() }) / days
 
-	more := readings(midnight, 1, meters, each)
+	more := meterDays(midnight, 1, meters, each)
 	for range 14 {
 		more[e2e.Point{Name: fmt.Sprint("m", random.IntN(meters)), Time: midnight - 1 - random.Int64N(14)*oneDay}] = 1
 	}
@@ -113,7 +113,7 @@ func TestABackupWritesLittleMoreThanTheNewDay(t *testing.T) {
 }
 
 func TestNoMistakeAndNoOtherClusterSpoilsABackup(t *testing.T) {
-	r, saved := newRig(t), readings(midnight, 3, 10, 24)
+	r, saved := newRig(t), meterDays(midnight, 3, 10, 24)
 	r.save(saved)
 	r.backUp().Succeeded()
 	before := now()
@@ -159,7 +159,7 @@ func TestTheManualsBackupAndItsRunbookForALostSite(t *testing.T) {
 		return e2e.Shell(t, t.TempDir(), script, append(r.environment, "URL="+cluster.URL, "NEW="+site.URL, "MISTAKE="+mistake)...)
 	}
 	today := today()
-	saved := readings(today-4*oneDay, 5, 10, 24).With(e2e.Samples{{Name: "grid_volts", Time: today - 3*oneDay}: 230})
+	saved := meterDays(today-4*oneDay, 5, 10, 24).With(e2e.Samples{{Name: "grid_volts", Time: today - 3*oneDay}: 230})
 	r.save(saved)
 	follow(nightly, r.Cluster).Succeeded()
 
@@ -206,7 +206,7 @@ func TestTheManualsBackupAndItsRunbookForALostSite(t *testing.T) {
 }
 
 func TestAKilledBackupGoesOn(t *testing.T) {
-	r, saved := newRig(t), readings(midnight, 10, 20, 24)
+	r, saved := newRig(t), meterDays(midnight, 10, 20, 24)
 	r.save(saved)
 	var parts, heads atomic.Int64
 	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
@@ -243,7 +243,7 @@ func TestAKilledBackupGoesOn(t *testing.T) {
 
 func TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles(t *testing.T) {
 	listsADay := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Query().Get("prefix"), "/days/") }
-	r, saved := newRig(t), readings(midnight, 2, 10, 24)
+	r, saved := newRig(t), meterDays(midnight, 2, 10, 24)
 	for i, holdUp := range []func(*http.Request) bool{listsADay, isPart} {
 		r.save(saved)
 		trap := r.trap(0, holdUp)
@@ -265,7 +265,7 @@ func TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles(t *tes
 }
 
 func TestAWorkerThatThawsAfterARestoreBringsNothingBack(t *testing.T) {
-	r, saved := newRig(t), readings(midnight, 1, 10, 24)
+	r, saved := newRig(t), meterDays(midnight, 1, 10, 24)
 	r.save(saved)
 	r.backUp().Succeeded()
 	trap := r.trap(1, readsDayFile) // the first task's chunks
@@ -285,7 +285,7 @@ func TestAWorkerThatThawsAfterARestoreBringsNothingBack(t *testing.T) {
 }
 
 func TestARestoreSelectsCountsAndKeepsOtherValues(t *testing.T) {
-	r, saved := newRig(t, "--shard-by", "__name__"), readings(midnight, 3, 10, 24)
+	r, saved := newRig(t, "--shard-by", "__name__"), meterDays(midnight, 3, 10, 24)
 	r.save(saved)
 	r.backUp().Succeeded()
 	servers, client := r.other(2), e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
@@ -316,7 +316,7 @@ func TestBackupsNeedOnlyTheirOwnRightsAndSmallServers(t *testing.T) {
 	r := newRig(t, "--secure", "--query-memory", "64MiB", "--synthetic-series", "1000")
 	as := func(role string) { r.environment = append(r.environment, r.token(role)) }
 	as("write")
-	r.save(readings(midnight, 1, 10, 24))
+	r.save(meterDays(midnight, 1, 10, 24))
 	as("read")
 	if out := r.backUp().Succeeded(); !strings.Contains(out.Stdout, "1 day, 240 samples") {
 		t.Errorf("the backup says %s", out.Stdout)
@@ -336,7 +336,7 @@ func TestBackupsNeedOnlyTheirOwnRightsAndSmallServers(t *testing.T) {
 }
 
 func TestBackupsOutlastAStoreThatFailsEveryFourthRequest(t *testing.T) {
-	r, saved := newRig(t), readings(midnight, 3, 20, 24)
+	r, saved := newRig(t), meterDays(midnight, 3, 20, 24)
 	mishaps := []s3test.Mishap{s3test.Passing["503, though it worked"], s3test.Passing["409 OperationAborted"], s3test.Passing["400 ExpiredToken"]}
 	var requests atomic.Int64
 	r.intercept(func(w http.ResponseWriter, request *http.Request, pass func()) {
