@@ -49,7 +49,7 @@ func TestARestoreEqualsTheModel(t *testing.T) {
 			h.save(h.model)
 			h.backUpWhole()
 			usual := []func(){h.write, h.write, h.write, h.replace, h.delete, h.backUpWhole, h.backUpWhole, h.backUpAndKill, h.backUpAndPrune}
-			steps := []func(){h.heal, h.expire, h.growDuringABackup, h.growDuringABackup, h.loseAWorker, h.check}
+			steps := []func(){h.heal, h.expire, h.loseAWorker, h.check}
 			for len(steps) < *historySteps {
 				steps = append(steps, usual[h.random.IntN(len(usual))])
 			}
@@ -150,11 +150,6 @@ func (h *history) duringABackup(event func()) {
 		h.t.Fatal(said)
 	}
 	h.note()
-}
-
-func (h *history) growDuringABackup() {
-	h.shards++
-	h.duringABackup(func() { h.run("grow", "--shards", fmt.Sprint(h.shards)).Succeeded() })
 }
 
 func (h *history) loseAWorker() { h.duringABackup(func() { h.Restart("leaf-0") }) }

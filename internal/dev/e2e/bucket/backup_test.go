@@ -131,9 +131,9 @@ func TestNoMistakeAndNoOtherClusterSpoilsABackup(t *testing.T) {
 	for _, node := range r.State().Nodes {
 		if strings.HasPrefix(node.Name, "storage") {
 			r.Wipe(node.Name)
+			e2e.Run(t, "init", "--topology", r.TopologyFile(), "--name", node.Name).Succeeded()
 		}
 	}
-	e2e.Run(t, "init", "--topology", r.TopologyFile()).Succeeded()
 	r.Up()
 	r.backUp("--keep", "0s").Exited(1, "may be the better copy")
 	r.backUp("--keep", "0s", "--take-over").Exited(2)
@@ -313,7 +313,7 @@ func TestARestoreSelectsCountsAndKeepsOtherValues(t *testing.T) {
 }
 
 func TestBackupsNeedOnlyTheirOwnRightsAndSmallServers(t *testing.T) {
-	r := newRig(t, "--secure", "--query-memory", "64MiB", "--synthetic-series", "1000")
+	r := newRig(t, "--secure", "--memory", "64MiB", "--synthetic-series", "1000")
 	as := func(role string) { r.environment = append(r.environment, r.token(role)) }
 	as("write")
 	r.save(meterDays(midnight, 1, 10, 24))
