@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
@@ -64,6 +65,8 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 		return auth.Public, gate.Brief
 	case path == status.Path, path == status.MapPath:
 		return auth.Inspect, gate.Brief
+	case path == task.RestorePath:
+		return auth.Administer, gate.Read
 	case path == "/api/v1/write":
 		return auth.Write, gate.Write
 	case path == writeproto.WithdrawPath:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -13,27 +12,14 @@ import (
 // cluster is its id, if that is known yet. The error is fault.Unavailable if a later try may tell.
 func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 	// m.Lineage will not do: each disk has its own time of init, and the latest may have been away.
-	began := cmp.Or(m.BeganMillis, m.Began.UnixMilli())
-	if m.History != nil {
-		began = m.History.Began // which is by a server's clock
+	earlier := m.LineageAtEnd()
+	if earlier.Now = cmp.Or(m.BeganMillis, m.Began.UnixMilli()); m.History != nil {
+		earlier.Now = m.History.Began // which is by a server's clock
 	}
-	then := m.LineageAtEnd()
-	switch {
-	case cluster != "" && m.Cluster != "" && cluster != m.Cluster:
+	if cluster != "" && m.Cluster != "" && cluster != m.Cluster {
 		return fmt.Errorf("it is of another cluster, %.64q", m.Cluster)
-	case now.Began > began:
-		return fmt.Errorf("the cluster is new or has had an override since, at %s", result.FormatTime(now.Began))
-	case now.Now == 0 || now.Partial:
-		return fault.New(fault.Unavailable, "too few storage nodes answer to tell whether the cluster has lost data since")
-	case 0 < len(now.Logs) && len(now.Logs) < len(then.Logs):
-		return fault.New(fault.Unavailable, "the cluster had %d shards then, and this server knows of %d", len(then.Logs), len(now.Logs))
 	}
-	for shard, log := range now.Logs {
-		if log.Diverges(then.LogOf(shard)) {
-			return fmt.Errorf("shard %d has gone on from an older state since", shard)
-		}
-	}
-	return nil
+	return now.CheckContinues(earlier)
 }
 
 // LineageAtEnd returns what CheckContinuity needs to know of the cluster, as it was when m was finished.

@@ -14,7 +14,7 @@ func (l Lineage) CheckContinues(earlier Lineage) error {
 		return fmt.Errorf("the cluster is new or has had an override since, at %s", FormatTime(l.Began))
 	case l.Now == 0 || l.Partial:
 		return fault.New(fault.Unavailable, "too few storage nodes answer to tell whether the cluster has lost data since")
-	case len(l.Logs) < len(earlier.Logs):
+	case 0 < len(l.Logs) && len(l.Logs) < len(earlier.Logs):
 		return fault.New(fault.Unavailable, "the cluster had %d shards then, and this server knows of %d", len(earlier.Logs), len(l.Logs))
 	}
 	for shard, log := range l.Logs {

@@ -27,7 +27,7 @@ func (s *server) serveInventory(answer func(context.Context, stream.Request, que
 			return err
 		}
 		defer form.Release()
-		req, plan, err := form.ExportPlan(s.Topology.Snapshot())
+		req, plan, err := form.ExportPlan(s.Topology, "")
 		if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 			return err
 		}

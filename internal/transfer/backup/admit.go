@@ -56,7 +56,9 @@ func (r *run) admit(head catalog.Head) error {
 	case len(head.Backups) == 0:
 		return nil
 	}
-	if err := r.began.CheckContinues(r.latest.Lineage); err != nil {
+	if err := r.began.CheckContinues(r.latest.Lineage); fault.Is(err, fault.Unavailable) {
+		return err
+	} else if err != nil {
 		return fault.New(fault.BadRequest, "the last backup in %v may be the better copy: %v; "+
 			"restore what the cluster lacks, and then add --take-over once", r.To, err)
 	}

@@ -2,8 +2,7 @@ package fetch
 
 import (
 	"context"
-	"errors"
-	"net/http"
+	"strconv"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -20,7 +19,7 @@ func AllWritten() Query {
 // Shape asks how the cluster's series are placed.
 func (c *Client) Shape(ctx context.Context) (shape task.Shape, _ error) {
 	err := c.ask(ctx, 0, Form(task.ShapePath, AllWritten().values()), &shape)
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+	if isOldServer(err) {
 		err = fault.New(fault.BadRequest, "the server knows no backups; is it a query server of this release? (%v)", err)
 	}
 	return shape, err
@@ -42,7 +41,9 @@ func (c *Client) IsOccupied(ctx context.Context, query Query) (bool, error) {
 // ShardTallies returns a task.Tallies for a query of all its ShardCount shards.
 func (c *Client) ShardTallies(ctx context.Context, query Query) ([]*stream.Tally, error) {
 	var answer task.Tallies
-	err := c.ask(ctx, 0, Form(task.TalliesPath, query.values()), &answer)
+	values := query.values()
+	values.Set("shard_count", strconv.Itoa(query.ShardCount))
+	err := c.ask(ctx, 0, Form(task.TalliesPath, values), &answer)
 	if err == nil && len(answer.Shards) != query.ShardCount {
 		err = fault.New(fault.Internal, "the server has tallied %d of %d shards", len(answer.Shards), query.ShardCount)
 	}
