@@ -24,8 +24,9 @@ const (
 	Check Action = "check"
 	// Count counts the part's samples that the task's query selects.
 	Count Action = "count"
-	// Restore writes those samples to the cluster, and Replace puts them in the place of saved ones.
+	// Restore writes those samples to the cluster.
 	Restore Action = "restore"
+	// Replace puts them in the place of saved ones.
 	Replace Action = "replace"
 )
 

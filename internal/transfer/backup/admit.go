@@ -70,7 +70,7 @@ func (r *run) review(m catalog.Manifest) error {
 	if err := m.Lineage.CheckContinues(r.began); err != nil {
 		return fmt.Errorf("nothing is published, because of what has happened since the backup began: %w", err)
 	}
-	if r.TakeOver && len(m.Days) == 0 && len(r.latest.Days) > 0 {
+	if r.TakeOver && len(m.Days) == 0 {
 		return fault.New(fault.BadRequest, "the cluster is empty, so it does not take over %v; restore it first", r.To)
 	}
 	return nil

@@ -74,7 +74,7 @@ func (j Job) Run(ctx context.Context) (report Report, err error) {
 			return report, err
 		}
 	}
-	defer r.runner.Close(ctx) //nolint:errcheck // its tasks change nothing in the cluster
+	defer r.runner.Close(ctx) // its tasks change nothing in the cluster
 	if err := r.begin(ctx); err != nil {
 		return report, err
 	}

@@ -48,13 +48,13 @@ func TestWhatKeepRemoves(t *testing.T) {
 	} {
 		to, err := repository.Open(t.Context(), t.TempDir(), s3.Link{})
 		must(t, err)
-		r, files := &run{Job: Job{To: to, Keep: new(2 * day), Notify: func(string) {}}}, make([]string, 4)
+		r, files := &run{Job: Job{To: to, Keep: new(2 * day), Notify: func(string) {}}}, make([]string, 5)
 		for i, age := range []time.Duration{4 * day, 3 * day, day, -c.clockAhead} {
 			r.claim, files[i] = addBackup(t, to, time.Now().Add(-age))
 		}
 		_, err = r.claim.update(t.Context(), func(head *catalog.Head) { head.Hold("other", c.heldThrough) })
 		must(t, err)
-		files = append(files, catalog.FolderOf(0)+"/notes.day")
+		files[4] = catalog.FolderOf(0) + "/notes.day"
 		must(t, to.Folder.Create(t.Context(), files[4], func(io.Writer) error { return nil }))
 
 		_, err = r.prune(t.Context(), time.Now().Add(c.clockAhead))

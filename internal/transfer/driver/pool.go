@@ -166,7 +166,7 @@ func (d *dayAttempt) run(ctx context.Context) {
 		d.name = d.NewName()
 		d.task.Trailers = p.Bucket.ChecksTrailers(p.ctx, p.At.Child(d.name))
 	}
-	d.outcome, _, d.err = p.dispatcher.run(ctx, d.call)
+	d.outcome, _, d.err = p.run(ctx, d.call)
 	hasWon := make(chan bool, 1)
 	isHeard := p.send(ctx, func() error {
 		won, err := p.settle(d)

@@ -86,7 +86,10 @@ func (l local) save(ctx context.Context, action task.Action, records []byte) (ta
 		request writeproto.Encoder
 		decoder chunk.Decoder
 	)
-	for piece := range stream.All(records) { // which this process has made
+	for piece, err := range stream.All(records) {
+		if err != nil {
+			return task.Restored{}, err
+		}
 		samples, err := decoder.Decode(piece.Chunk())
 		if err != nil {
 			return task.Restored{}, err
