@@ -78,19 +78,19 @@ func (s *shard) openArchiving(cfg Config) (*Replica, error) {
 // publish adds a backup of some values, which has been read back and is kept for the cluster, unless amend changes that.
 func (s *shard) publish(values map[point]float64, amend ...func(*catalog.Head, *catalog.File)) catalog.Manifest {
 	head := &s.bucket.head
-	head.Version, head.Run = catalog.Version, head.Run+1
+	head.Run++
 	head.Hold(s.topology.Cluster, head.Run)
 	days := make(map[int64][]point)
 	for p := range values {
 		days[chunk.WindowStart(p.time)] = append(days[chunk.WindowStart(p.time)], p)
 	}
-	manifest := catalog.Manifest{Version: catalog.Version}
+	manifest := catalog.Manifest{}
 	for _, start := range slices.Sorted(maps.Keys(days)) {
 		part := s.writeDay(start, days[start], values)
 		for _, change := range amend {
 			change(head, &part.Files[0])
 		}
-		list := catalog.List{Version: catalog.Version, Start: start, Parts: []catalog.Part{part}}
+		list := catalog.List{Start: start, Parts: []catalog.Part{part}}
 		manifest.Days = append(manifest.Days, list.Day(put(s, catalog.NewListName(start, head.Run), list)))
 	}
 	head.Backups = append(head.Backups, catalog.Backup{Run: head.Run, Manifest: put(s, catalog.NewManifestName(head.Run), manifest)})
