@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // blockSteps is the most steps in a column.
@@ -79,13 +80,26 @@ func (g grid) appendPoints(points *chunk.Samples, first int, values []float64) {
 		}
 		return
 	}
-	t := g.Time(first)
-	for _, v := range values {
-		if !isAbsent(v) {
-			points.Append(t, v)
+	for step := 0; step < len(values); step++ {
+		run := values[step : step+leadingPoints(values[step:])]
+		if len(run) == 0 {
+			continue
 		}
-		t += g.Step
+		had := points.Len()
+		points.Times, points.Values = slices.Grow(points.Times, len(run))[:had+len(run)], append(points.Values, run...)
+		loops.FillLine(points.Times[had:], g.Time(first+step)-g.Step, g.Step)
+		step += len(run)
 	}
+}
+
+// leadingPoints counts the values before the first absent one.
+func leadingPoints(values []float64) int {
+	for i, v := range values {
+		if isAbsent(v) {
+			return i
+		}
+	}
+	return len(values)
 }
 
 // samplesOf turns columns into the samples that a subquery's windows hold.

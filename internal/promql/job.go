@@ -42,6 +42,35 @@ func (j *seriesJob) deliver() error {
 	return nil
 }
 
+// An inOrderJob turns stored series into the records of a stage that keeps their labels.
+type inOrderJob struct {
+	shard *shard // only read
+	send  func(stream.Record) error
+
+	stage   *stage
+	decoder chunk.Decoder
+	codec   codec
+	pieces  []byte
+}
+
+func (j *inOrderJob) compute(env *Env, raw records) (err error) {
+	if j.stage == nil {
+		if j.stage, err = decodeStage(j.shard.encoded); err != nil {
+			return err
+		}
+		j.stage.Operations[0].Window.resumed = j.shard.Operations[0].Window.resumed
+		j.codec = codec{grid: j.stage.Layout.Grid, span: j.shard.span}
+	}
+	j.pieces = j.pieces[:0]
+	keep := func(piece stream.Record) error {
+		j.pieces = append(j.pieces, piece...)
+		return nil
+	}
+	return j.stage.values(env, &j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, keep) })
+}
+
+func (j *inOrderJob) deliver() error { return recordsIn(j.pieces)(j.send) }
+
 // A groupJob turns the cells of whole groups into Piece records, on the root.
 type groupJob struct {
 	layout *layout

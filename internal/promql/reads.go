@@ -33,6 +33,10 @@ func (p *Plan) timesOf(w *window) (first, last int64) {
 	if p.checksLookback && w.selectsNewest() {
 		first = w.watchedAfter() + 1
 	}
+	// A day's last step lies a step before its end. To stop there would make both replicas cut every series' piece.
+	if w.selectsNewest() && last < p.latest && p.latest < last+w.Range {
+		last = p.latest
+	}
 	return first, last
 }
 

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// OpenShard answers req, which has a Stage, for one shard. It reads the shard's
+// OpenShard answers req, which has a Stage, for one shard, or for several as if they were one. It reads the
 // raw samples through open, more than once if their groups need several passes.
 func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 	s, err := decodeStage(req.Stage)
@@ -87,6 +87,9 @@ func (sh *shard) lastUnneeded() int64 {
 
 func (sh *shard) run(send func(stream.Record) error) error {
 	switch {
+	case sh.keepsLabels() && sh.env.ReadsAhead && sh.canBatch():
+		newJob := func() job { return &inOrderJob{shard: sh, send: send} }
+		return sh.inOrder((&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).process(sh.readFirst))(send)
 	case sh.keepsLabels():
 		return sh.inOrder(sh.readFirst)(send)
 	case !sh.onlyDropsName():

@@ -65,7 +65,7 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	long := meters(1, 40_000, random)[0] // from which on the pool hands the series back
 	all[390].Samples = long.Samples
 	for _, query := range []string{"sum by (feeder) (rate(m[40000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
-		`label_join(m, "A", "", "feeder")`} {
+		`label_join(m, "A", "", "feeder")`, "m"} {
 		req := stream.Request{Query: query, End: 40_000 * minute, Step: 100 * minute}
 		want := answer(newTree(all, 1), req)
 		parallel := newTree(all, 1)

@@ -48,6 +48,8 @@ type job struct {
 	readAhead int
 	// taskBytes is what the task that this job belongs to holds on the same server, for as long as it runs.
 	taskBytes int64
+	// resamples says that the run merges the stored series of all its shards, and then computes its plan once, on several cores.
+	resamples bool
 	// ending is the client's Ending, if that applies.
 	ending func()
 }
@@ -130,7 +132,9 @@ func (e *Engine) overhead(j job) int {
 	}
 	if j.plan != nil || j.Stage != nil {
 		once += operatorFloor
-		if j.Tier == 1 {
+		if j.resamples {
+			once += promql.ShardBytes
+		} else if j.Tier == 1 {
 			each += streamsOf(j.plan) * promql.ShardBytes
 		}
 	}

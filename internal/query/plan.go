@@ -63,6 +63,9 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 
 // merge builds the tree below this server, and asks every child at once.
 func (r *run) merge(req stream.Request) stream.Source {
+	if r.req.resamples && req.Stage != nil {
+		return promql.OpenShard(r.env, req, r.merge)
+	}
 	groups := slices.Collect(groups(r.req.topology, r.req.Tier, req.Shards))
 	if r.inputs = len(groups); r.req.readAhead > 0 && r.inputs > 0 { // or all tasks would queue at the same few nodes
 		first := r.req.Lineage[0] % uint64(r.inputs)

@@ -49,7 +49,8 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) jo
 		return j
 	}
 	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req, who.Plan)), who.Overhead
-	if who.Plan != nil {
+	j.resamples = who.Plan != nil && j.Tier == 1 && who.Plan.OnlyResamples()
+	if who.Plan != nil && !j.resamples {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}
 	if j.Tier == 1 {
@@ -59,11 +60,11 @@ func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) jo
 }
 
 // tierForTask returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
-// But the leaves stay in for a query that computes, and the whole tree for one that has only this task.
+// But the leaves stay in for a query whose result may be much smaller than what it reads, and the whole tree for one that has only this task.
 func (e *Engine) tierForTask(t *topology.Topology, req stream.Request, plan *promql.Plan) int {
 	children := int(e.cfg.Self.Memory / bytesPerChild)
 	switch {
-	case plan == nil && len(req.Shards) <= children:
+	case (plan == nil || plan.OnlyResamples()) && len(req.Shards) <= children:
 		return 1
 	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
 		return 2

@@ -261,7 +261,7 @@ var mutations = map[string]mutation{
 		here, "TestSlowHandshakesLetNoGrantsPileUp", "the queue grows"},
 	"a task does not read ahead": {"query/reach.go", "; !who.Task {", "; true {",
 		here, "TestATaskFillsItsLinkWithAShortQueue/alone", "the queue grows"},
-	"reading ahead takes the operators' memory": {"query/reach.go", "if who.Plan != nil {", "if false {",
+	"reading ahead takes the operators' memory": {"query/reach.go", "if who.Plan != nil && !j.resamples {", "if false {",
 		here, "TestATaskLeavesItsOperatorsTheirMemory", "bytes of memory"},
 	"a task reads its own machine's data from afar": {"query/quorum.go", "first = local", "",
 		"query", "TestATaskTakesTheDataFromItsOwnMachine", "from afar"},

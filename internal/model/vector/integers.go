@@ -2,7 +2,7 @@ package vector
 
 import "math"
 
-// FillLine sets x to a line.
+// FillLine sets x to start+step, start+2×step and so on.
 func FillLine(x []int64, start, step int64) { fastest.fillLine(x, start, step) }
 
 func fillLine(x []int64, v, step int64) {
