@@ -34,13 +34,17 @@ func newMachineAddCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "add HOST --rack RACK --nodes N",
-		Short: "Add a machine's spares",
-		Long: `Adds spares on a machine to the map, and writes a folder with all that the machine needs.
-No other node restarts. Run again, it adds only what the machine still lacks.`,
+		Short: "Add a machine's spares and query servers",
+		Long: `Adds nodes on a machine to the map, and writes a folder with all that the machine needs.
+No other node restarts. Run again, it adds only what the machine still lacks.
+Its query servers get queries once they have started.`,
 		Example: "  sluice machine add db7 --rack 1 --nodes 4 --server https://db1:9400 --credentials credentials",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			machine.Host = args[0]
+			if machine.Leaves+machine.Mids+machine.Roots > 0 && !cmd.Flags().Changed("nodes") {
+				machine.Storage = 0
+			}
 			if credentials == "" && servers.isSecure(cmd) {
 				return usagef("the new nodes need certificates; give the folder that `sluice certs` made as --credentials")
 			}
@@ -58,7 +62,10 @@ No other node restarts. Run again, it adds only what the machine still lacks.`,
 	servers.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&machine.Rack, "rack", "", "the machine's `rack`, as the topology names them")
-	flags.IntVar(&machine.Nodes, "nodes", 1, "how many storage nodes it runs")
+	flags.IntVar(&machine.Storage, "nodes", 1, "how many storage nodes it runs; beside query servers, only if given")
+	flags.IntVar(&machine.Leaves, "leaves", 0, "how many leaves it runs")
+	flags.IntVar(&machine.Mids, "mids", 0, "how many mids it runs")
+	flags.IntVar(&machine.Roots, "roots", 0, "how many roots it runs")
 	flags.StringVar(&out, "out", "", "the `folder` to write for it (default: the host's name)")
 	flags.StringVar(&credentials, "credentials", "", "the `folder` that \"sluice certs\" made, if the cluster has TLS")
 	flags.IntVar(&machine.BasePort, "base-port", 0, "its first `port` (default: the cluster's lowest)")
@@ -75,7 +82,7 @@ func equip(cmd *cobra.Command, t *topology.Topology, host, out, credentials stri
 	if err := t.Save(filepath.Join(out, cluster.TopologyFile)); err != nil {
 		return err
 	}
-	nodes, security := t.StorageOn(host), "-- --trusted-network"
+	nodes, security := t.NodesOn(host), "-- --trusted-network"
 	if credentials != "" {
 		if err := auth.Hand(credentials, filepath.Join(out, "credentials"), t, nodes); err != nil {
 			return err
@@ -147,9 +154,10 @@ func newMachineRemoveCommand() *cobra.Command {
 	var servers serverFlags
 	cmd := &cobra.Command{
 		Use:   "remove HOST",
-		Short: "Take a machine's storage nodes out of the cluster",
-		Long:  `Forgets a machine's storage nodes. It refuses while one holds a replica: see "sluice drain".`,
-		Args:  cobra.ExactArgs(1),
+		Short: "Take a machine's nodes out of the cluster",
+		Long: `Forgets a machine's storage nodes, and the query servers that were added on it.
+It refuses while it holds a replica: see "sluice drain".`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return await(cmd, &servers, admin.RemoveMachinePath, admin.Removal{Host: args[0]}, args[0]+" is removed.")
 		},

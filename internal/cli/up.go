@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -19,7 +19,7 @@ func newUpCommand() *cobra.Command {
 		opts      = cluster.Options{Spec: cluster.DefaultSpec()}
 		specFlags = opts.Spec.Flags()
 		wait      time.Duration
-		addSpares int
+		more      topology.Counts
 	)
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR [flags] [-- NODE FLAGS]",
@@ -44,8 +44,8 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 			if opts.Program, err = os.Executable(); err != nil {
 				return err
 			}
-			if cmd.Flags().Changed("add-spares") {
-				return startSpares(cmd, opts, addSpares, wait)
+			if slices.ContainsFunc(addFlags, cmd.Flags().Changed) {
+				return addNodes(cmd, opts, more, wait)
 			}
 			if opts.TopologyFile != "" {
 				t, err := topology.Load(opts.TopologyFile)
@@ -80,7 +80,7 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 	flags.AddFlagSet(specFlags)
 	flags.DurationVar(&wait, "wait", 5*time.Minute,
 		"how long to wait for the nodes to be ready; with --host, only if given")
-	flags.IntVar(&addSpares, "add-spares", 0, "start this many more spares in the cluster that is running in DIR")
+	registerAddFlags(flags, &more)
 	flags.BoolVar(&opts.Secure, "secure", false, "turn on TLS and tokens, with new credentials in DIR/credentials")
 	flags.StringVar(&opts.Credentials, "credentials", "",
 		"turn on TLS and tokens, with this `folder` from \"sluice certs\"")
@@ -90,31 +90,6 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 	cmd.MarkFlagsMutuallyExclusive("secure", "credentials")
 	cmd.MarkFlagsMutuallyExclusive("secure", "topology")
 	return cmd
-}
-
-func startSpares(cmd *cobra.Command, opts cluster.Options, count int, wait time.Duration) error {
-	var other string
-	cmd.Flags().Visit(func(f *pflag.Flag) {
-		if f.Name != "dir" && f.Name != "wait" && f.Name != "add-spares" {
-			other = f.Name
-		}
-	})
-	switch {
-	case count < 1 || count > topology.MaxShards:
-		return usagef("--add-spares must be from 1 to %d", topology.MaxShards)
-	case other != "":
-		return usagef("--add-spares changes nothing else, so it takes no --%s", other)
-	}
-	added, err := cluster.AddSpares(cmd.Context(), opts, count)
-	if err == nil && wait > 0 {
-		ctx, cancel := context.WithTimeout(cmd.Context(), wait)
-		defer cancel()
-		err = added.AwaitReady(ctx, opts.Dir)
-	}
-	if err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "Spares added: %d\n", count)
-	}
-	return err
 }
 
 // awaitReady stops the cluster if a node exits. One that is only slow keeps running,

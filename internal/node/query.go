@@ -44,6 +44,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	q.stopSpreading = stop
 	go spreader.Run(ctx)
+	go spreader.Report(ctx, p)
 	recorder := learn.NewRecorder()
 	go recorder.Run(ctx, spreader, p, n.Log)
 	if n.Self.Tier == 1 {

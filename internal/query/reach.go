@@ -79,7 +79,9 @@ func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.
 	if t.ShardBy == "" || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
 		return t.Height()
 	}
-	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Large)/directShare {
+	// Links for streams stay open, and those to all replicas would push out the ones that writes need to the leaders.
+	lacksLinks := !e.cfg.Network.MayKeep((topology.Replicas + 1) * t.Shards)
+	if lacksLinks || e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Large)/directShare {
 		return min(2, t.Height())
 	}
 	return 1

@@ -40,6 +40,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
 	mux.Handle("POST "+AcknowledgePath, handle(cfg.Ledger, cfg.acknowledge))
 	mux.Handle("POST "+AddMachinePath, handle(cfg.Ledger, cfg.addMachine))
+	mux.Handle("POST "+JoinPath, handle(cfg.Ledger, cfg.join))
 	mux.Handle("POST "+RemoveMachinePath, handle(cfg.Ledger, cfg.removeMachine))
 	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
 	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))

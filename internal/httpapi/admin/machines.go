@@ -19,6 +19,7 @@ import (
 const (
 	AddMachinePath    = "/api/v1/admin/machines/add"    // heal.Machine → Added
 	RemoveMachinePath = "/api/v1/admin/machines/remove" // Removal → Awaited
+	JoinPath          = "/api/v1/admin/machines/join"   // query servers that run → nothing
 	HoldPath          = "/api/v1/admin/machines/hold"   // Hold → nothing
 	DrainPath         = "/api/v1/admin/drain"           // Drain → Awaited
 )
@@ -66,6 +67,11 @@ func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, 
 	cfg.Log.Info("an operator has added a machine", "host", machine.Host)
 	text, err := t.Flattened().Format()
 	return Added{text}, err
+}
+
+func (cfg Config) join(ctx context.Context, servers []*topology.Node) (struct{}, error) {
+	_, err := cfg.give(ctx, heal.Join(servers...))
+	return struct{}{}, err
 }
 
 // removeMachine first has the map move away, since a placer that is removed cannot be called.

@@ -18,6 +18,9 @@ func (n *Network) keptLinks() int {
 	return int(max(n.cfg.Self.Memory, topology.MinMemory) / linkShare / linkBytes)
 }
 
+// MayKeep reports whether so many dialled links fit the node's share.
+func (n *Network) MayKeep(links int) bool { return links <= n.keptLinks() }
+
 // closeIdle makes room to keep a dialled link, if it can. It picks at random, since
 // writes go round the shards, and the oldest link is the one needed next. It needs n.mu.
 func (n *Network) closeIdle() (room bool) {

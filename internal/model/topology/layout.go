@@ -48,6 +48,8 @@ type Layout struct {
 	SeatedAt map[int]Seating `json:",omitempty"`
 	// DailyJobs are those that the cluster has learned. The slice is replaced, and never changed.
 	DailyJobs []daily.Job `json:",omitempty"`
+	// Pending names the query servers among Added that have not started yet, and so get no queries.
+	Pending []string `json:",omitempty"`
 }
 
 // A Seating names a roster: by its shard's founding, and its place in the log.
@@ -126,7 +128,9 @@ func (t *Topology) With(l Layout) *Topology {
 	for _, n := range next.Nodes {
 		n.Rack = cmp.Or(n.Rack, rackOf[n.Host()])
 	}
-	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool { return n.IsSpare() && slices.Contains(l.Removed, n.Name) })
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool {
+		return (n.IsSpare() || n.Role != Storage) && slices.Contains(l.Removed, n.Name)
+	})
 	next.indexNames()
 	return &next
 }
@@ -188,13 +192,4 @@ func (t *Topology) Flattened() *Topology {
 	flat := t.With(Layout{Added: t.layout.Added})
 	flat.file, flat.layout = nil, Layout{}
 	return flat
-}
-
-// NextSpare returns a spare with the first of the usual names that neither a node has, nor one of some former nodes had.
-func (t *Topology) NextSpare(former []string) *Node {
-	for number := 0; ; number++ {
-		if spare := NewSpare(number); t.Node(spare.Name) == nil && !slices.Contains(former, spare.Name) {
-			return spare
-		}
-	}
 }

@@ -158,6 +158,9 @@ func (t *Topology) index() {
 			}
 			continue
 		}
+		if !t.layout.takesQueries(n) {
+			continue
+		}
 		for len(t.tiers) < n.Tier {
 			t.tiers = append(t.tiers, nil)
 		}

@@ -1,14 +1,9 @@
 package heal
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"math"
-	"net"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -36,72 +31,11 @@ func (s Spreader) Give(ctx context.Context, p *placer.Placer, order Order) (plac
 	return m, refusal
 }
 
-// A Machine is one that is to run spares.
-type Machine struct {
-	Host  string `json:"host"`
-	Rack  string `json:"rack,omitempty"`
-	Nodes int    `json:"nodes"`
-	// These default to what the cluster's first storage node has.
-	BasePort int    `json:"base_port,omitempty"`
-	DataDir  string `json:"data_dir,omitempty"`
-	Memory   int64  `json:"memory,omitempty"`
-}
-
-// Add gives a machine spares, until it has as many storage nodes as asked.
-// One that was removed gets its former nodes back, since every topology file still lists them there.
-func Add(machine Machine) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
-		first := t.File().Replicas(0)[0]
-		switch _, _, err := net.SplitHostPort(machine.Host); {
-		case err == nil || machine.Host == "":
-			return fault.New(fault.BadRequest, "machine %q must be a host name or an IP address, without a port", machine.Host)
-		case machine.Nodes < 1 || machine.Nodes > math.MaxUint8:
-			return fault.New(fault.BadRequest, "a machine has from 1 to %d storage nodes", math.MaxUint8)
-		case machine.Rack == "" && first.Rack != "":
-			return fault.New(fault.BadRequest, "this cluster's machines have racks, such as %q; name this one's", first.Rack)
-		}
-		grown, port := t.Flattened(), cmp.Or(machine.BasePort, lowestPort(t))
-		present := grown.StorageOn(machine.Host)
-		if i := slices.IndexFunc(present, func(n *topology.Node) bool { return n.Rack != machine.Rack }); i >= 0 {
-			return fault.New(fault.BadRequest, "the cluster has %s in rack %q", machine.Host, present[i].Rack)
-		}
-		isHere := func(name string) bool { return slices.ContainsFunc(present, grown.Node(name).Is) }
-		if slices.ContainsFunc(m.Layout.Removed, isHere) {
-			m.Relayout(func(l *topology.Layout) { l.Removed = slices.DeleteFunc(l.Removed, isHere) })
-		}
-		for range machine.Nodes - len(present) {
-			spare := grown.NextSpare(m.Layout.Removed)
-			for ; spare.Address == "" || slices.ContainsFunc(grown.Nodes, func(n *topology.Node) bool { return n.Address == spare.Address }); port++ {
-				spare.Address = net.JoinHostPort(machine.Host, strconv.Itoa(port))
-			}
-			spare.Rack, spare.Memory = machine.Rack, cmp.Or(machine.Memory, first.Memory)
-			spare.DataDir = filepath.Join(cmp.Or(machine.DataDir, filepath.Dir(first.DataDir)), spare.Name)
-			var err error
-			if grown, err = grown.WithNodes(append(grown.Nodes, spare)); err != nil {
-				return fault.New(fault.BadRequest, "%v", err)
-			}
-			m.Relayout(func(l *topology.Layout) { l.Added = append(l.Added, spare) })
-		}
-		return nil
-	}
-}
-
-func lowestPort(t *topology.Topology) int {
-	lowest := math.MaxUint16
-	for _, n := range t.Nodes {
-		_, text, _ := net.SplitHostPort(n.Address) // the topology is valid
-		if port, err := strconv.Atoi(text); err == nil {
-			lowest = min(lowest, port)
-		}
-	}
-	return lowest
-}
-
 // Vacate has the map move off a machine that holds no seat, and keeps it from getting one.
 func Vacate(host string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
-		if len(t.Flattened().StorageOn(host)) == 0 {
-			return fault.New(fault.BadRequest, "no storage node runs on %q", host)
+		if len(t.Flattened().StorageOn(host)) == 0 && !slices.ContainsFunc(m.Layout.Added, func(n *topology.Node) bool { return n.Host() == host }) {
+			return fault.New(fault.BadRequest, "no storage node runs on %q, nor a query server that was added", host)
 		}
 		for _, n := range t.StorageOn(host) {
 			if !n.IsSpare() {
@@ -115,13 +49,19 @@ func Vacate(host string) Order {
 	}
 }
 
-// Remove takes the storage nodes of a machine that has been vacated out of the cluster.
+// Remove takes a machine that has been vacated out of the cluster, but for the query servers of the first topology file.
 func Remove(host string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		if err := Vacate(host)(t, m); err != nil {
 			return err
 		}
-		for _, n := range t.StorageOn(host) {
+		for _, n := range t.NodesOn(host) {
+			if n.Role != topology.Storage && !slices.ContainsFunc(m.Layout.Added, n.Is) {
+				continue
+			}
+			if n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), func(n *topology.Node) bool { return n.Host() != host }) {
+				return fault.New(fault.BadRequest, "no other machine runs a %s; add one first", n.Role)
+			}
 			m.Relayout(func(l *topology.Layout) { l.Removed = append(l.Removed, n.Name) })
 			m.Drained = slices.DeleteFunc(m.Drained, func(name string) bool { return name == n.Name })
 		}

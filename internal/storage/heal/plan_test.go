@@ -177,7 +177,7 @@ func TestADrainOfTwoReplicasOfAShardNeedsSparesOnTwoMachines(t *testing.T) {
 }
 
 func TestAMachineIsAddedOnceAndGetsItsNodesBackAfterARemoval(t *testing.T) {
-	f, machine := newFleet(1, 1), Machine{Host: "new", Rack: "1", Nodes: 2}
+	f, machine := newFleet(1, 1), Machine{Host: "new", Rack: "1", Counts: topology.Counts{Storage: 2}}
 	requireNodes := func(want string, orders ...Order) {
 		t.Helper()
 		for _, order := range orders {
@@ -195,8 +195,8 @@ func TestAMachineIsAddedOnceAndGetsItsNodesBackAfterARemoval(t *testing.T) {
 	}
 	requireNodes("spare-1 new:9400 /data/spare-1\nspare-2 new:9401 /data/spare-2\n", Add(machine), Add(machine))
 	requireNodes("", Remove("new"), Remove("new"))
-	requireNodes("", Add(Machine{Host: "other", Rack: "1", Nodes: 1}))
-	machine.Nodes++
+	requireNodes("", Add(Machine{Host: "other", Rack: "1", Counts: topology.Counts{Storage: 1}}))
+	machine.Storage++
 	requireNodes("spare-1 new:9400 /data/spare-1\nspare-2 new:9401 /data/spare-2\nspare-4 new:9402 /data/spare-4\n", Add(machine))
 	if err := f.give(Remove("storage-0-a")); err == nil {
 		t.Error("a machine with a replica is removed")
