@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
@@ -27,12 +29,15 @@ type Scheduler struct {
 	full map[string]time.Time
 	// told is the last layout that the scheduler has sent out.
 	told topology.Layout
+	// seen is what the last of so many looks has found.
+	seen  map[string]Sighting
+	looks int
 }
 
 // Run returns when ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
 	for s.Placer.AwaitLead(ctx) {
-		s.silent, s.full = map[string]time.Time{}, map[string]time.Time{}
+		s.silent, s.full, s.seen = map[string]time.Time{}, map[string]time.Time{}, nil
 		for s.Placer.Leads() && ctx.Err() == nil {
 			changed := s.Placers.Topology.Changed()
 			var next <-chan time.Time
@@ -94,6 +99,8 @@ func (p Plan) apply(l *topology.Layout) {
 // look calls the nodes that are watched, the roots, and the replicas of each shard that has changed since the last time.
 func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Map) map[string]Sighting {
 	watched, layout := Watched(t, m), t.Layout()
+	seen := restingSpares(t, s.seen, s.looks)
+	watched = slices.DeleteFunc(watched, func(n *topology.Node) bool { _, isResting := seen[n.Name]; return isResting })
 	nodes := slices.Concat(watched, t.Tier(t.Height()))
 	for shard := range t.Shards {
 		if layout.Seats[shard] != s.told.Seats[shard] || layout.Learners[shard] != s.told.Learners[shard] {
@@ -102,8 +109,8 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		}
 	}
 	began := time.Now()
-	answers := s.ExchangeAll(ctx, nodes)
-	seen, silent := map[string]Sighting{}, map[string]time.Time{}
+	answers := s.exchangeAll(ctx, nodes, semaphore.NewWeighted(maxNeedlessLayouts))
+	silent := map[string]time.Time{}
 	for _, n := range watched {
 		holds, hasAnswered := answers[n.Name]
 		if hasAnswered && holds == nil {
@@ -120,6 +127,6 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		}
 		silent[n.Name], seen[n.Name] = since, Sighting{SilentFor: max(time.Since(since), 1)}
 	}
-	s.silent, s.told = silent, layout
+	s.silent, s.told, s.seen, s.looks = silent, layout, seen, s.looks+1
 	return seen
 }

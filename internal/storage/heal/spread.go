@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -14,7 +16,7 @@ import (
 )
 
 // A layout reaches the nodes that need it in three ways. The scheduler gives it to the roots, and to the storage nodes
-// that it watches. Each query server passes it down the tree, and asks for it now and then in case it has missed one.
+// that it watches, as far as it concerns them. Each query server passes it down the tree, and asks for it now and then in case it has missed one.
 // Any other storage node gets it with the map's next reply, as at its start.
 
 // layoutCall takes an exchange, and returns one.
@@ -38,6 +40,8 @@ type exchange struct {
 	// A reply also has the placers that the node knows, and what a storage node holds.
 	Placers []string       `json:",omitempty"`
 	Holds   *topology.Seat `json:",omitzero"`
+	// Concerns is a storage node's concerns, by the layout that it has.
+	Concerns uint64 `json:",omitzero"`
 }
 
 // A Spreader is one node's part in that.
@@ -61,6 +65,7 @@ func (s Spreader) Register() {
 	wire.HandleJSON(s.Placers.Network, layoutCall, func(_ *topology.Node, theirs exchange) (exchange, error) {
 		reply := s.take(theirs)
 		reply.Placers, reply.Holds = s.Placers.Placers(), s.holds()
+		reply.Concerns = concerns(s.Placers.Topology.Snapshot(), s.Self.Name)
 		return reply, nil
 	})
 }
@@ -79,6 +84,11 @@ func (s Spreader) take(theirs exchange) exchange {
 
 // Exchange leaves this node and another with the later of their layouts, and returns what that one holds.
 func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
+	return s.exchange(ctx, node, nil)
+}
+
+// exchange is Exchange, but gives a storage node a layout that changes nothing for it only if needless allows that.
+func (s Spreader) exchange(ctx context.Context, node *topology.Node, needless *semaphore.Weighted) (*topology.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.Placers.Topology.Snapshot().Layout()
@@ -94,11 +104,19 @@ func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.
 		if request = s.take(reply); request.Layout == nil || hasSent {
 			return reply.Holds, nil
 		}
+		isNeedless := node.Role == topology.Storage && reply.Concerns == concerns(s.Placers.Topology.Snapshot(), node.Name)
+		if needless != nil && isNeedless && !needless.TryAcquire(1) {
+			return reply.Holds, nil
+		}
 	}
 }
 
 // ExchangeAll exchanges with nodes at once, and tells of each that has answered what it holds.
 func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
+	return s.exchangeAll(ctx, nodes, nil)
+}
+
+func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, needless *semaphore.Weighted) map[string]*topology.Seat {
 	var (
 		calls   sync.WaitGroup
 		mu      sync.Mutex
@@ -108,7 +126,7 @@ func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[s
 		calls.Go(func() {
 			holds, err := s.holds(), error(nil)
 			if !node.Is(s.Self) {
-				holds, err = s.Exchange(ctx, node)
+				holds, err = s.exchange(ctx, node, needless)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,0 +1,51 @@
+package heal
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// While a large cluster grows, the scheduler watches thousands of nodes, and its layout of half a megabyte changes with each split.
+const (
+	// maxIdleCalls is how many idle spares it calls in one tick.
+	maxIdleCalls = 128
+	// maxNeedlessLayouts is how many nodes it then gives a layout that does not concern them. Any may be asked for one later.
+	maxNeedlessLayouts = 32
+)
+
+// concerns sums up what a storage node acts on: its seat, and the nodes of its shard, of that one's next child
+// and of its parent until it has begun, and whether it is the shard's turn to be split.
+func concerns(t *topology.Topology, name string) uint64 {
+	self := t.Node(name)
+	if self == nil || self.Role != topology.Storage || self.IsSpare() {
+		return 0
+	}
+	p := t.Placement()
+	holder := p.Residue(p.ShardOfHash(uint64(self.Shard)))
+	_, child := holder.Halves()
+	sum := xxhash.Sum64(fmt.Append(nil, holder, p.NextParent() == holder.Remainder, t.Layout().Learners[holder.Remainder]))
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage && (n.Shard == holder.Remainder || n.Shard == child.Remainder) {
+			sum += xxhash.Sum64(fmt.Append(nil, n.Name, n.Seat())) // topology files may differ in their order
+		}
+	}
+	return sum
+}
+
+// restingSpares returns the sightings that stand for another tick: those of the idle spares whose turn it is not.
+func restingSpares(t *topology.Topology, last map[string]Sighting, tick int) map[string]Sighting {
+	idle := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
+		return last[n.Name].Holds == nil || *last[n.Name].Holds != topology.NoSeat
+	})
+	resting, turns := map[string]Sighting{}, (len(idle)+maxIdleCalls-1)/maxIdleCalls
+	for i, n := range idle {
+		if i%turns != tick%turns {
+			resting[n.Name] = last[n.Name]
+		}
+	}
+	return resting
+}
