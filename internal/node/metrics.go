@@ -20,6 +20,7 @@ func (n *node) registerMetrics() {
 
 	n.gauge("streams_open", "Streams that this node serves.", func() int64 { return int64(n.role.streams()) })
 	n.gauge("memory_reserved_bytes", "Memory that requests hold on the ledger.", n.ledger.Reserved)
+	n.gauge("memory_cached_bytes", "Idle memory of the ledger that caches use until a request needs it.", n.ledger.Lent)
 	n.gauge("memory_ledger_bytes", "Memory that the ledger can hand out.",
 		func() int64 { return divide(n.Self).ledger })
 	n.gauge("memory_budget_bytes", "The memory that this process stays within.", func() int64 { return n.Self.Memory })

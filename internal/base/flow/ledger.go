@@ -23,6 +23,8 @@ type Ledger struct {
 	mu       sync.Mutex
 	pools    [pools]pool
 	borrowed int64 // of common, by all pools
+	loans    map[*Loan]bool
+	lent     int64
 }
 
 // NewLedger returns a query server's ledger, which hands out at most capacity bytes.
@@ -34,6 +36,7 @@ func NewStorageLedger(capacity int64) *Ledger { return newLedger(capacity, stora
 func newLedger(capacity int64, shares [pools]share) *Ledger {
 	l := &Ledger{size: capacity, common: capacity, queueLength: max(minQueueLength, int(capacity/bytesPerWaiter)), owner: "the server's"}
 	l.crowded.Store(make(chan struct{}))
+	l.loans = make(map[*Loan]bool)
 	first := min(capacity, firstBytes)
 	for i, share := range shares {
 		l.pools[i].own = (first*share.first + (capacity-first)*share.rest) / 100
@@ -111,6 +114,7 @@ func (l *Ledger) add(pool Pool, bytes int64) {
 	l.borrowed -= p.borrowed()
 	p.used += bytes
 	l.borrowed += p.borrowed()
+	l.recallIfNeeded()
 }
 
 func (l *Ledger) free(pool Pool) int64 {

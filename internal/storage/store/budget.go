@@ -1,5 +1,8 @@
 package store
 
+// The cache of pages may have one part in so many of Options.Ledger.
+const pagesShare = 8
+
 // A budget divides Options.Memory.
 type budget int64
 

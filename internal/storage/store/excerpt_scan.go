@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // standIns puts excerpts in the place of their origins, for a scan whose series belong to each of some subjects.
@@ -16,12 +17,13 @@ type standIns struct {
 	*contents
 	subjects []*subject
 	exact    *subject // one of them that has no other series, or nil
+	shared   *tree.SharedPages
 }
 
 // standIns gives none to a sweep, whose findings drop series on all replicas.
 func (s *scan) standIns() standIns {
 	covers := func(candidate *subject) bool { return s.list == nil && s.filter.Filter.Implies(candidate.filter) }
-	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers)}
+	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers), shared: s.shared}
 	if i := slices.IndexFunc(in.subjects, func(c *subject) bool { return c.filter.Implies(s.filter.Filter) }); i >= 0 {
 		in.exact = in.subjects[i]
 	}
@@ -52,7 +54,9 @@ func (in standIns) tableCursors(numbers numberRange, selection, exactSelection *
 			}
 		}
 		if f != nil {
-			cursors = append(cursors, f.open().Cursor(its, tableReadAheadBytes/int64(len(tables))))
+			opened := f.open()
+			opened.Shared = in.shared
+			cursors = append(cursors, opened.Cursor(its, tableReadAheadBytes/int64(len(tables))))
 		}
 	}
 	return cursors

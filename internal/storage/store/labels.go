@@ -57,6 +57,7 @@ func (l *labelScan) startPass(limit int) error {
 	l.listing.From, l.listing.Before = l.req.After.Key, nil // After does not move during a pass
 	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys, Archive: l.req.Archive}, l.filter)
 	pass.listing = &l.listing
+	pass.sharePages()
 	if err := pass.start(); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	zones "kestrelgrid.example/sluice/internal/model/calendar"
@@ -155,6 +156,7 @@ func (r *replica) setFailures(share float64) {
 func (r *replica) open(t *testing.T) {
 	r.setFailures(0)
 	opts := Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory, Archive: r.archive}
+	opts.Ledger = flow.NewStorageLedger(8 * r.memory)
 	opts.DailyJobs = func() []daily.Job { return r.jobs }
 	r.Store = openStore(t, opts)
 }

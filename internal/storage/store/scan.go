@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // ScanBytes is the most that one open scan holds, apart from what its request lets it borrow.
@@ -39,6 +40,7 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 		return newLabelScan(s, req, filter)
 	}
 	sc := newScan(s, req, filter)
+	sc.sharePages()
 	if err := sc.start(); err != nil {
 		return nil, err
 	}
@@ -51,6 +53,7 @@ type scan struct {
 	store  *Store
 	req    stream.Request
 	filter *selector.Prefilter
+	shared *tree.SharedPages
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
@@ -76,6 +79,13 @@ type scan struct {
 
 func newScan(s *Store, req stream.Request, filter selector.Filter) *scan {
 	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
+}
+
+// sharePages lets a query's scan use the cache. One of a range of keys is a part of a large job, whose many scans would flush that.
+func (s *scan) sharePages() {
+	if s.store.pages != nil && s.req.After.IsZero() && len(s.req.Through) == 0 {
+		s.shared = &tree.SharedPages{Cache: s.store.pages}
+	}
 }
 
 func (s *scan) start() error {
@@ -123,6 +133,7 @@ func (s *scan) open() (err error) {
 	if s.req.Archive != nil {
 		s.reader.cursors.Archive = s.req.Archive
 	}
+	s.reader.cursors.Shared = s.shared
 	s.reader.widen(&s.req)
 
 	after := s.req.After

@@ -25,11 +25,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/cache"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // The failures that a caller can tell apart, with errors.Is.
@@ -58,6 +61,8 @@ type Options struct {
 	FS vfs.FS
 	// Memory bounds what the store holds, apart from open scans, batches and commands. The default is 256 MiB.
 	Memory int64
+	// Ledger, if set, lends its idle memory to caches for queries.
+	Ledger *flow.Ledger
 	// OnDurable is called when Durable has risen, and OnDamage when a damaged file is found. Neither may block.
 	OnDurable func()
 	OnDamage  func(error)
@@ -95,6 +100,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under mu
 	applied, lastEdit atomic.Uint64
 	cache             numberCache
+	pages             *tree.PageCache
 	warmer            warmer
 	sealed            sealedIndex
 	spareCores        spareCores
@@ -121,6 +127,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 		applying: disk.NewGate(), scrubbing: disk.NewGate(), committing: disk.NewGate(),
 	}
 	s.reserve, s.spareCores = newReserve(s.folder), newSpareCores()
+	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
 	_, formatted, err := s.list()
 	if err != nil {
 		return nil, err
@@ -176,6 +183,7 @@ func (s *Store) Close() (err error) {
 		s.committing.Lock()
 		defer s.committing.Unlock()
 		s.view.Load().release()
+		s.pages.Clear()
 		err = s.dirLock.Close()
 	})
 	return err

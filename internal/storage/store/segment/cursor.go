@@ -185,10 +185,19 @@ func (c *Cursor) loadPage() error {
 	if c.page.rows > 0 {
 		return nil
 	}
-	data, err := c.pages.Read(c.block, c.page.data)
-	c.page = page{data: data}
+	id, shared := tree.PageID{File: c.file.Disk, Block: c.block}, c.pool.Shared
+	if cached, found := shared.Get(id).(*page); found {
+		c.page = *cached
+		return nil
+	}
+	data, err := c.pages.Read(c.block, c.pageBuffer)
+	c.page, c.pageBuffer = page{data: data}, data
 	if err == nil && !c.page.parse() {
 		err = c.malformed("page")
+	}
+	if err == nil && shared.Admits() {
+		c.pageBuffer = nil
+		shared.Cache.Put(id, new(c.page), cap(data))
 	}
 	return err
 }

@@ -21,6 +21,8 @@ const keptBoundBytes = 256
 type Pool struct {
 	// Archive reads the chunks that are not local. By default, the first file that has one opens it.
 	Archive remote.Reader
+	// Shared, if set before any cursor moves, spares them the reading of pages.
+	Shared *tree.SharedPages
 
 	limit, bytes int
 	cursors      []*Cursor
@@ -32,9 +34,10 @@ type Pool struct {
 
 // buffers are the large part of a cursor.
 type buffers struct {
-	directory tree.Cursor
-	page      page
-	bytes     int
+	directory  tree.Cursor
+	page       page
+	pageBuffer []byte // holds page, unless that is shared
+	bytes      int
 }
 
 var idleBuffers reuse.Pool[buffers]
@@ -88,6 +91,7 @@ func (p *Pool) lend(c *Cursor) {
 		b = new(buffers)
 	}
 	b.directory.Reset(c.file.Disk, c.file.Directory, 0)
+	b.directory.Shared = p.Shared
 	b.page.rows, b.bytes = 0, max(b.bytes, need)
 	c.buffers, p.holders, p.bytes = b, append(p.holders, c), p.bytes+b.bytes
 }

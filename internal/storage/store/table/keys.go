@@ -130,6 +130,7 @@ type keysReader struct {
 func (r *keysReader) reset(f *File, readAhead int64) {
 	r.file, r.rows = f, r.rows[:0]
 	r.blocks.Reset(f.Disk, f.Keys, readAhead)
+	r.blocks.Shared = f.Shared
 }
 
 // end returns an ordinal that is beyond all series.

@@ -122,6 +122,7 @@ func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
 	if s.file != file {
 		s.file = file
 		s.postings.Reset(file.Disk, file.Postings, 0)
+		s.postings.Shared = file.Shared
 	}
 	s.target, s.reads = be.AppendUint64(s.target[:0], uint64(ordinal)), 0
 	found, err := s.read(s.postings.Seek(s.target), nil)

@@ -38,10 +38,11 @@ func (i *Info) CursorBytes() int {
 	return int(i.Keys.CursorBytes) + i.LongestKey*5/2 + groupSpan/8
 }
 
-// A File is an open table file. It is safe for concurrent use.
+// A File is an open table file. It is safe for concurrent use, unless it has Shared pages.
 type File struct {
 	Info
-	Disk *disk.File
+	Disk   *disk.File
+	Shared *tree.SharedPages
 }
 
 // EachID visits the ID and the number of every series, in the order of ID.Hi, until visit fails.

@@ -11,6 +11,9 @@ const maxHeight = 64
 
 // A Cursor is a position in a tree. After an error it must be moved before it is read.
 type Cursor struct {
+	// Shared may be set after each Reset.
+	Shared *SharedPages
+
 	file          *disk.File
 	root          Root
 	path          []page // from the leaf up
@@ -23,11 +26,11 @@ type Cursor struct {
 // Root.CursorBytes, and readAhead bytes of leaves.
 func (c *Cursor) Reset(file *disk.File, root Root, readAhead int64) {
 	height := int(min(max(root.Height, 1), maxHeight))
-	c.file, c.root, c.ordinal = file, root, root.Entries
+	c.file, c.root, c.ordinal, c.Shared = file, root, root.Entries, nil
 	c.leaves = NewReader(file, nil, readAhead)
 	c.path = slices.Grow(c.path[:0], height)[:height]
 	for i := range c.path {
-		c.path[i] = page{data: c.path[i].data}
+		c.path[i] = page{buffer: c.path[i].buffer}
 	}
 }
 
@@ -145,15 +148,27 @@ func (c *Cursor) load(level int, block Block, first, end int64) error {
 	if p.block == block && p.first < p.end {
 		return nil
 	}
-	data, err := c.read(level, block, p.data)
-	*p = page{block: block, data: data, first: first, end: end}
-	if err == nil && (first < 0 || !p.parse(level > 0)) {
-		err = disk.Corrupt(c.file.Path, "malformed page at %d", block.Offset)
+	id, buffer := PageID{c.file, block}, p.buffer
+	if shared, found := c.Shared.Get(id).(*page); found {
+		*p = *shared
+		p.buffer = buffer
+		return nil
 	}
+	data, err := c.read(level, block, buffer)
 	if err != nil {
 		*p = page{}
+		return err
 	}
-	return err
+	*p = page{block: block, data: data, buffer: data, first: first, end: end}
+	if first < 0 || !p.parse(level > 0) {
+		*p = page{}
+		return disk.Corrupt(c.file.Path, "malformed page at %d", block.Offset)
+	}
+	if c.Shared.Admits() {
+		p.buffer = nil
+		c.Shared.Cache.Put(id, new(*p), cap(data))
+	}
+	return nil
 }
 
 func (c *Cursor) read(level int, block Block, buf []byte) ([]byte, error) {

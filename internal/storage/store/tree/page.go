@@ -71,6 +71,7 @@ type Root struct {
 type page struct {
 	block         Block
 	data          []byte
+	buffer        []byte // the cursor's own, which is data unless that is shared
 	prefix, slots []byte
 	first, end    int64 // the ordinals below this page
 }
