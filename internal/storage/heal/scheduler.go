@@ -108,7 +108,8 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 			nodes = append(nodes, replicas[:]...)
 		}
 	}
-	began := time.Now()
+	slices.SortFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(a.Name, b.Name) })
+	nodes, began := slices.CompactFunc(nodes, (*topology.Node).Is), time.Now()
 	answers := s.exchangeAll(ctx, nodes, semaphore.NewWeighted(maxNeedlessLayouts))
 	silent := map[string]time.Time{}
 	for _, n := range watched {
