@@ -42,15 +42,27 @@ func (j *seriesJob) deliver() error {
 	return nil
 }
 
+// keptPieces is the result of a job that makes records.
+type keptPieces struct {
+	send   func(stream.Record) error
+	pieces []byte
+}
+
+func (k *keptPieces) keep(piece stream.Record) error {
+	k.pieces = append(k.pieces, piece...)
+	return nil
+}
+
+func (k *keptPieces) deliver() error { return recordsIn(k.pieces)(k.send) }
+
 // An inOrderJob turns stored series into the records of a stage that keeps their labels.
 type inOrderJob struct {
+	keptPieces
 	shard *shard // only read
-	send  func(stream.Record) error
 
 	stage   *stage
 	decoder chunk.Decoder
 	codec   codec
-	pieces  []byte
 }
 
 func (j *inOrderJob) compute(env *Env, raw records) (err error) {
@@ -62,42 +74,30 @@ func (j *inOrderJob) compute(env *Env, raw records) (err error) {
 		j.codec = codec{grid: j.stage.Layout.Grid, span: j.shard.span}
 	}
 	j.pieces = j.pieces[:0]
-	keep := func(piece stream.Record) error {
-		j.pieces = append(j.pieces, piece...)
-		return nil
-	}
-	return j.stage.values(env, &j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, keep) })
+	return j.stage.values(env, &j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, j.keep) })
 }
-
-func (j *inOrderJob) deliver() error { return recordsIn(j.pieces)(j.send) }
 
 // A groupJob turns the cells of whole groups into Piece records, on the root.
 type groupJob struct {
+	keptPieces
 	layout *layout
 	span   span
-	send   func(stream.Record) error
-	pieces []byte
 }
 
 func (j *groupJob) compute(env *Env, cells records) error {
 	j.pieces = j.pieces[:0]
-	return j.finished(env, cells)(func(piece stream.Record) error {
-		j.pieces = append(j.pieces, piece...)
-		return nil
-	})
+	return j.finished(env, cells)(j.keep)
 }
 
 func (j *groupJob) finished(env *Env, cells records) records {
 	return inOrder(&layout{Grid: j.layout.Grid, Grouping: allLabels}, j.span, finish(env, j.layout, cells))
 }
 
-func (j *groupJob) deliver() error { return recordsIn(j.pieces)(j.send) }
-
 // finishGroups is finish, with Piece records as its result. It uses several cores: if each series of a
 // group lies under another mid, no tier below can combine them, and the root gets a cell for every series.
 func finishGroups(env *Env, l *layout, s span, cells records) records {
 	return func(send func(stream.Record) error) error {
-		newJob := func() job { return &groupJob{layout: l, span: s, send: send} }
+		newJob := func() job { return &groupJob{layout: l, span: s, keptPieces: keptPieces{send: send}} }
 		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).process(cells)
 		return (&groupJob{layout: l, span: s}).finished(env, rest)(send)
 	}
