@@ -126,6 +126,13 @@ groups:
           summary: "{{ $labels.instance }} answered writes with {{ $labels.code }}, and their senders drop those samples."
           runbook_url: docs/runbooks.md#sluicewritesrefused
 
+      - alert: SluiceSenderAtLimit
+        expr: max by (token) (max_over_time(sluice_token_at_series_limit[5m])) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: The token {{ $labels.token }} is at its limit of new series, and the samples of any more are dropped.
+          runbook_url: docs/runbooks.md#sluicesenderatlimit
+
       - alert: SluiceExportsFailing
         expr: |
           sum by (outcome) (increase(sluice_exports_total{outcome=~"internal|shard_unavailable|partial"}[15m])) > 0
@@ -166,5 +173,5 @@ groups:
         expr: min(sluice_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: A node's certificate expires within 30 days. Run "sluice certs --renew", then restart the nodes in turn.
+          summary: A node's certificate expires within 30 days. Run "sluice certs --renew", copy the files, and send the nodes SIGHUP.
           runbook_url: docs/runbooks.md#sluicecertificateexpiring

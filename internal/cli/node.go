@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -37,6 +36,9 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 		Long:  long,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			hangUps := make(chan os.Signal, 1)
+			signal.Notify(hangUps, syscall.SIGHUP)
+			cfg.Reload = hangUps
 			log, err := newLogger(cmd, level, logFormat)
 			if err != nil {
 				return err
@@ -53,9 +55,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 			}
 			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
 			warnOfSharedRack(cfg)
-			ctx, stop := endOnHangUp(cmd.Context())
-			defer stop()
-			return node.Run(ctx, cfg)
+			return node.Run(cmd.Context(), cfg)
 		},
 	}
 	flags := cmd.Flags()
@@ -73,14 +73,6 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	_ = cmd.MarkFlagRequired("topology")
 	_ = cmd.MarkFlagRequired("name")
 	return cmd
-}
-
-// endOnHangUp makes SIGHUP, which reloads nothing, stop a node in good order. Under nohup it stays ignored.
-func endOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
-	if signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(ctx)
-	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func warnOfSharedRack(cfg node.Config) {

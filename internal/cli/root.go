@@ -3,12 +3,15 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 func newRootCommand() *cobra.Command {
@@ -36,6 +39,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		newStorageCommand(),
 		newQueryCommand(),
 		newCertsCommand(),
+		newTokenCommand(),
 		newStatusCommand(),
 		newCancelCommand(),
 		newMachineCommand(),
@@ -79,6 +83,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	classifyErrors(root)
-	cmd, err := root.ExecuteContextC(ctx)
+	// However many streams a command opens, it is one large query for its token's limit.
+	cmd, err := root.ExecuteContextC(token.WithSender(ctx, token.Sender{Job: rand.Text()}))
 	return report(cmd, err)
 }

@@ -29,10 +29,6 @@ func (n *node) registerMetrics() {
 		func() int64 { return int64(n.gate.Slots()) })
 	n.gauge("moved_shards", "Shards of which this node knows that a seat has changed hands.",
 		func() int64 { return int64(len(n.topology.Snapshot().Layout().Seats)) })
-	if credentials := n.guard.Credentials; credentials != nil {
-		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate, or its authority, expires.",
-			credentials.Expiry().Unix)
-	}
 
 	identity := prometheus.Labels{"node": n.Self.Name, "role": string(n.Self.Role)}
 	if n.Self.IsSpare() { // alerts count the ready storage nodes of each shard

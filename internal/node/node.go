@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/keyring"
 )
 
 // DefaultDrainTimeout is how long running exports get after SIGTERM.
@@ -46,6 +48,8 @@ type Config struct {
 	Listen string
 	// Credentials is the folder that turns on TLS and tokens.
 	Credentials string
+	// Reload has the node read that folder again.
+	Reload <-chan os.Signal
 	// TrustedNetwork allows listening beyond loopback without Credentials.
 	TrustedNetwork bool
 	DrainTimeout   time.Duration
@@ -74,6 +78,7 @@ type node struct {
 	network       *transport.Network
 	gate          *gate.Gate
 	guard         auth.Guard
+	keyring       *keyring.Keyring // nil without credentials
 	mux           *http.ServeMux
 	handler       http.Handler // mux, and what the role puts around it
 	metrics       *prometheus.Registry
@@ -89,9 +94,17 @@ type node struct {
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
 	heap := fitRuntime(divide(cfg.Self))
+	var credentials *auth.Folder
+	if cfg.Credentials != "" {
+		var err error
+		if credentials, err = auth.Open(cfg.Credentials, cfg.Topology, cfg.Self); err != nil {
+			return err
+		}
+	}
+	go reloadCredentials(ctx, cfg, credentials)
 	for {
 		running, end := context.WithCancelCause(ctx)
-		err := run(running, end, cfg, heap)
+		err := run(running, end, cfg, heap, credentials)
 		if end(nil); err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errMoved) {
 			return err
 		}
@@ -99,7 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 // run is the node's life in one seat.
-func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *heapLimit) (err error) {
+func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *heapLimit, credentials *auth.Folder) (err error) {
 	if cfg.Self.Role == topology.Storage {
 		cfg.dataDir().Sync()
 		if cfg.Topology, cfg.Self, err = heal.Recall(cfg.dataDir(), cfg.Topology, cfg.Self); err != nil {
@@ -111,13 +124,11 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	}
 	n.handler = n.mux
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
-	var serverTLS, peerTLS *tls.Config
-	if cfg.Credentials != "" {
-		credentials, err := auth.Load(cfg.Credentials, cfg.Topology, cfg.Self)
-		if err != nil {
-			return err
-		}
-		n.guard.Credentials, serverTLS, peerTLS = credentials, credentials.ServerTLS(), credentials.PeerTLS()
+	var serverTLS *tls.Config
+	var peerTLS func() *tls.Config
+	if credentials != nil {
+		n.guardWith(credentials)
+		serverTLS, peerTLS = credentials.ServerTLS(), credentials.PeerTLS
 	} else if err := n.loadOperator(); err != nil {
 		return err
 	}

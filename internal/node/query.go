@@ -27,7 +27,8 @@ type queryServer struct {
 }
 
 func newQueryServer(n *node) (*queryServer, error) {
-	p, err := placer.Open(placer.Config{Client: &placer.Client{Topology: n.topology, Network: n.network}, Self: n.Self, Log: n.Log})
+	placers := &placer.Client{Topology: n.topology, Network: n.network, Tokens: n.guard.Tokens}
+	p, err := placer.Open(placer.Config{Client: placers, Self: n.Self, Log: n.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +46,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	q.stopSpreading = stop
 	go spreader.Run(ctx)
 	go spreader.Report(ctx, p)
+	go n.followTokens(ctx, p)
 	recorder := learn.NewRecorder()
 	go recorder.Run(ctx, spreader, p, n.Log)
 	if n.Self.Tier == 1 {
@@ -96,10 +98,10 @@ func (q *queryServer) registerMetrics(n *node) {
 }
 
 func (q *queryServer) report(self status.Node) status.Report {
-	r := status.Report{Node: self}
+	r := status.Report{Node: self, Tokens: q.placer.Tokens.Usage()}
 	for _, s := range q.engine.Queries() {
 		r.Queries = append(r.Queries, status.Query{
-			ID: s.ID, Client: s.Client, Purpose: s.Purpose, Selectors: strings.Join(s.Selectors, " "),
+			ID: s.ID, Client: s.Client, Token: s.Token, Purpose: s.Purpose, Selectors: strings.Join(s.Selectors, " "),
 			Started: s.Started,
 			Series:  s.Series, Samples: s.Samples, Bytes: s.Bytes, Position: s.Position, MemoryBytes: s.MemoryBytes,
 			WaitsFor: s.WaitsFor,

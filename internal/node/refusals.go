@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 const (
@@ -50,7 +51,7 @@ func (l *refusalLog) note(r *http.Request, answer *recordedAnswer) {
 	}
 	l.refused.WithLabelValues(strconv.Itoa(answer.status)).Inc()
 	if unlogged, due := l.due(answer.status); due {
-		l.log.Warn("write refused", "status", answer.status, "client", r.RemoteAddr,
+		l.log.Warn("write refused", "status", answer.status, "client", r.RemoteAddr, "token", token.NameOf(r.Context()),
 			"reason", strings.TrimSpace(string(answer.body)), "others_since_last_line", unlogged)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/pprof"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -19,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -70,9 +72,9 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 	case path == "/api/v1/write":
 		return auth.Write, gate.Write
 	case path == writeproto.WithdrawPath:
-		return auth.Write, gate.Brief
+		return auth.Withdraw, gate.Brief
 	case path == "/api/v1/admin/replace":
-		return auth.Administer, gate.Write
+		return auth.Correct, gate.Write
 	case strings.HasPrefix(path, "/api/v1/") && !strings.HasPrefix(path, "/api/v1/admin/"):
 		return auth.Read, gate.Read
 	default:
@@ -86,26 +88,57 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	finished := gate.ResetIfCut(r)
 	route, pattern := n.mux.Handler(r)
 	access, lane := classify(pattern)
+	r, err := n.authorize(r, access)
 	if lane == gate.Write {
 		answer := &recordedAnswer{ResponseWriter: w}
 		defer n.refusedWrites.note(r, answer)
 		w = answer
 	}
-	if access == auth.Administer {
-		r = r.WithContext(write.WatchForPauses(r.Context(), gate.TimeUnread(r)))
-	}
-	err := n.guard.Check(r, access)
 	mayChange := access == auth.Administer || lane == gate.Write
 	if err == nil && mayChange && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
 	if err == nil {
-		err = n.gate.Enter(lane, w, r, n.handler)
+		err = n.enter(lane, w, r)
 	}
 	if err != nil {
 		n.refuse(w, r, route, lane, fault.From(err))
 	}
 	finished() // not deferred, since a handler cuts its response with a panic
+}
+
+// authorize returns the request with its sender, also if the guard refuses it.
+func (n *node) authorize(r *http.Request, access auth.Access) (*http.Request, error) {
+	ctx, arrived := r.Context(), time.Now()
+	mayEdit := access == auth.Administer || access == auth.Correct
+	if mayEdit {
+		arrived = arrived.Add(-gate.TimeUnread(r))
+	}
+	account, err := n.guard.Check(r, access)
+	if mayEdit { // a wait for the map holds it up too
+		ctx = write.WatchForPauses(ctx, time.Since(arrived))
+	}
+	return r.WithContext(token.WithSender(ctx, token.Sender{Account: account, Job: r.Header.Get(token.JobHeader)})), err
+}
+
+// enter counts a token's exports and edits, and serves a read only until the token is revoked.
+func (n *node) enter(lane gate.Lane, w http.ResponseWriter, r *http.Request) error {
+	account := token.SenderOf(r.Context()).Account
+	if account == nil {
+		return n.gate.Enter(lane, w, r, n.handler)
+	}
+	switch r.URL.Path {
+	case "/api/v1/export", task.RunPath:
+		account.Exports.Add(1)
+	case writeproto.ReplacePath, prom.DeletePath:
+		account.Edits.Add(1)
+	}
+	if lane == gate.Read {
+		ctx, stop := account.UntilRevoked(r.Context())
+		defer stop()
+		r = r.WithContext(ctx)
+	}
+	return n.gate.Enter(lane, w, r, n.handler)
 }
 
 func (n *node) refuse(w http.ResponseWriter, r *http.Request, route http.Handler, lane gate.Lane, err *fault.Error) {

@@ -29,7 +29,8 @@ func (c Config) dataDir() datadir.Dir {
 
 func newPlacerClient(n *node) *placer.Client {
 	dir := n.dataDir()
-	placers := &placer.Client{Topology: n.topology, Network: n.network, OnMove: func(names []string) { dir.JotNote(placersNote, names) }}
+	placers := &placer.Client{Topology: n.topology, Network: n.network, Tokens: n.guard.Tokens}
+	placers.OnMove = func(names []string) { dir.JotNote(placersNote, names) }
 	placers.Remember(datadir.ReadNote[[]string](dir, placersNote))
 	return placers
 }
@@ -70,6 +71,7 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 	spreader.Register()
 	ctx, stop := context.WithCancel(context.Background())
 	t.stop = stop
+	go n.followTokens(ctx, t.placer)
 	t.workers.Go(func() { (&heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}).Run(ctx) })
 	t.workers.Go(func() {
 		if next, ok := t.tenant.Await(ctx); ok {

@@ -81,6 +81,9 @@ func newAdmission(cfg Config) admission {
 
 // admit returns the query's delivery once it has memory.
 func (r *Result) admit() (*delivery, error) {
+	if small, err := r.awaitPlace(); small != nil || err != nil {
+		return small, err
+	}
 	if small, err := r.awaitCores(); small != nil || err != nil {
 		return small, err
 	}

@@ -12,12 +12,16 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // A Client is whoever a query runs for.
 type Client struct {
 	Address string
+	// Token names the client's, and Sender holds it to its limits. A task has no Sender, since its root does that.
+	Token  string
+	Sender token.Sender
 	// Purpose says what kind of request this is, for the operator.
 	Purpose string
 	// Job, if set, is the id by which operators see and cancel this query and the others that serve one job.

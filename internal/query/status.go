@@ -25,6 +25,7 @@ const (
 type QueryStatus struct { //nolint:revive // Status would read as the engine's
 	ID        string
 	Client    string
+	Token     string
 	Purpose   string
 	Selectors []string
 	Started   time.Time
@@ -53,7 +54,7 @@ func (e *Engine) Queries() []QueryStatus {
 
 func (r *Result) status() QueryStatus {
 	s := QueryStatus{
-		ID: cmp.Or(r.who.Job, r.id), Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
+		ID: cmp.Or(r.who.Job, r.id), Client: r.who.Address, Token: r.who.Token, Purpose: r.who.Purpose, Started: r.started,
 		WaitsFor: WaitsForBudget,
 	}
 	if r.req.Query != "" {

@@ -47,8 +47,9 @@ type call struct {
 	// payloadAt is where the items begin in the last attempt's message.
 	payloadAt int
 	// unknown holds the series whose keys the leader has asked for, and the last attempt that carried each.
-	unknown  map[series.ID]int
-	keyBytes int // of those
+	unknown   map[series.ID]int
+	keyBytes  int // of those
+	newSeries []newSeries
 
 	// Only the worker changes spans. It holds the shard's lock to change which requests they name.
 	spans []sentSpan
@@ -71,6 +72,7 @@ func (c *call) deliver() {
 	defer cancel()
 	alarm := time.AfterFunc(patience, func() { c.shedWhileStalled(ctx, cancel) })
 	defer alarm.Stop()
+	defer c.settleRest()
 
 	for pause := minPause; ; {
 		progress, err := c.attempt(ctx)
@@ -161,6 +163,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 			// Any earlier attempt would have been an edit, so none was saved. After this one, none can be.
 			c.pinned = false
 		}
+		c.settleSaved()
 		c.noteRefusals(message, sent, reply)
 		carried, deferred := c.takeBackDeferred(message, sent, reply.Refusals)
 		if deferred == carried && header.Comparison == wire.ForATurn {

@@ -133,6 +133,7 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 // Such a write has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
 	r := requestFrom(ctx, source)
+	r.quota = source.Quota()
 	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid, paid: prepaid}
 	defer memory.release()
 	defer r.close()

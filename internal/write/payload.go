@@ -145,16 +145,20 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 		c.unknown = make(map[series.ID]int, len(unknown))
 	}
 	items = c.newItemFinder(message, sent)
+	refused := overLimit{}
 	for _, index := range unknown {
 		s := items.find(index)
 		if _, isNoted := c.unknown[items.item.ID]; s == nil || isNoted {
 			continue
 		}
-		if key := s.request.keys.Load().key(items.item.ID); key != nil {
+		if key := s.request.keys.Load().key(items.item.ID); key != nil && c.allowNew(s, items.item.ID, refused) {
 			c.unknown[items.item.ID], c.keyBytes, changed = 0, c.keyBytes+len(key)+keyLengthBytes, true
 		}
 	}
-	return changed
+	for s, ids := range refused {
+		s.refuseNew(ids)
+	}
+	return changed || len(refused) > 0
 }
 
 // noteRefusals gives each request its own.

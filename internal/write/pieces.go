@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // SavePieces is Save for Piece records whose keys are valid, in as many writes as the prepaid bytes need.
@@ -55,3 +56,6 @@ func (p *pieceSource) Read(add func(series.Key, *chunk.Samples) bool) {
 func (*pieceSource) Shrink(int64, bool)            {}
 func (*pieceSource) CanReread() bool               { return false }
 func (*pieceSource) Reread(func(series.Key)) error { return errors.ErrUnsupported }
+
+// Quota is nil, since only an administrator's restore writes pieces.
+func (*pieceSource) Quota() *token.SeriesQuota { return nil }

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
@@ -21,6 +22,8 @@ type request struct {
 	// attempt is the one that the request belongs to, if any. epoch is that of the attempt which it withdraws.
 	attempt withdrawal.Attempt
 	epoch   uint64
+	// quota is set if the sender's new series are counted.
+	quota *token.SeriesQuota
 	// watch is set for an edit that belongs to none.
 	watch   *timing.Watch
 	unsaved atomic.Int32 // spans

@@ -3,6 +3,7 @@ package write
 import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // A Source gives a write its series, one at a time, so that they need never lie in memory together.
@@ -17,6 +18,8 @@ type Source interface {
 	CanReread() bool
 	// Reread passes add the keys of the last Read again. It may be called from any goroutine.
 	Reread(add func(series.Key)) error
+	// Quota returns the sender's, or nil if its new series are not counted.
+	Quota() *token.SeriesQuota
 }
 
 // Series is samples to write to one series. They may come in any order and repeat.
@@ -34,8 +37,9 @@ func (s sliceSource) Read(add func(series.Key, *chunk.Samples) bool) {
 	}
 }
 
-func (sliceSource) Shrink(int64, bool) {}
-func (sliceSource) CanReread() bool    { return true }
+func (sliceSource) Shrink(int64, bool)        {}
+func (sliceSource) Quota() *token.SeriesQuota { return nil }
+func (sliceSource) CanReread() bool           { return true }
 
 func (s sliceSource) Reread(add func(series.Key)) error {
 	for _, one := range s {

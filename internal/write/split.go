@@ -204,7 +204,7 @@ func (s *splitter) addRising(id series.ID, key series.Key, samples chunk.Samples
 		var first chunk.Samples
 		first, samples = samples.Cut()
 		item := batch.Item{ID: id, Run: s.encoder.Run(first)}
-		if isFirst && len(item.Run.Data) > liveItemBytes+len(key) {
+		if isFirst && len(item.Run.Data) > liveItemBytes+len(key) && !s.request.quota.CountsAll() {
 			// This is backfill. Its series are often new, and the key adds little to the samples.
 			item.Key = key
 		}

@@ -8,6 +8,6 @@
 
 **Cause.** Only SIGINT and SIGTERM were handled.
 
-**Fix.** SIGHUP now drains a node too, unless it was started with that signal ignored, as `up` does, and the log names the signal. Reloading would be a feature, and ignoring the signal would let an operator believe that a token is revoked.
+**Fix.** At first SIGHUP drained the node, since ignoring it would let an operator believe that a token is revoked. Now it [reloads the credentials](../tokens-that-can-be-revoked.md), and the log says whether that has worked.
 
-**Test.** `TestANodeSaysThatAHangUpHasStoppedIt` in `internal/dev/e2e/operations`.
+**Test.** `TestGrantsAreReloadedUnlessAFileIsBad` in `internal/dev/e2e/teams`.

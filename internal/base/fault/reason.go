@@ -10,6 +10,8 @@ type Reason string
 const (
 	// Unserved means that the node runs, but does not know the call: it is starting, or of an earlier release.
 	Unserved Reason = "unserved"
+	// NotRunning means that the node's machine answers, and says that nothing listens on its port.
+	NotRunning Reason = "not_running"
 	// TooSmall means that a server lacks the memory for a task although no other work holds any of it.
 	TooSmall Reason = "too_small"
 	// TooNew means that a node of an earlier release does not know a field of a query.

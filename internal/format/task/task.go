@@ -83,6 +83,8 @@ type Task struct {
 	Day *Day `json:"day,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
+	// Token names the driver's. The root sets it.
+	Token string `json:"token,omitempty"`
 }
 
 // An Outcome describes a file whose parts are all stored. Only the driver can make an object of them.

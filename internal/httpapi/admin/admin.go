@@ -45,6 +45,10 @@ func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
 	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))
 	cfg.registerArchive(mux)
+	mux.Handle("POST "+AddTokenPath, handle(cfg.Ledger, cfg.addToken))
+	mux.Handle("POST "+LimitTokenPath, handle(cfg.Ledger, cfg.limitToken))
+	mux.Handle("POST "+RevokeTokenPath, handle(cfg.Ledger, cfg.revokeToken))
+	mux.Handle("POST "+ListTokensPath, handle(cfg.Ledger, cfg.listTokens))
 }
 
 func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {

@@ -3,6 +3,7 @@ package backend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -30,6 +32,9 @@ type Opener func(context.Context, stream.Request, query.Client) (Source, error)
 // EngineOpener returns the Opener of a real query server.
 func EngineOpener(engine *query.Engine) Opener {
 	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+		if who.Token = cmp.Or(who.Token, token.NameOf(ctx)); !who.Task {
+			who.Sender = token.SenderOf(ctx)
+		}
 		source, err := engine.Open(ctx, req, who)
 		if err != nil {
 			return nil, err // and not a Source that holds nil

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -276,7 +277,7 @@ func (e *export) summarize(r *http.Request, took time.Duration, err error) {
 	e.metrics.exports.WithLabelValues(outcome).Inc()
 	e.metrics.seconds.Observe(took.Seconds())
 	e.Log.Info("export", append([]any{
-		"outcome", outcome, "client", r.RemoteAddr, "format", e.format, "match", e.match,
+		"outcome", outcome, "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "format", e.format, "match", e.match,
 		"start", time.UnixMilli(e.req.Start).UTC(), "end", time.UnixMilli(e.req.End).UTC(),
 		"series", trailer.Series, "samples", trailer.Samples, "bytes", e.sent.Load(), "seconds", took.Seconds(),
 	}, detail...)...)

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // maxJobNames is how many named jobs a server shows. Beyond that, it forgets the one that it heard of longest ago.
@@ -86,7 +87,7 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 		detail = []any{"error", fmt.Sprintf("%.1000s", job.Error)}
 	}
 	s.Log.Info("export job", append([]any{
-		"outcome", job.Outcome, "name", job.Name, "client", r.RemoteAddr, "out", fmt.Sprintf("%.300s", job.Out),
+		"outcome", job.Outcome, "name", job.Name, "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "out", fmt.Sprintf("%.300s", job.Out),
 		"seconds", job.Seconds,
 	}, detail...)...)
 	w.WriteHeader(http.StatusNoContent)

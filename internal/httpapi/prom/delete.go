@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // DeletePath is Prometheus's endpoint for deleting samples. It takes the parameters of a list of series.
@@ -59,7 +60,7 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	err = s.delete(r.Context(), wire.Deletion{Selectors: req.Selectors, Start: req.Start, End: req.End})
-	s.log.Warn("an operator deletes samples", "client", r.RemoteAddr,
+	s.log.Warn("an operator deletes samples", "client", r.RemoteAddr, "token", token.NameOf(r.Context()),
 		"selectors", form.All("match[]"), "start", req.Start, "end", req.End, "error", err)
 	return err
 }

@@ -77,6 +77,7 @@ func (s *server) register(mux *http.ServeMux) {
 	for _, method := range []string{"GET ", "POST "} {
 		mux.Handle(method+"/api/v1/query", Enveloped(s.query("query", false)))
 		mux.Handle(method+"/api/v1/query_range", Enveloped(s.query("query_range", true)))
+		mux.Handle(method+"/api/v1/status/tsdb", Enveloped(s.serveTSDBStatus))
 		mux.Handle(method+"/api/v1/series", Enveloped(s.listing("series", stream.Keys)))
 		mux.Handle(method+"/api/v1/labels", Enveloped(s.listing("labels", stream.LabelNames)))
 		mux.Handle(method+"/api/v1/label/{name}/values", Enveloped(s.listing("label_values", stream.LabelValues)))

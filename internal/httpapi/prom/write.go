@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -137,7 +138,7 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	if err != nil {
 		return reject(http.StatusUnsupportedMediaType, "%v", err)
 	}
-	source := &messageSource{ledger: s.ledger, tally: tally, version: version}
+	source := &messageSource{ledger: s.ledger, tally: tally, quota: token.SenderOf(ctx).Series(), version: version}
 	defer source.release()
 	if err := s.openMessage(reader, source); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -17,7 +18,7 @@ func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
 		seen := &watchedSource{Source: source, start: series.MaxTime, end: series.MinTime}
 		result, err := s.save(ctx, wire.Replace, seen, prepaid)
 		if seen.series > 0 {
-			s.log.Warn("an operator replaces samples", "client", r.RemoteAddr, "first_series", seen.first,
+			s.log.Warn("an operator replaces samples", "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "first_series", seen.first,
 				"series", seen.series, "start", seen.start, "end", seen.end, "samples", result.Saved, "error", err)
 		}
 		return result, err

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // A messageSource is a remote write request as a write.Source. A large one is saved in several writes.
@@ -17,6 +18,7 @@ import (
 type messageSource struct {
 	ledger  *flow.Ledger
 	tally   *receipt
+	quota   *token.SeriesQuota
 	version writeproto.Version
 	// body is empty unless the request can be read again.
 	body, message block
@@ -51,6 +53,8 @@ func (m *messageSource) Read(add func(series.Key, *chunk.Samples) bool) {
 		}
 	}
 }
+
+func (m *messageSource) Quota() *token.SeriesQuota { return m.quota }
 
 func (m *messageSource) Shrink(bytes int64, mayReread bool) {
 	if !mayReread {

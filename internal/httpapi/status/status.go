@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 )
@@ -78,6 +79,7 @@ type Query struct {
 	ID        string    `json:"id"`
 	Server    string    `json:"server"`
 	Client    string    `json:"client"`
+	Token     string    `json:"token,omitempty"`
 	Purpose   string    `json:"purpose"`
 	Selectors string    `json:"selectors"`
 	Started   time.Time `json:"started"`
@@ -101,9 +103,10 @@ type Suspect struct {
 
 // A Report is what one node knows about itself.
 type Report struct {
-	Node     Node      `json:"node"`
-	Queries  []Query   `json:"queries,omitempty"`
-	Suspects []Suspect `json:"suspects,omitempty"`
+	Node     Node          `json:"node"`
+	Queries  []Query       `json:"queries,omitempty"`
+	Suspects []Suspect     `json:"suspects,omitempty"`
+	Tokens   []token.Usage `json:"tokens,omitempty"`
 	// MoreQueries counts the queries beyond maxQueries.
 	MoreQueries int `json:"more_queries,omitempty"`
 	// Cancelled says that the node ran the query that it was asked to cancel.
@@ -155,14 +158,15 @@ type Cluster struct {
 	// Moves lists the replicas that share a rack with a peer.
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.
-	UnknownRacks []string   `json:"unknown_racks,omitempty"`
-	Machines     []Machine  `json:"machines"`
-	Copies       []Copy     `json:"copies,omitempty"`
-	DailyJobs    []DailyJob `json:"daily_jobs,omitempty"`
-	Suspects     []Suspect  `json:"suspects"`
-	Queries      []Query    `json:"queries"`
-	MoreQueries  int        `json:"more_queries,omitempty"`
-	Nodes        []Node     `json:"nodes"`
+	UnknownRacks []string      `json:"unknown_racks,omitempty"`
+	Machines     []Machine     `json:"machines"`
+	Copies       []Copy        `json:"copies,omitempty"`
+	DailyJobs    []DailyJob    `json:"daily_jobs,omitempty"`
+	Tokens       []token.Usage `json:"tokens,omitempty"`
+	Suspects     []Suspect     `json:"suspects"`
+	Queries      []Query       `json:"queries"`
+	MoreQueries  int           `json:"more_queries,omitempty"`
+	Nodes        []Node        `json:"nodes"`
 }
 
 // summarise joins the reports, in the topology's order. The added roots come last.
@@ -178,7 +182,9 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 		c.Suspects = append(c.Suspects, r.Suspects...)
 		c.Queries = append(c.Queries, r.Queries...)
 		c.MoreQueries += r.MoreQueries
+		c.Tokens = append(c.Tokens, r.Tokens...)
 	}
+	c.Tokens = token.Sum(c.Tokens)
 	slices.SortStableFunc(c.Queries, oldestFirst)
 	slices.SortStableFunc(c.Suspects, func(a, b Suspect) int { return cmp.Compare(a.Node, b.Node) })
 

@@ -77,6 +77,9 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 		section("Daily jobs", columns("ZONE", "DAYS", "EXPIRES", "SERIES"), c.dailyJobRows())
 		fmt.Fprintln(&text, "  "+c.describeExcerpts())
 	}
+	if rows := c.tokenRows(); len(rows) > 0 {
+		section("Tokens in use", columns("NAME", "EXPORTS", "EDITS", "NEW SERIES", "IN THE LAST HOUR", "LIMITS"), rows)
+	}
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
 		"CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {
@@ -180,7 +183,7 @@ func (c *Cluster) queryRows() (rows [][]string) {
 		rows = append(rows, []string{
 			q.ID, cmp.Or(q.WaitsFor, "-"), c.Time.Sub(q.Started).Round(time.Second).String(),
 			humanize.Comma(q.Series), humanize.Comma(q.Samples), size(q.Bytes), size(q.MemoryBytes),
-			q.Server, q.Client, q.Purpose + " " + clip(q.Selectors, 80),
+			q.Server, strings.TrimSpace(q.Token + " " + q.Client), q.Purpose + " " + clip(q.Selectors, 80),
 		})
 	}
 	return rows

@@ -82,6 +82,14 @@ func Register(mux *http.ServeMux, config Config) {
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
 			}
+			if method != pollCall {
+				signed, leave, err := enter(ctx, message)
+				if err != nil {
+					return nil, err
+				}
+				defer leave()
+				message = signed
+			}
 			answer, err := s.call(ctx, to, method, message)
 			if method == runCall && err != nil && ctx.Err() != nil && !to.Is(s.Self) {
 				s.abandon(to, message)

@@ -124,7 +124,7 @@ func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (tas
 	s.bytes.Add(float64(bytes))
 	s.Log.Info("export task", append([]any{
 		"outcome", outcome, "id", fmt.Sprintf("%.64s", t.Job), "task", fmt.Sprintf("%.64s", t.Name),
-		"seconds", time.Since(began).Seconds(),
+		"token", fmt.Sprintf("%.64s", t.Token), "seconds", time.Since(began).Seconds(),
 	}, detail...)...)
 	return written, err
 }
@@ -152,6 +152,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
 		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, TaskID: t.ID, Overrides: new(stream.OverrideSet),
 	}
+	who.Token = fmt.Sprintf("%.64s", t.Token)
 	if t.Day != nil {
 		who.Purpose = fmt.Sprintf("%.64s", t.Name)
 		memory, err := s.Ledger.Reserve(poolOf(runCall), form.Bytes())

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -31,21 +31,20 @@ func NodeFile(node string) string { return filepath.Join("nodes", node+".pem") }
 // TokenFile returns where Issue leaves a role's first token in a credentials folder.
 func TokenFile(role Role) string { return string(role) + ".token" }
 
-// A Role is what a token allows.
-type Role string
+// A Role is the one right of a token in GrantsFile.
+type Role = token.Right
 
-// The roles. Administrators may read and write too.
+// The roles.
 const (
-	Reader Role = "read"
-	Writer Role = "write"
-	Admin  Role = "admin"
+	Reader = token.Read
+	Writer = token.Write
+	Admin  = token.Admin
 )
 
 func roles() []Role { return []Role{Reader, Writer, Admin} }
 
-// grants maps the SHA-256 of each token to its role. Nodes never hold a token,
-// and the time that a look-up takes reveals nothing about one.
-type grants map[[sha256.Size]byte]Role
+// grants are the lines of GrantsFile.
+type grants map[token.Hash]Role
 
 func parseGrants(text string) (grants, error) {
 	g := grants{}
@@ -55,11 +54,11 @@ func parseGrants(text string) (grants, error) {
 		if len(fields) == 0 {
 			continue
 		}
-		hash, err := hex.DecodeString(fields[len(fields)-1])
-		if len(fields) != 2 || !slices.Contains(roles(), Role(fields[0])) || err != nil || len(hash) != sha256.Size {
+		hash := token.Hash(strings.ToLower(fields[len(fields)-1]))
+		if len(fields) != 2 || !slices.Contains(roles(), Role(fields[0])) || !hash.IsValid() {
 			return nil, fmt.Errorf("line %d: want read, write or admin, and then a token's SHA-256 in hex", i+1)
 		}
-		g[[sha256.Size]byte(hash)] = Role(fields[0])
+		g[hash] = Role(fields[0])
 	}
 	return g, nil
 }

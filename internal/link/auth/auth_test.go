@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -45,10 +45,22 @@ func read(t *testing.T, dir, file string) string {
 	return strings.TrimSpace(string(text))
 }
 
+func guardOf(c *Credentials) *Guard {
+	g := &Guard{Credentials: new(Folder), Tokens: token.NewRegistry()}
+	g.Credentials.current.Store(c)
+	return g
+}
+
+// checkAccess is for requests without a named token, of which an administrator's may correct, and a writer's withdraw.
 func checkAccess(t *testing.T, who string, g *Guard, r *http.Request, allowed ...Access) {
 	t.Helper()
+	for access, implied := range map[Access]Access{Administer: Correct, Write: Withdraw} {
+		if slices.Contains(allowed, access) {
+			allowed = append(allowed, implied)
+		}
+	}
 	for access := Administer; access <= Peer; access++ {
-		err := g.Check(r, access)
+		_, err := g.Check(r, access)
 		if want := access == Public || slices.Contains(allowed, access); want != (err == nil) || err != nil && !fault.Is(err, fault.Unauthorized) {
 			t.Errorf("%s, access %d: got %v, want allowed = %v", who, access, err, want)
 		}
@@ -57,7 +69,8 @@ func checkAccess(t *testing.T, who string, g *Guard, r *http.Request, allowed ..
 
 func TestTokens(t *testing.T) {
 	dir := t.TempDir()
-	g := &Guard{Credentials: issue(t, dir, newTopology()), TrustedNetwork: true}
+	g := guardOf(issue(t, dir, newTopology()))
+	g.TrustedNetwork = true
 	for header, allowed := range map[string][]Access{
 		"":             nil,
 		"Bearer":       nil,
@@ -107,7 +120,7 @@ func newOperator(t *testing.T) (*operator.Token, http.Header) {
 }
 
 func TestTheEmptyTokenIsNeverGranted(t *testing.T) {
-	g := &Guard{Credentials: &Credentials{grants: grants{sha256.Sum256(nil): Admin}}}
+	g := guardOf(&Credentials{grants: grants{token.HashOf(""): Admin}})
 	for _, header := range []string{"Bearer", "Bearer  "} {
 		r := httptest.NewRequest(http.MethodPost, "https://127.0.0.1/", nil)
 		r.Header.Set("Authorization", header)
@@ -146,9 +159,9 @@ func TestALinkNeedsTheKeyForItsNode(t *testing.T) {
 func TestOnlyTheClustersNodesArePeers(t *testing.T) {
 	dir, sibling, cluster := t.TempDir(), t.TempDir(), newTopology()
 	own := issue(t, dir, cluster)
-	g := &Guard{Credentials: own}
+	g := guardOf(own)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.Check(r, Peer) != nil {
+		if _, err := g.Check(r, Peer); err != nil {
 			w.WriteHeader(http.StatusUnauthorized)
 		}
 	}))

@@ -1,7 +1,7 @@
 package auth
 
 import (
-	"crypto/sha256"
+	"context"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // Access is what a route demands of a request.
@@ -21,7 +22,11 @@ const (
 	Administer Access = iota
 	// Inspect shows the cluster's state, other people's queries included.
 	Inspect
+	// Correct replaces samples.
+	Correct
 	Write
+	// Withdraw takes back a write or a replacement.
+	Withdraw
 	Read
 	// Public reveals no data: readiness, metrics and the status page's code.
 	Public
@@ -32,7 +37,10 @@ const (
 // A Guard checks requests against the access that their routes demand.
 type Guard struct {
 	// Credentials is nil on a node without tokens and TLS.
-	Credentials *Credentials
+	Credentials *Folder
+	// Tokens and CheckNamed are set with them.
+	Tokens     *token.Registry
+	CheckNamed func(context.Context, token.Hash) (*token.Account, error)
 	// Operator takes their place, and Node is the name that links must have a key for.
 	Operator *operator.Token
 	Node     string
@@ -42,50 +50,81 @@ type Guard struct {
 	crossOrigin http.CrossOriginProtection
 }
 
-// Check returns fault.Unauthorized unless r has the given access.
-func (g *Guard) Check(r *http.Request, access Access) error {
+// Check returns fault.Unauthorized unless r has the given access, or fault.Unavailable if it cannot tell.
+// The account is nil if the request needs no token.
+func (g *Guard) Check(r *http.Request, access Access) (*token.Account, error) {
 	switch {
 	case access == Public:
-		return nil
+		return nil, nil
 	case g.Credentials == nil:
-		return g.checkOrigin(r, access)
+		return nil, g.checkOrigin(r, access)
 	case access == Peer:
 		if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 ||
-			r.TLS.VerifiedChains[0][0].VerifyHostname(g.Credentials.peerName) != nil {
-			return refuse("links between nodes need a certificate of this cluster")
+			r.TLS.VerifiedChains[0][0].VerifyHostname(g.Credentials.Current().peerName) != nil {
+			return nil, refuse("links between nodes need a certificate of this cluster")
 		}
-		return nil
+		return nil, nil
 	default:
 		return g.checkToken(r, access)
 	}
 }
 
-func (g *Guard) checkToken(r *http.Request, access Access) error {
-	need := Admin
-	switch access {
+func (a Access) right() token.Right {
+	switch a {
 	case Read:
-		need = Reader
-	case Write:
-		need = Writer
+		return token.Read
+	case Write, Withdraw:
+		return token.Write
+	case Correct:
+		return token.Correct
+	default:
+		return token.Admin
 	}
-	token, isSent := bearer(r)
-	if !isSent {
-		return refuse("this request needs the %s token, as \"Authorization: Bearer TOKEN\"; "+
-			"commands read it from SLUICE_TOKEN", need)
-	}
-	role, known := g.Credentials.grants[sha256.Sum256([]byte(token))]
-	if !known || token == "" { // which a script grants if its variable is not set
-		return refuse("this cluster does not know that token")
-	}
-	if role != need && role != Admin {
-		return refuse("this request needs the %s token, and has the %s token", need, role)
-	}
-	return nil
 }
 
-func bearer(r *http.Request) (token string, isSent bool) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
+// tokens describes those that have the access.
+func (a Access) tokens() string {
+	if a == Correct {
+		return "the admin token, or a named one that can correct"
+	}
+	return "the " + string(a.right()) + " token, or a named one with that right"
+}
+
+func (g *Guard) checkToken(r *http.Request, access Access) (*token.Account, error) {
+	secret, isSent := bearer(r)
+	if !isSent {
+		return nil, refuse("this request needs %s, as \"Authorization: Bearer TOKEN\"; "+
+			"commands read it from SLUICE_TOKEN", access.tokens())
+	}
+	account, err := g.identify(r.Context(), secret)
+	if err != nil {
+		return nil, err
+	}
+	if err := account.Revoked(); err != nil {
+		return account, err
+	}
+	if rights := account.Rights(); !rights.Allow(access.right()) && (access != Withdraw || !rights.Allow(token.Correct)) {
+		return account, refuse("this request needs %s, and %s can only %s", access.tokens(), account.Name(), rights)
+	}
+	return account, nil
+}
+
+// identify looks in the grants first, since those must work without the map.
+func (g *Guard) identify(ctx context.Context, secret string) (*token.Account, error) {
+	hash := token.HashOf(secret)
+	switch role, isGranted := g.Credentials.Current().grants[hash]; {
+	case isGranted && secret != "": // which a script grants if its variable is not set
+		return g.Tokens.Granted(role), nil
+	case token.IsNamed(secret):
+		return g.CheckNamed(ctx, hash)
+	default:
+		return nil, token.ErrUnknown
+	}
+}
+
+func bearer(r *http.Request) (secret string, isSent bool) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.TrimSpace(secret), strings.EqualFold(scheme, "Bearer")
 }
 
 // checkOrigin guards a node without tokens. Whoever reaches it may read and
@@ -93,6 +132,9 @@ func bearer(r *http.Request) (token string, isSent bool) {
 // pointing its own name at loopback. And as all who reach it are readers, only
 // an operator on its own machine may administer it.
 func (g *Guard) checkOrigin(r *http.Request, access Access) error {
+	if access == Correct {
+		access = Administer
+	}
 	if err := g.crossOrigin.Check(r); err != nil {
 		return refuse("%v", err)
 	}
@@ -115,14 +157,14 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 }
 
 func (g *Guard) checkOperator(r *http.Request, access Access) error {
-	token := r.Header.Get(operator.Header)
-	if sent, isSent := bearer(r); token == "" && isSent {
-		token = sent
+	proof := r.Header.Get(operator.Header)
+	if sent, isSent := bearer(r); proof == "" && isSent {
+		proof = sent
 	}
 	switch {
-	case access == Peer && !g.Operator.AdmitsLink(g.Node, token):
+	case access == Peer && !g.Operator.AdmitsLink(g.Node, proof):
 		return refuse("this node links only to those that have the token in %s, which each `sluice up` draws anew", g.Operator.File)
-	case access == Administer && !g.Operator.Admits(token):
+	case access == Administer && !g.Operator.Admits(proof):
 		return refuse("a node without --credentials takes admin requests only from its operator: "+
 			"run `sluice` on its machine, as its user, or send the token in %s as the header %s", g.Operator.File, operator.Header)
 	default:

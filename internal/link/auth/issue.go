@@ -18,6 +18,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -76,7 +78,7 @@ func fill(dir string, t *topology.Topology, nodes []*topology.Node, renew bool, 
 	}
 	caFile, keyFile := filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile)
 	if absent(caFile) {
-		if err := issueAuthority(caFile, keyFile); err != nil {
+		if err := issueAuthority(caFile, keyFile, nil); err != nil {
 			return err
 		}
 	}
@@ -132,7 +134,7 @@ func absent(file string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-func issueAuthority(caFile, keyFile string) error {
+func issueAuthority(caFile, keyFile string, older []byte) error {
 	certificate, key, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Sluice authority " + rand.Text()[:8]},
 		NotAfter:              time.Now().Add(authorityLifetime),
@@ -147,7 +149,7 @@ func issueAuthority(caFile, keyFile string) error {
 	if err := os.WriteFile(keyFile, key, 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(caFile, certificate, 0o644)
+	return renameio.WriteFile(caFile, append(certificate, older...), 0o644)
 }
 
 func issueNode(file, name string, hosts []string, authority *tls.Certificate) error {

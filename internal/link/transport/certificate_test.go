@@ -29,8 +29,9 @@ func TestARefusedCertificateShowsThatANodeRuns(t *testing.T) {
 			root, storage := newTestNetwork(t, topo, "root-0"), newTestNetwork(t, topo, "storage-0-a")
 			server, trusted := httptest.NewUnstartedServer(storage), x509.NewCertPool()
 			server.Config.ErrorLog, server.TLS = log.New(io.Discard, "", 0), new(tls.Config)
-			root.cfg.TLS = &tls.Config{RootCAs: trusted, MinVersion: tls.VersionTLS13}
-			c.spoil(root.cfg.TLS, server.TLS)
+			own := &tls.Config{RootCAs: trusted, MinVersion: tls.VersionTLS13}
+			root.cfg.TLS = func() *tls.Config { return own }
+			c.spoil(own, server.TLS)
 			server.StartTLS()
 			defer server.Close()
 			trusted.AddCert(server.Certificate())

@@ -168,7 +168,7 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	if n.cfg.TLS == nil {
 		err = upgrade(conn, address, n.keyHeader(to))
 	} else {
-		conn, err = upgradeSecurely(conn, address, n.cfg.TLS.Clone())
+		conn, err = upgradeSecurely(conn, address, n.cfg.TLS().Clone())
 	}
 	if err != nil {
 		_ = raw.Close()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -221,7 +222,9 @@ func (l *link) remove(id uint64) {
 // failure returns what l's exchanges are told when it breaks.
 func (l *link) failure(cause error) error {
 	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
-	err.Reason = fault.ReasonOf(cause)
+	if err.Reason = fault.ReasonOf(cause); errors.Is(cause, syscall.ECONNREFUSED) {
+		err.Reason = fault.NotRunning
+	}
 	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
 		err.Code, err.Message = fault.MemoryBudget, cause.Error()
 	}

@@ -29,8 +29,8 @@ type Config struct {
 	Topology *topology.Holder
 	Self     *topology.Node
 	Ledger   *flow.Ledger
-	// TLS, if set, secures the connections that this node dials.
-	TLS *tls.Config
+	// TLS, if set, returns what secures the next connection that this node dials.
+	TLS func() *tls.Config
 	// Operator, if set, gives the keys that open links without TLS.
 	Operator *operator.Token
 	// Dial, if set, replaces TCP and HTTP. The other end goes to the peer's Accept.

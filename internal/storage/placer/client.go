@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -29,6 +30,8 @@ type Client struct {
 	Network  wire.Network
 	// OnMove, if set, is called when the placers have changed, so that the next start can be given them by Remember.
 	OnMove func(placers []string)
+	// Tokens is nil on a node without credentials.
+	Tokens *token.Registry
 
 	mu      sync.Mutex
 	placers []string
@@ -104,6 +107,15 @@ func (c *Client) Known() (nodes []*topology.Node) {
 
 // Do makes a request. After an error it may have had its effect, or have it later.
 func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
+	req.Tokens = c.offerTokens()
+	reply, err := c.do(ctx, req)
+	if err == nil {
+		_ = c.restoreTokens(ctx, reply.Tokens) // the next request tries again
+	}
+	return reply, err
+}
+
+func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	names := c.order()

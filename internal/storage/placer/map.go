@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -29,7 +30,8 @@ type Map struct {
 	// Drained names the nodes that are to hold no replica.
 	Drained []string `json:",omitempty"`
 	// Holds has the time, in milliseconds, until which each host's replicas are not replaced.
-	Holds map[string]int64 `json:",omitempty"`
+	Holds  map[string]int64 `json:",omitempty"`
+	Tokens token.Set        `json:",omitempty"`
 }
 
 // A Row is a shard's.
@@ -68,6 +70,8 @@ type Request struct {
 	Layout uint64 `json:",omitzero"`
 	// Lineage raises the row's.
 	Lineage Lineage `json:",omitzero"`
+	// Tokens are those that the map lacks, if any. The Client sets it.
+	Tokens TokenExchange `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
 	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
@@ -99,10 +103,14 @@ type Reply struct {
 	Placers []string
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`
+	Tokens TokenExchange    `json:",omitzero"`
 }
 
 // Apply makes a request's changes.
 func (m *Map) Apply(req Request) {
+	if len(req.Tokens.Tokens) > 0 {
+		m.Tokens = m.Tokens.Union(req.Tokens.Tokens)
+	}
 	if req.Spare != nil {
 		m.admit(req.Spare)
 	}

@@ -105,6 +105,7 @@ func Open(cfg Config) (*Placer, error) {
 		return struct{}{}, err
 	})
 	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
+	wire.HandleJSON(cfg.Network, tokensCall, p.answerTokens)
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
 		return struct{}{}, p.checkDisk(callTimeout)
 	})
@@ -248,7 +249,8 @@ type batch struct {
 // An outcome is the map as a round has left it.
 type outcome struct {
 	Map
-	placers []string
+	placers     []string
+	tokenDigest uint64
 }
 
 func (p *Placer) serve(req Request) (Reply, error) {
@@ -267,6 +269,7 @@ func (p *Placer) serve(req Request) (Reply, error) {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
 	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
+	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
 	if b.outcome.Layout.Revision > req.Layout {
 		reply.Layout = &b.outcome.Layout
 	}
@@ -308,6 +311,8 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if o.Map, err = p.decode(current, known.Layout(), c.Force); err != nil {
 			return nil, err
 		}
+		heard, _ := p.Tokens.Known()
+		o.Tokens = o.Tokens.Union(heard)
 		if edit != nil {
 			edit(&o.Map)
 		}
@@ -324,6 +329,8 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		v, err := p.attempt(ctx, c)
 		if err == nil {
 			p.Adopt(o.Layout)
+			p.Tokens.Unite(o.Tokens)
+			o.tokenDigest = o.Tokens.Digest()
 		}
 		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err

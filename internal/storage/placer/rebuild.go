@@ -49,6 +49,7 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error))
 	if err != nil {
 		return "", err
 	}
+	p.ShareTokens(ctx, p.Topology.Snapshot().Nodes) // the placers that are left may have missed a revocation
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, register.Change{Ask: p.order(), Force: true}, func(m *Map) {

@@ -17,6 +17,8 @@ type view struct {
 	// isGuest says that the shard is known to have another node in this replica's seat.
 	isGuest         bool
 	voters, readSet [raft.Size]raft.NodeID
+	// ledFrom is where a leader's log ended when it began to lead.
+	ledFrom uint64
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peersSuffice says that both peers answer and have recovered, so that the shard can do without this replica.
@@ -132,6 +134,12 @@ func (s *session) publish() {
 	}
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
+	}
+	if v.leader == s.self {
+		v.ledFrom = v.Last.Index
+		if old != nil && old.leader == s.self && old.Term == v.Term && old.History.ID == v.History.ID {
+			v.ledFrom = old.ledFrom
+		}
 	}
 	v.blocked = v.blocked && !v.isGuest || v.obstacle == raft.OtherFounding
 	v.caughtUp, v.behind = s.readiness.isCaughtUp(&v), s.readiness.isBehind(&v)

@@ -193,6 +193,7 @@ func (q *queue) reserve(ledger *flow.Ledger, req *wire.WriteRequest) (release fu
 
 // attempt makes the command of a proposal, and proposes it. After isStale, the reply has only the position to await.
 func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, isStale bool, _ error) {
+	mayLackSeries := s.store.Load().Applied() < s.view.Load().ledFrom
 	unknown, reading, err := s.prepare(ctx, p)
 	switch {
 	case fault.Is(err, fault.BadRequest):
@@ -203,6 +204,8 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 		return wire.WriteReply{}, false, refusal(err)
 	case err != nil:
 		return wire.WriteReply{}, false, s.refuseAsUnfit(err)
+	case len(unknown) > 0 && mayLackSeries: // a server would count them against their sender's limit
+		return wire.WriteReply{Outcome: wire.Busy}, false, nil
 	case len(unknown) > 0:
 		return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, false, nil
 	case p.verdict == nil:

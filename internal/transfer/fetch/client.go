@@ -25,6 +25,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // Config says which servers a Client talks to, and how.
@@ -195,6 +196,9 @@ func (c *Client) newRequest(ctx context.Context, server string, request Request)
 	maps.Copy(r.Header, request.Header)
 	if c.config.Token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	if job := token.SenderOf(ctx).Job; job != "" {
+		r.Header.Set(token.JobHeader, job)
 	}
 	return r, nil
 }

@@ -64,7 +64,7 @@ func TestSendersAPairCountsEachMeterOnce(t *testing.T) {
 				}
 				config := strings.NewReplacer("replica: a", "replica: "+replica,
 					"/api/v1/write\n", "/api/v1/write\n    queue_config: {batch_send_deadline: 100ms}\n").Replace(r.manual("Prometheus"))
-				runPrometheus(life, t, config+fmt.Sprintf(
+				e2e.RunPrometheus(life, t, config+fmt.Sprintf(
 					"\nscrape_configs:\n- {job_name: grid, scrape_interval: 200ms, static_configs: [{targets: [%q]}]}\n", meters.Listener.Addr()))
 			}
 			r.awaitValue("sum(grid_kw)", 800) // both copies are saved

@@ -3,7 +3,6 @@
 package prometheus_test
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +10,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,40 +50,7 @@ func isVersion3(t *testing.T) bool {
 // startPrometheus returns the URL of a Prometheus that runs until the test ends.
 func startPrometheus(t *testing.T, config string, flags ...string) string {
 	t.Helper()
-	return runPrometheus(t.Context(), t, config, flags...)
-}
-
-// runPrometheus is startPrometheus for one that is killed when ctx ends.
-func runPrometheus(ctx context.Context, t *testing.T, config string, flags ...string) string {
-	t.Helper()
-	dir := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
-	log, err := os.Create(filepath.Join(dir, "log"))
-	check(t, err)
-	address := e2e.FreeAddress(t)
-
-	cmd := exec.CommandContext(ctx, e2e.Tool(t, "prometheus"), "--web.listen-address", address, "--web.enable-remote-write-receiver")
-	cmd.Args = append(cmd.Args, flags...)
-	cmd.Dir, cmd.Stderr = dir, log
-	check(t, cmd.Start())
-	t.Cleanup(func() {
-		_, _ = cmd.Wait(), log.Close() // the test's context has killed it
-		if text, _ := os.ReadFile(log.Name()); t.Failed() {
-			t.Logf("Prometheus's log ends:\n%s", text[max(0, len(text)-3000):])
-		}
-	})
-	e2e.Eventually(t, func() error {
-		response, err := http.Get("http://" + address + "/-/ready")
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return errors.New(response.Status)
-		}
-		return nil
-	})
-	return "http://" + address
+	return e2e.RunPrometheus(t.Context(), t, config, flags...)
 }
 
 // An answer is the JSON envelope of Prometheus's API.

@@ -85,7 +85,7 @@ function renderQueries(cluster) {
     return element("tr", "",
       element("td", !q.waits_for ? "quiet" : q.waits_for === "client" ? "" : "bad", q.waits_for ?? "nothing"),
       Object.assign(element("td", "text", `${q.purpose} ${q.selectors}`), { title: q.position ? `now at ${q.position}` : "" }),
-      element("td", "", `${q.client} → ${q.server}`),
+      element("td", "", `${q.token ?? ""} ${q.client} → ${q.server}`.trim()),
       ...numbers.map((n) => element("td", "number", n)),
       element("td", "quiet", q.id),
       element("td", "", button));

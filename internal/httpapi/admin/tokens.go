@@ -1,0 +1,170 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/keyring"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// The routes for named tokens. Each may be repeated, and none is sent a secret.
+const (
+	AddTokenPath    = "/api/v1/admin/tokens/add"    // token.Token → nothing
+	LimitTokenPath  = "/api/v1/admin/tokens/limit"  // TokenLimits → nothing
+	RevokeTokenPath = "/api/v1/admin/tokens/revoke" // Revocation → Unconfirmed
+	ListTokensPath  = "/api/v1/admin/tokens/list"   // nothing → []token.Token, those in use and without their hashes
+)
+
+// TokenLimits changes the limits that are set.
+type TokenLimits struct {
+	Name         string `json:"name"`
+	MaxNewSeries *int64 `json:"max_new_series,omitempty"`
+	MaxExports   *int64 `json:"max_exports,omitempty"`
+}
+
+// A Revocation names a token.
+type Revocation struct {
+	Name string `json:"name"`
+}
+
+// Unconfirmed has a line for each node that may take a revoked token, for up to keyring.Lease.
+type Unconfirmed struct {
+	Nodes []string `json:"unconfirmed"`
+}
+
+var errNoCredentials = fault.New(fault.BadRequest,
+	"this cluster runs without credentials, so it checks no token; make them with `sluice certs` or `sluice up --secure`")
+
+func unknownToken(name string) error {
+	if token.IsNamed(name) {
+		return fault.New(fault.BadRequest, "give the token's name, and not its secret; `sluice token list` has the names")
+	}
+	return fault.New(fault.BadRequest, "the cluster has no token %.80q; `sluice token list` has the names", name)
+}
+
+// changeTokens records a change in the map, and tells every node. It returns why some could not be told.
+func (cfg Config) changeTokens(ctx context.Context, change func(token.Set) (token.Set, error)) (untold map[string]error, _ error) {
+	if cfg.Placer.Tokens == nil {
+		return nil, errNoCredentials
+	}
+	t, err := cfg.give(ctx, func(_ *topology.Topology, m *placer.Map) (err error) {
+		m.Tokens, err = change(m.Tokens)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	servers, storage := byRole(t)
+	return cfg.Placer.ShareTokens(context.WithoutCancel(ctx), append(servers, storage...)), nil
+}
+
+func byRole(t *topology.Topology) (servers, storage []*topology.Node) {
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage {
+			storage = append(storage, n)
+		} else {
+			servers = append(servers, n)
+		}
+	}
+	return servers, storage
+}
+
+func (cfg Config) addToken(ctx context.Context, t token.Token) (none struct{}, err error) {
+	t.Revision, t.Added, t.Revoked = 0, time.Now().UTC().Truncate(time.Second), time.Time{}
+	t.Rights = slices.Compact(slices.Sorted(slices.Values(t.Rights)))
+	if err := cmp.Or(t.Validate(), cfg.checkUpgraded(ctx)); err != nil {
+		return none, err
+	}
+	if _, err = cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
+		cfg.Log.Info("an operator has added a token", "token", token.NameOf(ctx), "name", t.Name, "rights", t.Rights.String(),
+			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
+	}
+	return none, err
+}
+
+// checkUpgraded fails while a query server of release fd531f7c runs, whose 401 would make a sender drop its samples.
+func (cfg Config) checkUpgraded(ctx context.Context) error {
+	if view, err := cfg.Placer.Look(ctx); err == nil && view.IsOpen {
+		return nil
+	}
+	servers, _ := byRole(cfg.Topology.Snapshot())
+	for name, err := range cfg.Placer.ShareTokens(ctx, servers) {
+		if fault.ReasonOf(err) == fault.Unserved {
+			return fault.New(fault.BadRequest, "%s runs an earlier release, and would refuse the token; upgrade it first", name)
+		}
+	}
+	return nil
+}
+
+func (cfg Config) limitToken(ctx context.Context, req TokenLimits) (none struct{}, err error) {
+	var t token.Token
+	_, err = cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) {
+		named := s.Named(req.Name).Active()
+		if len(named) == 0 {
+			return s, unknownToken(req.Name)
+		}
+		t = named[0]
+		t.MaxNewSeries, t.MaxExports = *cmp.Or(req.MaxNewSeries, &t.MaxNewSeries), *cmp.Or(req.MaxExports, &t.MaxExports)
+		t.Revision++
+		return s.Union(token.Set{t}), t.Validate()
+	})
+	if err == nil {
+		cfg.Log.Info("an operator has changed a token's limits", "token", token.NameOf(ctx), "name", t.Name,
+			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
+	}
+	return none, err
+}
+
+func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirmed, _ error) {
+	var named token.Set
+	untold, err := cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) {
+		if named = s.Named(req.Name); len(named) == 0 {
+			return s, unknownToken(req.Name)
+		}
+		revoked := named.Active()
+		for i := range revoked {
+			revoked[i].Revoked = time.Now().UTC().Truncate(time.Second)
+		}
+		return s.Union(revoked), nil
+	})
+	if err != nil {
+		return u, err
+	}
+	cfg.Log.Warn("an operator has revoked a token", "token", token.NameOf(ctx), "name", req.Name)
+	takers, storage := byRole(cfg.Topology.Snapshot())
+	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Admin) }) { // it can profile them
+		takers = append(takers, storage...)
+	}
+	for _, n := range takers {
+		// A node that starts asks the map first, and one of release fd531f7c takes no named token.
+		if err := untold[n.Name]; err != nil && fault.ReasonOf(err) != fault.NotRunning && fault.ReasonOf(err) != fault.Unserved {
+			u.Nodes = append(u.Nodes, fmt.Sprintf("%s (%v)", n.Name, err))
+		}
+	}
+	timing.Sleep(ctx, keyring.Fresh) // for a root that has been added since this server started
+	return u, ctx.Err()
+}
+
+func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]token.Token, error) {
+	if cfg.Placer.Tokens == nil {
+		return nil, errNoCredentials
+	}
+	if err := cfg.Placer.NewTokenReader().Read(ctx); err != nil {
+		return nil, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits)
+	}
+	known, _ := cfg.Placer.Tokens.Known()
+	list := append([]token.Token{}, known.Active()...)
+	for i := range list {
+		list[i].Hash = ""
+	}
+	slices.SortFunc(list, func(a, b token.Token) int { return cmp.Compare(a.Name, b.Name) })
+	return list, nil
+}

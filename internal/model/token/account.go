@@ -1,0 +1,109 @@
+package token
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// An Account counts what a token does on one node, and holds it to its limits. Any goroutine may use it.
+type Account struct {
+	token atomic.Pointer[Token]
+	// valid ends when the token is revoked.
+	valid  context.Context
+	revoke context.CancelCauseFunc
+
+	Exports, Edits atomic.Int64
+	series         SeriesQuota
+	queries        QueryQuota
+}
+
+func newAccount(t Token) *Account {
+	a := new(Account)
+	a.valid, a.revoke = context.WithCancelCause(context.Background())
+	a.series.token, a.series.origin = &a.token, time.Now()
+	a.queries.token, a.queries.jobs = &a.token, map[string]int{}
+	a.update(t)
+	return a
+}
+
+func (a *Account) update(t Token) {
+	if a.token.Store(&t); t.IsRevoked() {
+		a.revoke(fault.New(fault.Unauthorized, "the token %s has been revoked", t.Name))
+	}
+}
+
+// Name returns the token's, or nothing for a nil account.
+func (a *Account) Name() string {
+	if a == nil {
+		return ""
+	}
+	return a.token.Load().Name
+}
+
+// Rights returns the token's.
+func (a *Account) Rights() Rights { return a.token.Load().Rights }
+
+// Revoked returns fault.Unauthorized once the node has heard that the token is revoked.
+func (a *Account) Revoked() error { return context.Cause(a.valid) }
+
+// UntilRevoked returns a context that also ends with Revoked's error.
+func (a *Account) UntilRevoked(ctx context.Context) (context.Context, context.CancelFunc) {
+	if a.token.Load().Hash == "" { // it is of the grants file
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(a.valid, func() { cancel(a.Revoked()) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+// Series returns the token's count of new series, or nil for a nil account.
+func (a *Account) Series() *SeriesQuota {
+	if a == nil {
+		return nil
+	}
+	return &a.series
+}
+
+// Queries returns the token's places for large queries, or nil if it needs none.
+func (a *Account) Queries() *QueryQuota {
+	if a == nil || a.token.Load().MaxExports == 0 {
+		return nil
+	}
+	return &a.queries
+}
+
+func (a *Account) usage() Usage {
+	u := a.series.usage()
+	u.Name, u.Exports, u.Edits, u.RefusedExports = a.Name(), a.Exports.Load(), a.Edits.Load(), a.queries.refused.Load()
+	return u
+}
+
+// A Sender is whoever has made a request.
+type Sender struct {
+	// Account is nil on a node without credentials.
+	*Account
+	// Job, if set, is shared by the requests that count as one large query.
+	Job string
+}
+
+// JobHeader carries a Sender's Job.
+const JobHeader = "Sluice-Job"
+
+type senderKey struct{}
+
+// WithSender returns the context of a request that has passed the guard.
+func WithSender(ctx context.Context, s Sender) context.Context {
+	return context.WithValue(ctx, senderKey{}, s)
+}
+
+// SenderOf returns what WithSender was given, or the zero value.
+func SenderOf(ctx context.Context) Sender {
+	s, _ := ctx.Value(senderKey{}).(Sender)
+	return s
+}
+
+// NameOf returns the name of the request's token, for a log.
+func NameOf(ctx context.Context) string { return SenderOf(ctx).Name() }

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/keyring"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+)
+
+// tokensNote is the file in which a storage node keeps savedTokens.
+const tokensNote = "tokens"
+
+// savedTokens are for a map that has lost them. They never let a request in by themselves.
+type savedTokens struct {
+	Cluster string
+	Tokens  token.Set
+}
+
+// reloadCredentials follows cfg.Reload until ctx ends.
+func reloadCredentials(ctx context.Context, cfg Config, folder *auth.Folder) {
+	for {
+		select {
+		case <-cfg.Reload:
+		case <-ctx.Done():
+			return
+		}
+		if folder == nil {
+			cfg.Log.Info("SIGHUP changes nothing on a node without credentials")
+		} else if err := folder.Reload(); err != nil {
+			cfg.Log.Error("the credentials cannot be reloaded, so the old ones stay", "error", err)
+		} else {
+			cfg.Log.Info("the credentials are reloaded", "expiry", folder.Current().Expiry())
+		}
+	}
+}
+
+// guardWith has the node demand tokens and certificates.
+func (n *node) guardWith(folder *auth.Folder) {
+	tokens := token.NewRegistry()
+	if dir := n.dataDir(); n.Self.Role == topology.Storage {
+		if saved := datadir.ReadNote[savedTokens](dir, tokensNote); saved.Cluster == n.Topology.Cluster {
+			tokens.Unite(saved.Tokens)
+		}
+		tokens.Save = func(set token.Set) {
+			if err := dir.SaveNote(tokensNote, savedTokens{n.Topology.Cluster, set}); err != nil {
+				n.Log.Warn("the copy of the tokens cannot be saved", "error", err)
+			}
+		}
+	}
+	n.keyring = keyring.New(tokens)
+	n.guard.Credentials, n.guard.Tokens, n.guard.CheckNamed = folder, tokens, n.keyring.Check
+	n.metrics.MustRegister(newTokenMetrics(tokens))
+	n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate, or its authority, expires.",
+		func() int64 { return folder.Current().Expiry().Unix() })
+}
+
+// followTokens lets the node check named tokens, until ctx ends.
+func (n *node) followTokens(ctx context.Context, p *placer.Placer) {
+	if n.keyring != nil {
+		n.keyring.Run(ctx, p.NewTokenReader().Read)
+	}
+}
+
+func newTokenMetrics(tokens *token.Registry) prometheus.Collector {
+	describe := func(name, help string) *prometheus.Desc {
+		return prometheus.NewDesc("sluice_token_"+name, help, []string{"token"}, nil)
+	}
+	var (
+		exports        = describe("exports_total", "Requests for exports, and for tasks of in-cluster exports.")
+		edits          = describe("edits_total", "Requests that replace or delete samples.")
+		newSeries      = describe("new_series_total", "Series that the token has begun.")
+		refusedSeries  = describe("refused_series_total", "New series that its limit has kept out, once for each request.")
+		refusedExports = describe("refused_exports_total", "Large queries that its limit has kept out.")
+		atLimit        = describe("at_series_limit", "1 while the token may begin no series through this server.")
+	)
+	return prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
+		for _, u := range tokens.Usage() {
+			for desc, count := range map[*prometheus.Desc]int64{
+				exports: u.Exports, edits: u.Edits, newSeries: u.NewSeries, refusedSeries: u.RefusedSeries, refusedExports: u.RefusedExports,
+			} {
+				ch <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), u.Name)
+			}
+			var value float64
+			if u.IsAtLimit {
+				value = 1
+			}
+			ch <- prometheus.MustNewConstMetric(atLimit, prometheus.GaugeValue, value, u.Name)
+		}
+	})
+}
