@@ -69,7 +69,7 @@ func newRootCommand() *cobra.Command {
 	flags.Int64Var(&cfg.Data.HugeDevice, "huge-device", 0, "give one device the written series of this many `devices`")
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
-	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql(), r.grafana(), r.years())
+	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql(), r.grafana(), r.years(), r.archive())
 	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.load(), r.send(), r.check(), r.ask(), r.totals())
 	root.AddCommand(sinkCommand(), r.watch(), evictCommand(), r.waits(), r.links(), r.disk(), r.roofline())
 	return root

@@ -169,3 +169,15 @@ func among[T ~string](flag string, values []string, allowed ...T) ([]T, error) {
 	}
 	return chosen, require(len(chosen) > 0, flag+" needs a value")
 }
+
+func (r *runner) archive() *cobra.Command {
+	s := new(bench.Archive)
+	cmd := r.command("archive", "Archive the stored days, read them from a distant store, and attach them to a new cluster", s, func() error {
+		r.config.Prepare = s.Prepare
+		return require(0 <= s.LeastDelay && s.LeastDelay <= s.MostDelay, "--least-delay must be from 0 to --most-delay")
+	})
+	cmd.Flags().DurationVar(&s.LeastDelay, "least-delay", 30*time.Millisecond, "the least that is added to each request")
+	cmd.Flags().DurationVar(&s.MostDelay, "most-delay", 100*time.Millisecond, "the most that is added to each request")
+	cmd.Flags().IntVar(&s.AttachShards, "attach-shards", 0, "also attach all days to a new cluster of so many shards")
+	return cmd
+}
