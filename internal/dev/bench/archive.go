@@ -38,6 +38,7 @@ func (a *Archive) Prepare(_ context.Context, r *Rig) error {
 		return errors.New("give --archive, --stored-series and --stored-days, and set AWS_ENDPOINT_URL")
 	}
 	a.store = s3test.NewDistant(endpoint)
+	r.Spec.ExportTo = []string{a.store.URL + "/"}
 	r.closers = append(r.closers, func() error { a.store.Close(); return nil })
 	return os.Setenv("AWS_ENDPOINT_URL_S3", a.store.URL)
 }

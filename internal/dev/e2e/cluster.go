@@ -30,6 +30,8 @@ type Cluster struct {
 	URL string
 	// HTTP trusts the cluster's certificates, if it has any.
 	HTTP *http.Client
+	// Environment is what Up adds to that of the nodes.
+	Environment []string
 
 	t     testing.TB
 	guard ports.Guard
@@ -81,7 +83,9 @@ func New(t testing.TB) *Cluster {
 // Up starts the cluster, or starts it again after Down.
 func (c *Cluster) Up(flags ...string) {
 	c.t.Helper()
-	Run(c.t, append([]string{"up", "--dir", c.Dir, "--wait", Patience.String()}, flags...)...).Succeeded()
+	up := Command(c.t, append([]string{"up", "--dir", c.Dir, "--wait", Patience.String()}, flags...)...)
+	up.Env = append(up.Environ(), c.Environment...)
+	Finish(c.t, up).Succeeded()
 	state := c.State()
 	client, err := state.HTTPClient()
 	c.check(err)

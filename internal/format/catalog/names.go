@@ -49,9 +49,6 @@ func RunOf(name string) (run int, ok bool) {
 	return run, err == nil
 }
 
-// IsDayFile tells those from lists.
-func IsDayFile(name string) bool { return path.Ext(name) == ".day" }
-
 // isIn reports whether name is one that a run gives an object in that folder.
 func isIn(folder, name string) bool {
 	_, ok := RunOf(name)

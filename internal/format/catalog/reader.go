@@ -67,17 +67,23 @@ func (r Reader) Manifest(ctx context.Context, name string) (m Manifest, err erro
 }
 
 // List returns that of a day.
-func (r Reader) List(ctx context.Context, day Day) (l List, _ error) {
-	folder := FolderOf(day.Start)
-	if err := r.readIn(ctx, folder, day.List, &l); err != nil {
-		return List{}, err
-	}
-	if l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() }) {
+func (r Reader) List(ctx context.Context, day Day) (List, error) {
+	l, err := r.ListNamed(ctx, day.Start, day.List)
+	if err == nil && (l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() })) {
 		return List{}, fmt.Errorf("%s is not as its manifest says", day.List)
+	}
+	return l, err
+}
+
+// ListNamed returns one that no manifest need have any more.
+func (r Reader) ListNamed(ctx context.Context, day int64, name string) (l List, _ error) {
+	folder := FolderOf(day)
+	if err := r.readIn(ctx, folder, name, &l); err != nil {
+		return List{}, err
 	}
 	for _, f := range l.Files() {
 		if !isIn(folder, f.Name) {
-			return List{}, fmt.Errorf("%s names %.200q, which is no day file", day.List, f.Name)
+			return List{}, fmt.Errorf("%s names %.200q, which is no day file", name, f.Name)
 		}
 	}
 	return l, nil

@@ -102,9 +102,9 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	}
 	unneeded = slices.DeleteFunc(unneeded, func(name string) bool {
 		run, _ := catalog.RunOf(name)
-		return catalog.IsDayFile(name) && run <= s.heldThrough
+		return run <= s.heldThrough
 	})
-	if s.archive.holder != "" && slices.ContainsFunc(unneeded, catalog.IsDayFile) {
+	if s.archive.holder != "" && len(unneeded) > 0 {
 		held, err := s.archive.heldFiles(ctx, start)
 		if err != nil {
 			return err

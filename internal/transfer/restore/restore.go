@@ -134,6 +134,10 @@ func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
 	for _, day := range days {
 		r.total += day.Samples
 	}
+	attachable, days, err := r.takeAttachable(ctx, days)
+	if err != nil {
+		return err
+	}
 	r.runner, err = r.From.Fastest(ctx, repository.Tasks{
 		Client: r.Client, Saves: !r.DryRun, Notify: r.Notify,
 		Parallel: cmp.Or(r.Parallel, min(tasksPerShard*r.cluster.Shards, driver.MaxPoolTasks)),
@@ -143,12 +147,22 @@ func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
 	}
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.SetLimit(r.runner.AtOnce())
-	for _, day := range slices.Backward(days) {
-		if err = cmp.Or(r.startDay(running, tasks, day), context.Cause(running)); err != nil {
-			break
-		}
+	if err = r.startDays(running, tasks, days); err == nil {
+		days, err = r.attach(running, attachable)
+	}
+	if err == nil {
+		err = r.startDays(running, tasks, days)
 	}
 	return cmp.Or(tasks.Wait(), err, r.runner.Close(context.WithoutCancel(ctx)))
+}
+
+func (r *run) startDays(ctx context.Context, tasks *errgroup.Group, days []catalog.Day) error {
+	for _, day := range slices.Backward(days) {
+		if err := cmp.Or(r.startDay(ctx, tasks, day), context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // startDay adds a task for each of a day's parts that may have selected series.

@@ -1,0 +1,156 @@
+package bucket_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// archiving starts a cluster of the smallest nodes, whose archive is the rig's backup, and has the rig's commands use it.
+func (r *rig) archiving(c *e2e.Cluster, flags ...string) {
+	r.t.Helper()
+	c.Environment, flags = r.environment, append(flags, "--export-to", r.endpoint+"/"+r.folder)
+	c.Up(append([]string{"--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--archive", r.url("backup"), "--keep-local", "2d"}, flags...)...)
+	r.use(c)
+}
+
+func (r *rig) use(c *e2e.Cluster) {
+	r.Cluster, r.environment = c, append(slices.Clip(r.environment), "SLUICE_SERVER="+c.URL)
+}
+
+// review restarts the cluster, whose nodes then look at the catalog at once, and waits until each has so many days archived.
+func (r *rig) review(days float64, flags ...string) {
+	r.t.Helper()
+	r.Down()
+	r.Up(flags...)
+	r.use(r.Cluster)
+	r.awaitArchived(days)
+}
+
+func (r *rig) awaitArchived(days float64) {
+	r.t.Helper()
+	for _, n := range r.State().WithRole(topology.Storage) {
+		e2e.Eventually(r.t, func() error {
+			if n.Shard != nil && r.Metric(n.Name, "sluice_archive_days") != days {
+				return fmt.Errorf("%s has not archived %v days", n.Name, days)
+			}
+			return nil
+		})
+	}
+}
+
+// newArchive has the ten days before today, of which eight are archived.
+func newArchive(t *testing.T, flags ...string) (_ *rig, first int64, _ e2e.Samples) {
+	r := newRig(t)
+	if left := time.Until(time.UnixMilli(today() + oneDay)); left < 3*time.Minute {
+		time.Sleep(left) // or another day would become due
+	}
+	first = today() - 10*oneDay
+	saved := meterDays(first, 10, 40, 48)
+	r.Down()
+	r.archiving(e2e.New(t), append(flags, "--shards", "2")...)
+	r.save(saved)
+	r.backUp().Succeeded()
+	r.review(8)
+	return r, first, saved
+}
+
+func moment(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+
+func TestArchivedDaysAreEditedBackedUpAndFetchedBack(t *testing.T) {
+	r, first, saved := newArchive(t)
+	r.RequireEveryPairHolds(0, saved)
+	r.RequireHolds(first+oneDay/3, saved.Only(func(p e2e.Point) bool { return p.Time >= first+oneDay/3 }))
+
+	late, corrected := e2e.Samples{{Name: "m1", Time: first + 1}: 1}, e2e.Samples{{Name: "m2", Time: first + oneDay}: -1}
+	if reply := e2e.Send(t, r.URL+"/api/v1/write", corrected); reply.Status != http.StatusBadRequest {
+		t.Errorf("a second value for an archived sample gets %+v", reply)
+	}
+	r.Save(late)
+	r.save(corrected, "--replace")
+	r.run("delete", "--match", "m3", "--start", moment(first+oneDay/2), "--end", moment(today()), "--yes").Succeeded()
+	saved = saved.With(late).With(corrected).Only(func(p e2e.Point) bool { return p.Name != "m3" || p.Time < first+oneDay/2 })
+	r.RequireHolds(0, saved)
+
+	r.backUp("--keep", "0s").Succeeded() // while the stubs still point into the first backup
+	r.RequireEveryPairHolds(0, saved)
+	r.review(0, "--keep-local", "1y")
+	r.intercept(func(w http.ResponseWriter, _ *http.Request, _ func()) { w.WriteHeader(http.StatusNotFound) })
+	r.RequireHolds(0, saved)
+}
+
+func TestAHungArchiveStopsNothingLocal(t *testing.T) {
+	r, first, saved := newArchive(t, "--spares", "1")
+	var waiting atomic.Int64
+	r.intercept(func(_ http.ResponseWriter, request *http.Request, _ func()) {
+		waiting.Add(1)
+		<-request.Context().Done()
+	})
+	var readers sync.WaitGroup
+	for i := range 24 { // far more scans than a node has the memory for
+		readers.Go(func() {
+			query := fmt.Sprintf("%s/api/v1/query?query=m%d&time=%d", r.URL, i, (first+oneDay/2)/1000)
+			if reply := e2e.Post(t, query, nil, nil); reply.Status < 500 || !strings.Contains(reply.Text, "the archive cannot be read") {
+				t.Errorf("a query of an archived day gets %+v", reply)
+			}
+		})
+	}
+	e2e.Eventually(t, func() error {
+		if waiting.Load() < 24 {
+			return fmt.Errorf("only %d requests wait", waiting.Load())
+		}
+		return nil
+	})
+	live := e2e.Samples{{Name: "m1", Time: today()}: 1}
+	r.Save(live)
+	r.RequireHolds(first+8*oneDay, saved.With(live).Only(func(p e2e.Point) bool { return p.Time >= first+8*oneDay }))
+	header, body := e2e.Samples{{Name: "m1", Time: first + 1}: 1}.RemoteWrite()
+	if reply := e2e.Post(t, r.URL+"/api/v1/write", header, body); reply.Status != http.StatusServiceUnavailable {
+		t.Errorf("a write between archived samples gets %+v", reply)
+	}
+	readers.Wait()
+	r.run("drain", "storage-0-a").Succeeded()
+	r.stopIntercepting()
+	r.RequireEveryPairHolds(0, saved.With(live))
+	r.AwaitIdle()
+}
+
+func TestANewClusterAttachesTheArchive(t *testing.T) {
+	r, first, saved := newArchive(t)
+	original := r.Cluster
+	r.archiving(e2e.New(t), "--shards", "3")
+	attached, earlier := r.Cluster, e2e.Samples{{Name: "m1", Time: first}: -1}
+	r.Save(earlier)
+	r.restore(attached).Exited(1, "has refused 1 sample")
+	r.RequireEveryPairHolds(0, saved.With(earlier))
+	r.review(8)
+
+	r.use(original)
+	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(first), "--end", moment(today()), "--yes").Succeeded()
+	r.backUp().Succeeded()
+	r.review(0, "--keep-local", "1y")
+	r.backUp("--keep", "0s").Exited(0, "another cluster may read them")
+	attached.RequireHolds(0, saved.With(earlier))
+}
+
+func TestACopyOfAFolderReleasesNothingOfItsOriginal(t *testing.T) {
+	r, first, saved := newArchive(t)
+	original, copied := r.Cluster, e2e.New(t)
+	r.Down()
+	must(t, os.CopyFS(copied.Dir, os.DirFS(original.Dir)))
+	r.archiving(copied)
+	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(first), "--end", moment(today()), "--yes").Succeeded()
+	r.review(0, "--keep-local", "1y")
+	r.backUp("--keep", "0s").Exited(0, "another cluster may read them")
+	original.Up()
+	original.RequireHolds(0, saved)
+}

@@ -1,0 +1,72 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+)
+
+// attachedAtOnce days keep each shard's log busy, while others wait for the store or for their slowest shard.
+const attachedAtOnce = 8
+
+// takeAttachable divides the days into those that the cluster can read where they are, and those that must be written.
+// It has the catalog keep the first kind for the cluster.
+func (r *run) takeAttachable(ctx context.Context, days []catalog.Day) (attachable, others []catalog.Day, _ error) {
+	for _, day := range days {
+		end := day.Start + calendar.Day
+		if r.action() == task.Restore && r.selectsAll(day.Start, end-1) && r.cutoff <= day.Start && end <= r.report.Backup.Began.UnixMilli() {
+			attachable = append(attachable, day)
+		} else {
+			others = append(others, day)
+		}
+	}
+	if len(attachable) == 0 || r.cluster.Shards == 0 {
+		return nil, days, nil
+	}
+	holder, err := r.Client.ArchiveHolder(ctx, r.From.String())
+	if holder == "" {
+		return nil, days, err
+	}
+	_, err = r.From.Update(ctx, func(head *catalog.Head) error {
+		run := r.report.Backup.Run
+		if head.Hold(holder, run); !slices.ContainsFunc(head.Backups, func(b catalog.Backup) bool { return b.Run == run }) {
+			return fault.New(fault.BadRequest, "the backup has just been removed")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("%v is the cluster's archive, and must record that the cluster reads its files: %w", r.From, err)
+	}
+	return attachable, others, nil
+}
+
+// attach begins with the newest day. It returns those in which some series has other samples, so that they must be written too.
+func (r *run) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(attachedAtOnce)
+	for _, day := range slices.Backward(days) {
+		calls.Go(func() error {
+			counts, err := r.Client.Attach(ctx, catalog.Attachment{Run: r.report.Backup.Run, Day: day})
+			switch {
+			case err != nil:
+				return fmt.Errorf("attaching %s: %w", catalog.Date(day.Start), err)
+			case counts.Left == 0:
+				r.note(day.Samples, task.Restored{Saved: day.Samples})
+			default:
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				left = slices.Insert(left, 0, day)
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	return left, err
+}
