@@ -35,6 +35,7 @@ type scan struct {
 	memory  *flow.Reservation
 	lent    *flow.Reservation // beyond memory, to a scan of many days
 	opened  time.Time
+	excused time.Time
 	source  stream.Source // nil until the first Next
 	written stream.Source // the part of source that is not generated
 
@@ -104,6 +105,9 @@ func (s *scan) Next() (stream.Record, error) {
 		if waitsForArchive(s.req.Archive, record) {
 			return record, s.awaitArchive()
 		}
+		if s.req.Archive.HasFetched() {
+			s.excuseDelay()
+		}
 		if s.costly {
 			s.reportCostly(record)
 		}
@@ -130,6 +134,14 @@ func (s *scan) awaitArchive() (err error) {
 		s.memory, err = s.server.awaitScan(s.ctx, true)
 	}
 	return err
+}
+
+// excuseDelay counts all the time since the last record as a wait for the archive.
+// The leaf then tries no spare for its speed, which would fetch a whole batch again.
+func (s *scan) excuseDelay() {
+	now := time.Now()
+	s.pump.Starved(min(now.Sub(s.excused), now.Sub(s.opened)), now)
+	s.excused = now
 }
 
 // noteOverride tells the leaf of an override after a request's start, since what that gave up may have been in the range.

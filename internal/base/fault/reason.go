@@ -36,6 +36,8 @@ const (
 	ItemRefused Reason = "item_refused"
 	// Split means that a shard no longer holds all the series that the caller expects there, and has done nothing.
 	Split Reason = "split"
+	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
+	ArchiveUnreadable Reason = "archive_unreadable"
 	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
 	Contested Reason = "contested"
 )

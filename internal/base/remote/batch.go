@@ -111,6 +111,9 @@ func (b *Batch) Plan() {
 	}
 }
 
+// HasFetched reports whether the batch holds anything. It accepts nil.
+func (b *Batch) HasFetched() bool { return b != nil && len(b.spans) > 0 }
+
 // IsFull reports whether the plan takes no more blocks.
 func (b *Batch) IsFull() bool { return b.isFull }
 
@@ -160,7 +163,7 @@ func (c *Client) start(spans []*span) {
 			for i := taken.Add(1); i <= int64(len(spans)); i = taken.Add(1) {
 				s := spans[i-1]
 				if s.err, spans[i-1] = s.ctx.Err(), nil; s.err == nil {
-					s.data, s.err = c.fetch(s.ctx, s.object, s.start, s.end)
+					s.data, s.err = c.fetchSoon(s.ctx, s.object, s.start, s.end)
 				}
 				close(s.done)
 			}

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -67,7 +68,7 @@ func NewClient(source Source, ledger *flow.Ledger, requests int) *Client {
 
 // unreadable is never a sign of damage to the reader's own files, so it wraps nothing.
 func unreadable(format string, args ...any) *fault.Error {
-	return fault.New(fault.Unavailable, "the archive cannot be read: "+format, args...)
+	return fault.New(fault.Unavailable, "the archive cannot be read: "+format, args...).Because(fault.ArchiveUnreadable)
 }
 
 var errNoClient = unreadable("this node has archived days, but its topology has no archive")
@@ -108,6 +109,25 @@ func (c *Client) fail(object string, cause error) error {
 		c.outage.Store(err)
 	}
 	return err
+}
+
+// outageWait is how long a request may take while the source is thought to be down.
+const outageWait = 400 * time.Millisecond
+
+// fetchSoon is fetch, but gives up early during an outage. Queries that wait keep others from their places at the root.
+func (c *Client) fetchSoon(ctx context.Context, object string, start, end int64) ([]byte, error) {
+	outage := c.refuseInOutage(Block{Object: Object{Name: object}, Offset: start, Size: 1})
+	if outage == nil {
+		return c.fetch(ctx, object, start, end)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(outageWait, func() {
+		if c.outage.Load() != nil {
+			cancel(outage)
+		}
+	}).Stop()
+	return c.fetch(ctx, object, start, end)
 }
 
 // refuseInOutage is for a reader that others wait behind, and that must therefore not wait for a source which is down.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type Bucket struct {
 	keys       aws.CredentialsProvider
 	signer     *v4.Signer
 	encryption encryption
+	root       func() (target, error)
 
 	probing        atomic.Bool
 	probed         chan struct{} // closed once checksTrailers is known
@@ -93,6 +95,7 @@ func Open(ctx context.Context, name string, link Link) (*Bucket, error) {
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.APIOptions = append(o.APIOptions, leaveEncodingUnsigned)
 	})
+	b.root = sync.OnceValues(b.locateRoot)
 	b.link.equalPartsOnly = b.isAt(r2Domain)
 	return b, nil
 }

@@ -33,10 +33,3 @@ func (b *Bucket) Copy(ctx context.Context, from Location, size int64, key string
 func escapeSource(l Location) string {
 	return strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(l.Bucket + "/" + l.Key))
 }
-
-// ReadAt fills p from an object that is never replaced. Unlike a file of FS, it fetches just those bytes.
-// The error for one that is missing wraps fs.ErrNotExist.
-func (b *Bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
-	f := file{fsys: fileSystem{ctx, b}, object: Object{Key: key}}
-	return b.call(ctx, "reading", key, func(link Link) error { return f.fetchOnce(link, p, offset) })
-}

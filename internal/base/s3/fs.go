@@ -141,19 +141,17 @@ func (f *file) restOfBlock(offset int64) ([]byte, error) {
 }
 
 func (f *file) fetch(p []byte, offset int64) error {
-	return f.call(func(link Link) error { return f.fetchOnce(link, p, offset) })
-}
-
-func (f *file) fetchOnce(link Link, p []byte, offset int64) error {
-	body, err := f.get(link, offset, offset+int64(len(p)))
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if _, err := io.ReadFull(body, p); err != nil {
-		return cutShort(err)
-	}
-	return nil
+	return f.call(func(link Link) error {
+		body, err := f.get(link, offset, offset+int64(len(p)))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if _, err := io.ReadFull(body, p); err != nil {
+			return cutShort(err)
+		}
+		return nil
+	})
 }
 
 // cutShort explains why an answer's body has ended before its range.

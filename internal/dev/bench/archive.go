@@ -148,6 +148,7 @@ func readArchived(ctx context.Context, r *Rig, all *dataset, match string) (f Fi
 	f.add("series", float64(want.Series))
 	f.add("requests", rise("sluice_archive_requests_total"))
 	f.add("fetched_bytes_per_sample", rise("sluice_archive_read_bytes_total")/float64(want.Samples))
+	f.add("spares", rise("sluice_input_races_total"))
 	f.add("switches", rise(switchesMetric))
 	f.add("storage_cpu_seconds", used.cpu[topology.Storage])
 	f.add("peak_storage_mib", float64(used.peak[topology.Storage])/(1<<20))

@@ -85,10 +85,20 @@ func (m *Machine) replacePrimary(now time.Time) error {
 	if m.hasNext(now) {
 		m.state = Waiting
 		m.primary.node, _ = m.next(now)
-	} else if now.Sub(m.wait.began) >= m.Patience {
+	} else if now.Sub(m.wait.began) >= m.Patience || m.lacksArchive() {
 		return m.giveUp(now)
 	}
 	return nil
+}
+
+// lacksArchive reports whether a replica has failed for want of the bucket. It has been patient with that already.
+func (m *Machine) lacksArchive() bool {
+	for _, err := range m.wait.failures {
+		if err.Reason == fault.ArchiveUnreadable {
+			return true
+		}
+	}
+	return false
 }
 
 // hasNext reports whether next has a node now. If this round has none left, it schedules another.

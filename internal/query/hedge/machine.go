@@ -198,7 +198,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 		}
 	}
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
-	if nodesFault && err.Reason != fault.Split {
+	if nodesFault && err.Reason != fault.Split && err.Reason != fault.ArchiveUnreadable {
 		m.Health.Failed(now, node, err.Message)
 	}
 	if node.Is(m.primary.node) {

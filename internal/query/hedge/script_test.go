@@ -146,6 +146,9 @@ func (s *server) apply(t *testing.T, words []string) error {
 		if slices.Contains(words, "below") {
 			err.Node = "below"
 		}
+		if slices.Contains(words, "archive") {
+			err.Reason = fault.ArchiveUnreadable
+		}
 		return m.Failed(s.now, s.nodes[words[1]], err, !slices.Contains(words, "new"))
 	case "tick":
 		return s.tick(must(strconv.Atoi(words[1])), words[2], words[len(words)-1])

@@ -1,0 +1,70 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/smithy-go/encoding/httpbinding"
+)
+
+// emptyPayload is the SHA-256 of no bytes.
+const emptyPayload = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+// ReadAt fills p from an object that is never replaced. Unlike a file of FS, it fetches just those bytes.
+// The error for one that is missing wraps fs.ErrNotExist.
+//
+// One query of archived days makes thousands of these, so the library only signs them.
+func (b *Bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+	return b.call(ctx, "reading", key, func(link Link) error {
+		request, err := b.rangeRequest(ctx, key, offset, offset+int64(len(p)))
+		if err != nil {
+			return err
+		}
+		link.onAnswer = b.readClock
+		response, err := link.exchange(request, objectBody)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		// A whole object, or a gateway's page, must not pass for the bytes at offset.
+		if !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+			return lacks("the range that was asked for")
+		}
+		if _, err := io.ReadFull(response.Body, p); err != nil {
+			return cutShort(err)
+		}
+		return nil
+	})
+}
+
+func (b *Bucket) rangeRequest(ctx context.Context, key string, start, end int64) (*http.Request, error) {
+	root, err := b.root()
+	if err != nil {
+		return nil, err
+	}
+	keys, err := b.keys.Retrieve(ctx)
+	if err != nil {
+		return nil, credentialsError(err)
+	}
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, root.address+httpbinding.EscapePath(key, false), nil)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("X-Amz-Content-Sha256", emptyPayload)
+	r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
+	err = b.signer.SignHTTP(ctx, keys, r, emptyPayload, root.service, root.region, b.storeTime(time.Now()))
+	r.Header.Set("Accept-Encoding", "identity") // which gateways rewrite
+	return r, err
+}
+
+// locateRoot returns the target whose address any key is appended to.
+func (b *Bucket) locateRoot() (target, error) {
+	const anyKey = "key"
+	to, err := b.locate(context.Background(), anyKey)
+	to.address = strings.TrimSuffix(to.address, anyKey)
+	return to, err
+}
