@@ -44,6 +44,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		newCancelCommand(),
 		newMachineCommand(),
 		newDrainCommand(),
+		newGrowCommand(),
 
 		// Data.
 		newExportCommand(),

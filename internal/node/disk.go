@@ -16,7 +16,7 @@ import (
 // disk describes what the replica holds, and the room that it has left.
 func (s *storageNode) disk(dataDir string) *status.Disk {
 	replica := s.replica.Status()
-	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes, Version: replica.Version}
+	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes, Version: replica.Version, IsSplitting: replica.Splitting}
 	disk.ExcerptBytes, disk.ExcerptsDue = s.replica.Excerpts()
 	if replica.Checked != nil {
 		disk.Checked = new(replica.Checked.UTC())

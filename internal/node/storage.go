@@ -97,6 +97,8 @@ func (s *storageNode) health() (status.State, string) {
 	switch replica := s.replica.Status(); {
 	case !replica.Ready && s.tenant.Refusal() != nil:
 		return status.CatchingUp, replica.Waiting + "; " + strings.ReplaceAll(s.tenant.Refusal().Error(), "\n", "; ")
+	case replica.Splitting && s.placer.Topology.Snapshot().IsHeir(s.tenant.Self): // no shard counts on it yet
+		return status.Ready, replica.Waiting
 	case !replica.Ready:
 		return status.CatchingUp, replica.Waiting
 	case replica.Blocked:

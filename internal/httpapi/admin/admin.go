@@ -42,6 +42,8 @@ func Register(mux *http.ServeMux, cfg Config) {
 	mux.Handle("POST "+AddMachinePath, handle(cfg.Ledger, cfg.addMachine))
 	mux.Handle("POST "+JoinPath, handle(cfg.Ledger, cfg.join))
 	mux.Handle("POST "+RemoveMachinePath, handle(cfg.Ledger, cfg.removeMachine))
+	mux.Handle("POST "+GrowPath, handle(cfg.Ledger, cfg.grow))
+	mux.Handle("POST "+GrowPlanPath, handle(cfg.Ledger, cfg.planGrowth))
 	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
 	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))
 	cfg.registerArchive(mux)

@@ -275,6 +275,7 @@ func children(t *topology.Topology, n *topology.Node) []*topology.Node {
 				if nodes = append(nodes, replicas[:]...); t.Learner(shard) != nil {
 					nodes = append(nodes, t.Learner(shard))
 				}
+				nodes = append(nodes, t.Heirs(t.NextChild(shard))...)
 			}
 		}
 		for i, spare := range t.Spares() {

@@ -80,6 +80,9 @@ func (c *Cluster) addMachines(t *topology.Topology, m *placer.Map, now time.Time
 		case n.Is(t.Learner(n.Shard)):
 			machine.Learners++
 			c.Copies = append(c.Copies, Copy{n.Shard, t.Replicas(n.Shard)[n.Replica].Name, n.Name, states[n.Name].Describe()})
+		case t.IsHeir(n):
+			machine.Learners++
+			c.Copies = append(c.Copies, Copy{n.Shard, fmt.Sprint("half of shard ", t.Parent(n.Shard)), n.Name, states[n.Name].Describe()})
 		default:
 			machine.Replicas++
 		}
@@ -93,6 +96,10 @@ func (c *Cluster) addMachines(t *topology.Topology, m *placer.Map, now time.Time
 			machine.HeldUntil = &until
 		}
 		machine.State = machine.describe()
+	}
+	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return a.Shard - b.Shard })
+	if goal := t.Layout().Goal; goal > t.Shards {
+		c.GrowsTo = goal
 	}
 }
 

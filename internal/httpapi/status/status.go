@@ -66,6 +66,8 @@ type Disk struct {
 	Lineage int64 `json:"lineage_ms,omitempty"`
 	// Loss is a Loss's At, if the replica names one.
 	Loss int64 `json:"loss_ms,omitempty"`
+	// IsSplitting says that it holds series which a split takes, or has taken.
+	IsSplitting bool `json:"splitting,omitempty"`
 	// Log is set if the replica is ready.
 	Log result.Log `json:"log,omitzero"`
 	// SetAside lists the folders with stores that the replica no longer uses, and that no deletion reaches.
@@ -147,6 +149,8 @@ type Cluster struct {
 	Time    time.Time `json:"time"`
 	Shards  int       `json:"shards"`
 	ShardBy string    `json:"shard_by,omitempty"`
+	// GrowsTo is set while shards are being split.
+	GrowsTo int `json:"grows_to,omitempty"`
 	// Skew is set once some shard has reported written series.
 	Skew     *Skew   `json:"skew,omitempty"`
 	Degraded []Shard `json:"degraded_shards"`
@@ -193,7 +197,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 		node := byName[n.Name]
 		node.Name, node.Role, node.BudgetBytes = n.Name, n.Role, n.Memory
 		node.State = cmp.Or(node.State, Unreachable)
-		if n.Role == topology.Storage && !n.IsSpare() && !n.Is(t.Learner(n.Shard)) {
+		if n.Role == topology.Storage && !n.IsSpare() && !t.IsHeir(n) && !n.Is(t.Learner(n.Shard)) {
 			node.Shard = &n.Shard
 		}
 		byName[n.Name] = node

@@ -55,6 +55,9 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))
 	}
+	if c.GrowsTo > 0 {
+		fmt.Fprintf(&text, "\nGrowing: %d of %d shards.\n", c.Shards, c.GrowsTo)
+	}
 	if len(c.Copies) > 0 {
 		section("Copies", columns("SHARD", "REPLACES", "LEARNER", "PROGRESS"), c.copyRows())
 	}

@@ -38,6 +38,9 @@ type Layout struct {
 	Revision uint64 `json:",omitzero"`
 	// Shards is how many there are, once the cluster has grown. A new shard counts only if all its Seats are given.
 	Shards int `json:",omitzero"`
+	// Goal is how many an operator has asked for, and Heirs names the nodes that are being filled for the next of those.
+	Goal  int                      `json:",omitzero"`
+	Heirs map[int][Replicas]string `json:",omitempty"`
 	// Added holds the spares that have joined, and Removed names the nodes that have left.
 	Added   []*Node  `json:",omitempty"`
 	Removed []string `json:",omitempty"`
@@ -83,6 +86,8 @@ func (l Layout) Clone() Layout {
 	c.Added, c.Removed = slices.Clone(l.Added), slices.Clone(l.Removed)
 	c.Seats, c.Learners, c.SeatedAt = map[int][Replicas]string{}, map[int]Learner{}, map[int]Seating{}
 	maps.Copy(c.SeatedAt, l.SeatedAt)
+	c.Heirs = map[int][Replicas]string{}
+	maps.Copy(c.Heirs, l.Heirs)
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)
 	return c
@@ -151,6 +156,13 @@ func (t *Topology) seat() {
 	for _, n := range t.Nodes {
 		if n.Role == Storage {
 			n.Shard, n.Replica = NoShard, 0
+		}
+	}
+	for child, names := range t.layout.Heirs {
+		for seat, name := range names {
+			if n := t.Node(name); n != nil {
+				n.Shard, n.Replica = child, seat
+			}
 		}
 	}
 	for shard, l := range t.layout.Learners {

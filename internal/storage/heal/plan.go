@@ -61,6 +61,9 @@ func Watched(t *topology.Topology, m *placer.Map) []*topology.Node {
 		} else if out := m.Out(shard); out != raft.None {
 			nodes = append(nodes, replicas[out])
 		}
+		if heirs := t.Heirs(t.NextChild(shard)); heirs != nil {
+			nodes = append(append(nodes, heirs...), replicas[:]...)
+		}
 	}
 	return nodes
 }

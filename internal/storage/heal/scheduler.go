@@ -65,24 +65,33 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	}
 	seen := s.look(ctx, t, &accepted)
 	scene := func(m *placer.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
-	if accepted.Layout.Revision == t.Layout().Revision && len(scene(&accepted).Plan()) == 0 {
+	if now := scene(&accepted); accepted.Layout.Revision == t.Layout().Revision && len(now.Plan())+len(now.Appointments()) == 0 {
 		return true
 	}
 	var plan Plan
+	var appointed Appointments
 	_, err := s.Placer.Change(ctx, func(m *placer.Map) {
 		if plan = scene(m).Plan(); len(plan) > 0 {
 			m.Relayout(plan.apply)
+		}
+		appointed = scene(m).Appointments()
+		for child, heirs := range appointed {
+			m.Appoint(t.Parent(child), child, heirs)
 		}
 	})
 	if err != nil {
 		s.Log.Debug("the map has not taken a plan", "error", err)
 		return true
 	}
+	for _, child := range slices.Sorted(maps.Keys(appointed)) {
+		s.Log.Info("spares copy a shard for its split", "shard", t.Parent(child), "new_shard", child, "spares", appointed[child])
+	}
 	for _, shard := range slices.Sorted(maps.Keys(plan)) {
 		if l := plan[shard]; l.Node == "" {
 			s.Log.Info("a copy is cancelled", "shard", shard)
 		} else {
-			s.Log.Info("a spare takes a replica's place", "shard", shard, "replica", t.Replicas(shard)[l.Seat].Name, "spare", l.Node)
+			leaver := s.Placers.Topology.Snapshot().Replicas(shard)[l.Seat] // the shard may be newer than t
+			s.Log.Info("a spare takes a replica's place", "shard", shard, "replica", leaver.Name, "spare", l.Node)
 		}
 	}
 	return true

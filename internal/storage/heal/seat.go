@@ -150,8 +150,10 @@ func (t *Tenant) askMap(ctx context.Context) (hasAnswered bool) {
 func (t *Tenant) HasAsked() bool { return t.hasAsked.Load() }
 
 func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topology.Seat) bool {
-	voters := now.Replicas(t.Self.Shard)
-	t.ExchangeAll(ctx, voters[:])
+	if !now.IsHeir(t.Self) {
+		voters := now.Replicas(t.Self.Shard)
+		t.ExchangeAll(ctx, voters[:])
+	}
 	mayErase, err := t.AskToLeave(ctx, next)
 	t.keepsDisk = !mayErase
 	t.refusal.Store(&err)

@@ -121,7 +121,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	names := c.order()
 	first := names[0]
 	req.Layout = c.Topology.Snapshot().Layout().Revision
-	if t := c.Topology.Snapshot(); req.Detours {
+	if t := c.Topology.Snapshot(); req.Detours && req.Shard < t.Shards {
 		slices.SortStableFunc(names, func(a, b string) int { return nearness(t, a, req.Shard) - nearness(t, b, req.Shard) })
 	}
 	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))

@@ -64,6 +64,7 @@ type Request struct {
 	Voids  bool    `json:",omitzero"`
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
+	Cut    *Cut    `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
 	// Layout is the revision that the asker has. The Client sets it.
@@ -113,6 +114,9 @@ func (m *Map) Apply(req Request) {
 	}
 	if req.Spare != nil {
 		m.admit(req.Spare)
+	}
+	if req.Cut != nil {
+		m.recordCut(*req.Cut)
 	}
 	if !req.Voids && req.Report == nil && req.Record == nil && req.Lineage == (Lineage{}) {
 		return

@@ -56,8 +56,8 @@ func (g *guestList) step() {
 // isUnseated reports whether the layout has another node in the seat that the log gives this one.
 // Either is behind, or they are of two foundings.
 func (g *guestList) isUnseated(seat int) bool {
-	voter := g.node.Voters()[seat]
-	return voter != 0 && voter != raft.NodeID(g.nodes.Snapshot().Replicas(g.shard)[seat].ID())
+	t, voter := g.nodes.Snapshot(), g.node.Voters()[seat]
+	return voter != 0 && (g.shard >= t.Shards || voter != raft.NodeID(t.Replicas(g.shard)[seat].ID()))
 }
 
 // hear comes before the node gets a guest's request.
@@ -157,6 +157,9 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 		}
 	}()
 	s := r.session.Load()
+	if s.heir.Load() != nil || r.cfg.Nodes.Snapshot().IsHeir(r.cfg.Self) {
+		return true, mayAbandon(s, next)
+	}
 	v := s.view.Load()
 	isEmpty, founding := v.Last.Index == 0 && s.store.Load().Applied() == 0, v.History.Founding
 	switch {

@@ -28,7 +28,7 @@ func (r *Replica) Leave() {
 	if err == nil {
 		err = s.await(ctx, func() bool { return s.view.Load().mayStop })
 	}
-	if err != nil {
+	if err != nil && s.heir.Load() == nil {
 		r.cfg.Log.Warn("stopping without having handed over", "error", err)
 	}
 	handedOver := time.Now()

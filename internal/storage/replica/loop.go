@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 )
 
 // stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
@@ -28,6 +29,9 @@ type loop struct {
 	wake      chan struct{}
 	changed   broadcast                 // by a new view, or an applied entry
 	busySince atomic.Pointer[time.Time] // when the loop began the step that it is in
+
+	// heir is set until that has done its work. The goroutine takes no events meanwhile.
+	heir atomic.Pointer[heir.Heir]
 
 	// The rest belongs to that goroutine.
 	now    time.Time // when the step began, or its last sync ended
@@ -57,6 +61,9 @@ func (l *loop) wakeLoop() { flow.Signal(l.wake) }
 
 // post has the loop run event. It returns once the loop has taken it.
 func (l *loop) post(ctx context.Context, event func()) error {
+	if l.heir.Load() != nil {
+		return errIsHeir
+	}
 	select {
 	case l.events <- event:
 		return nil

@@ -25,6 +25,8 @@ func (s *session) checkSeat(seat topology.Seat, mayBeGuest bool) error {
 	switch {
 	case seat != s.cfg.Self.Seat():
 		return fault.New(fault.Unavailable, "its disk is for another seat, in shard %d", s.cfg.Self.Shard)
+	case s.heir.Load() != nil:
+		return errIsHeir
 	case s.view.Load().isGuest && !mayBeGuest:
 		return fault.New(fault.Unavailable, "another node has its seat")
 	default:

@@ -26,6 +26,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
@@ -124,7 +125,7 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.limits = cmp.Or(cfg.limits, limitsFor(cfg.Memory))
 	cfg.knows = cmp.Or(cfg.knows, newestVersion)
 	if cfg.preferred == nil {
-		cfg.preferred = new(leadership.Preferred(cfg.Nodes.Snapshot().File(), cfg.Self.Shard))
+		cfg.preferred = new(leadership.Preferred(cfg.Nodes.Snapshot(), cfg.Self.Shard))
 	}
 	if cfg.Locate == nil {
 		cfg.Locate = func(peer *topology.Node) string { return peer.Address }
@@ -170,6 +171,9 @@ func Open(cfg Config) (*Replica, error) {
 	r.handleStore(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		return s.comparer.Answer(ctx, request)
 	})
+	r.handleHeirs(heir.FollowCall, (*bequest).answerFollow)
+	r.handleHeirs(heir.SnapshotCall, (*bequest).answerSnapshot)
+	wire.HandleJSON(cfg.Network, heir.HoldCall, r.answerHold)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
 	cfg.Network.Handle(wire.OldWrite, r.oldWrite)
@@ -187,7 +191,7 @@ func (r *Replica) handlePeer(method string, h peerHandler) {
 	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
 		s := r.session.Load()
 		seat := s.seatOf(from)
-		if seat == raft.None {
+		if seat == raft.None || s.heir.Load() != nil {
 			return nil, fault.New(fault.Unavailable, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
 		}
 		return h(s, ctx, seat, request)
@@ -237,9 +241,16 @@ func (r *Replica) Close() error {
 	return <-r.done
 }
 
-// founders returns the nodes that the topology file has for the shard.
+// founders returns the nodes that the topology file has for the shard. One that was split off has named its nodes
+// from its start, so they are only those whom a blank disk asks.
 func (r *Replica) founders() (ids [raft.Size]raft.NodeID) {
-	for seat, node := range r.cfg.Nodes.Snapshot().File().Replicas(r.cfg.Self.Shard) {
+	t := r.cfg.Nodes.Snapshot()
+	if t.IsHeir(r.cfg.Self) {
+		return ids
+	} else if r.cfg.Self.Shard < t.FirstShards() {
+		t = t.File()
+	}
+	for seat, node := range t.Replicas(r.cfg.Self.Shard) {
 		ids[seat] = raft.NodeID(node.ID())
 	}
 	return ids

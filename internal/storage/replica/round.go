@@ -230,7 +230,7 @@ func (s *session) startRound() {
 	}
 	fullBytes := s.cfg.limits.batchBytes / 4
 	count, bytes, startBy := s.queue.size(fullBytes)
-	if count == 0 || !r.current || s.decided.Pause {
+	if count == 0 || !r.current || s.decided.Pause || s.cutter.isPausing {
 		return
 	}
 	if s.applier.Fed() < status.Last.Index {

@@ -27,6 +27,7 @@ const (
 // Scan fails with fault.Unavailable while the replica catches up.
 func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
+	awaitCut(ctx, s, req.Modulus)
 	v := s.view.Load()
 	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
@@ -40,6 +41,10 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if err != nil {
 		return nil, err
 	}
+	held, t := source.Residue(), r.cfg.Nodes.Snapshot()
+	if err := checkModulus(t, r.cfg.Self.Shard, req.Modulus, held); err != nil {
+		return nil, err
+	}
 	applied, lastEdit := source.Applied(), source.LastEdit() // before the scan opens, so that the scan shows them
 	if lastEdit < req.MinEdit {
 		return nil, fault.New(fault.Unavailable, "the replica's log has no edit at entry %d", req.MinEdit)
@@ -49,6 +54,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 		return nil, unavailable(err)
 	}
 	result := &scan{Source: opened, lender: s.lender, machineNodes: r.machineNodes}
+	result.checkCut = func() error { return t.CheckModulus(held.Modulus, source.Residue()) }
 	if standing := s.standing(v, lastEdit, applied); standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
@@ -115,6 +121,8 @@ const (
 type scan struct {
 	stream.Source
 	edit stream.Record // until it is sent
+	// checkCut follows each record, and the end: after a cut, the store passes over the series that it has deleted.
+	checkCut func() error
 	// The lender hears of each largeScanBytes, as if all the machine's nodes had read as much, which they do for a large query.
 	lender                *refill.Lender
 	machineNodes, unnoted int
@@ -126,7 +134,7 @@ func (s *scan) Next() (stream.Record, error) {
 		return edit, nil
 	}
 	record, err := s.Source.Next()
-	if err != nil {
+	if err = cmp.Or(s.checkCut(), err); err != nil {
 		return nil, unavailable(err)
 	}
 	if record.Kind() == stream.Digest { // its reader would take the data from here, were there no copy

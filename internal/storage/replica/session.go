@@ -31,6 +31,7 @@ type session struct {
 	stuckReads atomic.Int32 // of the store, for a write
 	identities *identities
 	queue      queue
+	bequest    *bequest
 	salvager   *salvager
 
 	// The rest belongs to the loop.
@@ -54,6 +55,7 @@ type session struct {
 	sweeping  job
 	liaison   *liaison
 	standIn   *standIn
+	cutter    *cutter
 	guests    *guestList
 	borrowers borrowers
 	logScrub  scrub.Log
@@ -101,9 +103,18 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		self: s.self, log: log, store: s.store, node: s.node, contacts: &s.contacts, peers: s.peers,
 		maxEntries: s.cfg.limits.entries, logMemory: s.cfg.Memory / logShare,
 	}
+	s.heir.Store(newHeir(s))
+	s.bequest = &bequest{
+		loop: s.loop, shard: s.cfg.Self.Shard, nodes: s.cfg.Nodes, view: &s.view, store: s.store, lender: s.lender,
+		isCurrent: s.isCurrent, entries: s.entries,
+	}
+	s.cutter = &cutter{
+		bequest: s.bequest, node: s.node, network: s.cfg.Network, placers: s.cfg.Placers, random: s.cfg.random,
+		mayPropose: func() bool { return s.rounds.current && !s.decided.Pause }, propose: s.proposeFirst,
+	}
 	s.trimmer = &trimmer{
 		loop: s.loop, self: s.self, log: log, store: s.store, node: s.node, entries: s.entries, lender: s.lender, room: s.room,
-		limits: s.cfg.limits, purged: opened.Purged(),
+		bequest: s.bequest, limits: s.cfg.limits, purged: opened.Purged(),
 	}
 	s.salvager = &salvager{
 		loop: s.loop, self: s.self, node: s.node, entries: s.entries, store: s.store, view: &s.view, ledger: s.cfg.Ledger, source: s.mendSource,
@@ -132,13 +143,19 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 
 // run is the loop. It returns why the session has ended.
 func (s *session) run() error {
+	if inherit(s); s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
 	s.workers.Go(func() {
 		s.salvager.run()
 		for _, run := range [...]func(context.Context){s.applier.Run, s.mender.Run, s.scrubber.Run, s.comparer.Run} {
 			s.workers.Go(func() { run(s.ctx) })
 		}
 	})
-	s.workers.Go(s.askWitnesses)
+	if s.node.Status().Role == raft.Recovering {
+		s.workers.Go(s.askWitnesses)
+	}
+	s.workers.Go(s.cutter.watchLayout)
 	s.wakeLoop()
 	timer := time.NewTimer(greetEvery)
 	defer timer.Stop()
@@ -183,6 +200,7 @@ func (s *session) step(event func()) {
 	s.probeIfIdle()
 	s.lead()
 	s.checkGate()
+	s.cutter.step()
 	s.expire()
 	s.liaison.step()
 	s.sweep()

@@ -81,6 +81,8 @@ type options struct {
 	hasThreeMachines bool
 	// healAfter, if set, makes it a cluster that heals: a second shard and spares, each node on a machine of its own.
 	healAfter time.Duration
+	// growth, if set, gives that cluster other shards, and the spares to split them too.
+	growth growth
 	// tendEvery is that of the placers, whose calls are most of the work of an idle day.
 	tendEvery time.Duration
 	// bucket, if set, is the cluster's archive.
@@ -89,6 +91,9 @@ type options struct {
 
 // healingShape is that of such a cluster.
 var healingShape = topology.Shape{Shards: 2, Spares: 3, Tiers: []int{2}}
+
+// A growth is the counts of shards with which a cluster begins and ends.
+type growth struct{ from, to int }
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.
 var tinyLimits = limits{
@@ -103,9 +108,13 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 	t.Helper()
 	t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
+			noon := time.Now().Add(12 * time.Hour) // so that no day ends by chance
+			if o.growth.to > 0 {                   // the roots' calls until then would be much of the work
+				time.Sleep(time.Until(noon))
+			}
 			s := newShard(t, o)
 			defer s.close()
-			time.Sleep(12 * time.Hour) // so that no day ends by chance
+			time.Sleep(time.Until(noon))
 			s.start(s.all()...)
 			s.awaitReady(s.all()[:s.topology.Shards*raft.Size]...)
 			s.leader()
@@ -123,7 +132,9 @@ func newShard(t *testing.T, o options) *shard {
 		}
 	}
 	if o.healAfter > 0 {
-		s.topology = topology.New(healingShape)
+		shape := healingShape
+		shape.Shards, shape.Spares = cmp.Or(o.growth.from, shape.Shards), shape.Spares+raft.Size*(o.growth.to-o.growth.from)
+		s.topology = topology.New(shape)
 		for _, node := range s.topology.Nodes {
 			node.Address = node.Name + ":1"
 		}
@@ -140,25 +151,36 @@ func newShard(t *testing.T, o options) *shard {
 			s.must(format(m.disk, s.topology, node, cmp.Or(o.knows, newestVersion)))
 		}
 	}
-	for _, node := range s.topology.Tier(1) {
-		e := s.newEndpoint(node)
-		s.plug(node, e)
-		cfg := write.Config{Topology: topology.Hold(s.topology), Network: e, Ledger: s.newLedger(flow.NewLedger)}
-		s.layouts = append(s.layouts, cfg.Topology)
-		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
-		s.writers = append(s.writers, write.New(cfg))
+	s.layouts, s.writers = make([]*topology.Holder, 2), make([]*write.Coordinator, 2)
+	for i := range s.writers {
+		s.startWriter(i, s.topology)
 	}
 	s.restartRoots()
 	return s
 }
 
+func (s *shard) startWriter(i int, known *topology.Topology) {
+	node := s.topology.Tier(1)[i]
+	e := s.newEndpoint(node)
+	s.plug(node, e)
+	cfg := write.Config{Topology: topology.Hold(known), Network: e, Ledger: s.newLedger(flow.NewLedger)}
+	cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
+	s.layouts[i], s.writers[i] = cfg.Topology, write.New(cfg)
+}
+
 // restartRoots has the roots forget the map.
-func (s *shard) restartRoots() {
+func (s *shard) restartRoots() { s.restartRootsWith(s.topology, s.topology) }
+
+// restartRootsWith gives each a topology. A writer goes on, unless that has fewer shards than it knows of.
+func (s *shard) restartRootsWith(known ...*topology.Topology) {
 	s.closeRoots()
 	ctx, stop := context.WithCancel(context.Background())
 	s.roots, s.stopRoots = nil, stop
 	for i, node := range s.topology.Tier(1) {
-		s.must(s.layouts[i].Replace(s.topology))
+		if old := s.writers[i]; s.layouts[i].Replace(known[i]) != nil {
+			s.startWriter(i, known[i])
+			s.dying.Go(old.Close)
+		}
 		root, err := placer.Open(placer.Config{
 			Client: &placer.Client{Topology: s.layouts[i], Network: s.process(node)}, Self: node, TendEvery: s.tendEvery,
 			Log: slog.New(traceHandler{&s.trace, node.Name}), Random: seeded(s.options.seed + node.ID() + uint64(time.Now().UnixNano())),
@@ -228,7 +250,7 @@ func (s *shard) override() bool {
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
 		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep,
-	}, s.topology.AllShards())
+	}, s.layouts[0].Snapshot().AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
 }
@@ -394,6 +416,8 @@ type reading struct {
 	edit     uint64
 	cutoff   int64
 	standing stream.Standing
+	// modulus is the least that the replica has not refused.
+	modulus int
 }
 
 // read returns what a replica shows, or nil if it says that it cannot answer.
@@ -406,6 +430,10 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 	ctx, cancel := context.WithTimeout(s.t.Context(), s.patience)
 	defer cancel()
 	err := shown.scan(ctx, r, minEdit)
+	for modulus := 2 * s.topology.Shards; fault.ReasonOf(err) == fault.Split; modulus *= 2 {
+		shown = &reading{values: map[point]float64{}, cutoff: series.MinTime, modulus: modulus}
+		err = shown.scan(ctx, r, minEdit)
+	}
 	if expired, ok := errors.AsType[*fault.Error](err); ok && expired.EarliestStart != nil {
 		shown = &reading{values: map[point]float64{}, cutoff: *expired.EarliestStart}
 		err = shown.scan(ctx, r, minEdit)
@@ -420,7 +448,7 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 }
 
 func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) error {
-	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit, KnownEdit: stream.NoEditKnown}
+	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, Modulus: shown.modulus, MinEdit: minEdit, KnownEdit: stream.NoEditKnown}
 	source, err := r.Scan(ctx, req, selector.Filter{{}})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"flag"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -41,14 +43,19 @@ type healing struct {
 	pastLayouts []topology.Layout
 	// spoiled holds the machines that are dead, or whose disks are not known to be good again.
 	spoiled map[int]*badDisk
+	// rewindsMap says that the map may go back, and no disk may.
+	rewindsMap bool
 }
 
-func simulateHealing(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
-	random := rand.New(rand.NewPCG(seed, 1))
+func simulateHealing(t *testing.T, seed uint64, verbose bool) map[string]int {
+	return simulateFleet(t, rand.New(rand.NewPCG(seed, 1)), options{seed: seed, verbose: verbose})
+}
+
+func simulateFleet(t *testing.T, random *rand.Rand, o options) (seen map[string]int) {
 	h := &healing{schedule: &schedule{random: random, seen: map[string]int{}, cutoff: series.MinTime}, spoiled: map[int]*badDisk{}}
 	h.ops = map[point][]*op{}
-	o := options{
-		seed: seed, verbose: verbose,
+	o = options{
+		seed: o.seed, verbose: o.verbose, growth: o.growth,
 		healAfter: pick(random, time.Second, 3*time.Second, 10*time.Second),
 		limits:    pick(random, tinyLimits, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
@@ -56,15 +63,18 @@ func simulateHealing(t *testing.T, seed uint64, verbose bool) (seen map[string]i
 	inShard(t, o, func(shard *shard) {
 		defer func() {
 			if h.clients.Wait(); shard.t.Failed() {
-				shard.t.Logf("try again with: go test ./internal/storage/replica -run 'Healing$' -v -seed %d", seed)
+				shard.t.Logf("try again with: go test ./internal/storage/replica -run '%s$' -v -seed %d", t.Name(), o.seed)
 			}
 		}()
 		h.shard = shard
 		h.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 200*time.Millisecond))
 		h.remember()
 		moves := h.chooseMoves()
-		for step := 0; step < 80 && !h.t.Failed(); step++ {
-			pick(random, moves...)()
+		steps := cmp.Or(movesPerSplit*(o.growth.to-o.growth.from), 80)
+		for step := 0; step < steps && !h.t.Failed(); step++ {
+			if pick(random, moves...)(); o.growth.to > 0 && step%movesPerSplit == movesPerSplit/2 {
+				h.troubleSplit()
+			}
 			h.pass(h.pause())
 			h.check()
 		}
@@ -83,13 +93,16 @@ func (h *healing) chooseMoves() []func() {
 		h.die, h.drain, h.drain, h.undrain, h.undrain, h.troubleLearner, h.remember, h.ageLayout, h.dropMap, h.operate, h.damage,
 	}
 	// Only the map keeps retired nodes on old disks from forming their old roster.
-	if h.random.IntN(4) == 0 {
+	if h.rewindsMap = h.random.IntN(4) == 0; h.rewindsMap {
 		kinds = append(kinds, h.putMapBack)
 	} else {
 		kinds = append(kinds, h.spoil, h.spoil, h.returnRetired)
 	}
 	for _, move := range kinds {
 		moves = append(moves, slices.Repeat([]func(){move}, h.random.IntN(3))...)
+	}
+	if h.growth.to > 0 {
+		moves = append(moves, h.growingMoves()...)
 	}
 	return moves
 }
@@ -106,7 +119,7 @@ func (h *healing) remember() {
 }
 
 func (h *healing) someHolder() int {
-	return pick(h.random, h.holders(h.random.IntN(h.topology.Shards))...)
+	return pick(h.random, h.holders(h.random.IntN(h.shards()))...)
 }
 
 func (h *healing) drain() {
@@ -125,8 +138,8 @@ func (h *healing) undrain() {
 // counted returns the machines of which only one may be spoiled, for each shard. It fails if the map does not answer.
 func (h *healing) counted() (counted [][]int, ok bool) {
 	var marks []raft.Roster
-	for shard := range h.topology.Shards {
-		reply, err := h.roots[0].Do(h.t.Context(), placer.Request{Shard: shard})
+	for len(marks) < h.shards() { // a reply may bring more
+		reply, err := h.roots[0].Do(h.t.Context(), placer.Request{Shard: len(marks)})
 		if err != nil {
 			return nil, false
 		}
@@ -153,6 +166,9 @@ func (h *healing) counted() (counted [][]int, ok bool) {
 			})
 			return !votes && (m.isGone || !m.node.Is(learner) && !slices.Contains(holders, i))
 		}))
+	}
+	for child := len(marks); child < h.growth.to; child++ {
+		counted = append(counted, h.heirsOf(child))
 	}
 	return counted, true
 }
@@ -195,7 +211,7 @@ func (h *healing) killOne(event string, machine int) {
 
 // troubleLearner waits for a learner, and then ends it, or a voter that it copies from.
 func (h *healing) troubleLearner() {
-	shard := h.random.IntN(h.topology.Shards)
+	shard := h.random.IntN(h.shards())
 	if h.layouts[0].Snapshot().Learner(shard) == nil && h.give(heal.Drain, pick(h.random, h.holders(shard)...)) == nil {
 		h.pass(logUniform(h.random, 500*time.Millisecond, 3*time.Second))
 	}
@@ -241,10 +257,20 @@ func (h *healing) returnRetired() {
 			h.note("a retired node returns", letter(i))
 			m.isGone = false
 			h.start(i)
+		case h.spoiled[i] == nil && h.countSpoiledSpares() >= healingShape.Spares: // more could be a quorum of former placers
 		default:
 			h.spoilOne(i, then)
 		}
 	}
+}
+
+func (h *healing) countSpoiledSpares() (count int) {
+	for i := range h.spoiled {
+		if h.layouts[0].Snapshot().Node(h.machines[i].node.Name).IsSpare() {
+			count++
+		}
+	}
+	return count
 }
 
 // damage has a voter's store damaged, and often a learner copy from it before it knows.
@@ -262,7 +288,9 @@ func (h *healing) ageLayout() {
 	synctest.Wait()
 	layout, root := pick(h.random, h.pastLayouts...), h.topology.Tier(1)[1]
 	h.note("old layout", layout.Revision)
-	h.must(h.layouts[1].Replace(h.topology.With(layout)))
+	if old := h.topology.With(layout); h.layouts[1].Replace(old) != nil {
+		h.restartRootsWith(h.layouts[0].Snapshot(), old)
+	}
 	if h.random.IntN(2) == 0 {
 		h.disturb(raft.None, false, func(r route) bool { return r.method == "map.layout" && (r.from == root || r.to == root) })
 	}
@@ -327,7 +355,9 @@ func (h *healing) checkPair(i, j int, a, b *reading, began time.Time) {
 	}
 	united := maps.Clone(a.values)
 	maps.Copy(united, b.values)
-	isOfShard := func(p point) bool { return p.with(0).Key.Shard(h.topology.Shards) == a.standing.Shard }
+	isOfShard := func(p point) bool {
+		return p.with(0).Key.Shard(cmp.Or(a.modulus, h.topology.FirstShards())) == a.standing.Shard
+	}
 	if err := h.judgeSome(isOfShard, united, began); err != nil {
 		h.t.Errorf("broken promise: through %s and %s at %s, %v", letter(i), letter(j), began.Format("04:05.000000"), err)
 	}
@@ -345,13 +375,13 @@ func (h *healing) finish() {
 			h.attend(turns)
 			turns, last = turns+1, time.Now()
 		}
-		return turns > 0 && h.isWhole(0) && h.isWhole(1)
+		return turns > 0 && h.areWhole(max(h.growth.to, h.topology.Shards))
 	})
 	for _, name := range seriesNames {
 		h.insistOn("written to", 1, point{name, daysAgo(0) + timesPerDay + int64(h.newValue())})
 	}
 	h.check()
-	for shard := range h.topology.Shards {
+	for shard := range h.shards() {
 		for _, i := range h.holders(shard) {
 			if first := h.machines[i].node; first.IsSpare() {
 				h.tally("a spare votes")
@@ -363,6 +393,7 @@ func (h *healing) finish() {
 			h.tally("has stood in")
 		}
 	}
+	h.seen["an heir copies a snapshot"] += h.count(heir.SnapshotCall)
 	h.seen["refill"] += h.count(wire.Snapshot)
 }
 
@@ -373,6 +404,9 @@ func (h *healing) attend(turn int) {
 	// Several silent machines may be a partition, so nothing is replaced unasked.
 	if len(gone) > 1 {
 		_ = h.give(heal.Drain, gone...)
+	}
+	if h.growth.to > 0 {
+		_ = h.grow(h.growth.to)
 	}
 	if turn > 1 {
 		h.freeASpare()

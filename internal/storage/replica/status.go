@@ -27,6 +27,8 @@ type Status struct {
 	Blocked bool `json:"blocked,omitempty"`
 	// Halted says that it takes no part, because it contradicts a peer, or another process has its name.
 	Halted bool `json:"halted,omitempty"`
+	// Splitting says that it is an heir, or still has series on its disk that a cut has deleted.
+	Splitting bool `json:"splitting,omitempty"`
 	// Slow says at what it is much slower than its peers, if anything.
 	Slow string `json:"slow,omitempty"`
 	// Leader names the replica that leads in Term, if one is known.
@@ -72,7 +74,7 @@ func (r *Replica) Status() Status {
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
 	}
-	status.Slow = s.slowAt(v)
+	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding()
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
 		status.Cutoff = cutoff
@@ -91,9 +93,11 @@ func (s *session) notReady() error {
 // waiting says what keeps the replica from reading or writing, if anything.
 func (s *session) waiting() string {
 	v, refill, failure := s.view.Load(), s.refiller.Progress(), s.applier.Failure()
-	switch {
+	switch h := s.heir.Load(); {
 	case s.ctx.Err() != nil:
 		return s.ended().Error()
+	case h != nil:
+		return h.Explain()
 	case s.isStalled():
 		return "a write to its disk has not finished"
 	case refill != nil && refill.Size == 0:
@@ -145,6 +149,8 @@ func (s *session) waiting() string {
 		return "loading the numbers of its series"
 	case len(s.comparer.Differences()) > 0:
 		return "its samples differ " + strings.Join(s.comparer.Differences(), ", and ")
+	case s.store.Load().IsShedding():
+		return "frees the room of the series that a split has taken"
 	case s.slowAt(v) != "":
 		return "much slower than the other two replicas at " + s.slowAt(v)
 	default:
@@ -247,5 +253,8 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 func (r *Replica) IsFull() bool { return r.session.Load().isFull() }
 
 func (s *session) isFull() bool {
+	if h := s.heir.Load(); h != nil {
+		return errors.Is(h.Failure(), store.ErrFull)
+	}
 	return s.view.Load().full || errors.Is(s.applier.Failure(), store.ErrFull)
 }

@@ -138,6 +138,24 @@ func (s *shard) give(order func(names []string) heal.Order, machines ...int) err
 	return err
 }
 
+// shards returns how many the first root knows of.
+func (s *shard) shards() int { return s.layouts[0].Snapshot().Shards }
+
+func (s *shard) grow(shards int) error {
+	_, err := s.spreader(0).Give(s.t.Context(), s.roots[0], heal.Grow(nil, shards))
+	return err
+}
+
+// areWhole reports whether there are so many shards, of which each isWhole and has only its own series.
+func (s *shard) areWhole(shards int) bool {
+	for shard := range shards {
+		if shard >= s.shards() || !s.isWhole(shard) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.all(), func(i int) bool { return s.status(i).Splitting })
+}
+
 // holders returns the machines that the first root has in a shard's seats.
 func (s *shard) holders(shard int) (machines []int) {
 	for _, node := range s.layouts[0].Snapshot().Replicas(shard) {

@@ -27,6 +27,7 @@ type trimmer struct {
 	entries *logReader
 	lender  *refill.Lender
 	room    *room
+	bequest *bequest
 	limits  limits
 
 	// The log up to eraseThrough may hold deleted or expired samples, so it must be trimmed that far.
@@ -64,7 +65,7 @@ func (t *trimmer) trim() bool {
 
 	unneeded := min(durable, t.node.Status().Commit.Index) // by this replica
 	limit := min(unneeded, t.lender.Pinned(t.loop.now))
-	held := limit
+	held := min(limit, t.bequest.neededAfter())
 	for _, peer := range raft.Peers(t.self) {
 		if status, _ := t.node.Peer(peer); !t.isPastHelp(peer) {
 			held = min(held, status.Commit.Index)

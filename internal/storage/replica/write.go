@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -88,9 +89,21 @@ func (s *session) refuseAsUnfit(err error) error {
 	return refusal(err)
 }
 
+// refuseOtherSeries refuses a call that was made for the shard before its last cut, or after its next.
+func refuseOtherSeries(t *topology.Topology, req *wire.WriteRequest, held series.Residue) (_ result, refused bool) {
+	err := checkModulus(t, req.Shard, req.Modulus, held)
+	if fault.ReasonOf(err) == fault.Split {
+		return result{err: err}, true
+	}
+	return result{outcome: wire.Busy}, err != nil
+}
+
 // refuseLate refuses a call that may be the late copy of one which its server or its client has given up.
 // It is exact only while the store has applied rounds.gate.
 func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
+	if refusal, refused := refuseOtherSeries(s.cfg.Nodes.Snapshot(), req, s.store.Load().Residue()); refused {
+		return refusal, true
+	}
 	withdrawals := s.withdrawals()
 	if attempts := withdrawals.Refused(req.Attempts); len(attempts) > 0 {
 		return result{outcome: wire.Withdrawn, refused: attempts, epoch: withdrawals.Epoch()}, true
@@ -197,6 +210,9 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 	unknown, reading, err := s.prepare(ctx, p)
 	switch {
 	case fault.Is(err, fault.BadRequest):
+		if late, isLate := s.refuseLate(p.request); isLate { // a cut may just have taken a series, and a sender would drop it
+			return late.reply(), false, late.err
+		}
 		return wire.WriteReply{}, false, err
 	case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrClosed):
 		return wire.WriteReply{Outcome: wire.Busy}, false, nil

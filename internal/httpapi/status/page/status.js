@@ -44,6 +44,7 @@ function renderAttention(cluster) {
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
+    ...(cluster.grows_to ? [row("the cluster", "growing", false, `${count(cluster.shards)} of ${count(cluster.grows_to)} shards`)] : []),
     ...(cluster.copies ?? []).map((c) => row(`shard ${c.shard}`, `${c.learner} replaces ${c.replaces}`, false, c.progress)),
     ...(cluster.machines.length > 1 ? cluster.machines : []).filter((m) => m.state !== "up").map((m) =>
       row(`machine ${m.host}`, m.state, false, `${count(m.replicas)} replicas, ${count(m.spares)} spares`)),

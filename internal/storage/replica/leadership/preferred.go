@@ -6,28 +6,55 @@ import (
 )
 
 // Preferred returns the replica that should lead a shard, so that each machine leads about a third of the shards
-// that it has a replica of. Every node works out the same from the topology. With one shard there is no preference.
+// that it has a replica of. Every node works out the same from the topology file. With one shard there is no preference.
+// A shard that was split off has its FirstChoice, and its seats were given out accordingly.
 func Preferred(t *topology.Topology, shard int) int {
-	if t.Shards == 1 {
+	switch {
+	case shard >= t.FirstShards():
+		return FirstChoice(shard)
+	case t.FirstShards() == 1:
 		return raft.None
+	default:
+		return preferInTurn(t.File(), shard, map[string]int{})
 	}
-	// A machine earns a point for each of its replicas, and pays three for each lead. The richest leads.
-	points := map[string]int{}
-	for current := 0; ; current++ {
-		var hosts [raft.Size]string
-		for replica, node := range t.Replicas(current) {
-			hosts[replica] = node.Host()
-			points[hosts[replica]]++
-		}
-		best := current % raft.Size
+}
+
+// FirstChoice returns the replica that leads a shard if no other's machine has more credit.
+func FirstChoice(shard int) int { return shard % raft.Size }
+
+// Earnings returns the credit that a replica brings its machine.
+func Earnings(leads bool) int {
+	if leads {
+		return 1 - raft.Size
+	}
+	return 1
+}
+
+// preferInTurn gives the lead of each shard up to the last to the machine with the most credit, and returns the last choice.
+func preferInTurn(file *topology.Topology, last int, credit map[string]int) (best int) {
+	for shard := range last + 1 {
+		replicas := file.Replicas(shard)
+		best = FirstChoice(shard)
 		for _, replica := range raft.Peers(best) {
-			if points[hosts[replica]] > points[hosts[best]] {
+			if credit[replicas[replica].Host()] > credit[replicas[best].Host()] {
 				best = replica
 			}
 		}
-		if current == shard {
-			return best
+		for replica, node := range replicas {
+			credit[node.Host()] += Earnings(replica == best)
 		}
-		points[hosts[best]] -= raft.Size
 	}
+	return best
+}
+
+// Credit returns that of each host, from all shards that have nodes.
+func Credit(t *topology.Topology) map[string]int {
+	credit := map[string]int{}
+	preferInTurn(t.File(), t.FirstShards()-1, credit)
+	for _, n := range t.Nodes {
+		if n.Shard >= t.FirstShards() {
+			credit[n.Host()] += Earnings(n.Replica == FirstChoice(n.Shard))
+		}
+	}
+	return credit
 }

@@ -32,7 +32,7 @@ type Lender struct {
 	yielder yielder
 
 	mu     sync.Mutex
-	lent   [raft.Size]loan
+	lent   [2 * raft.Size]loan
 	closed bool
 }
 
@@ -45,7 +45,7 @@ type loan struct {
 // NoteScanned says that large scans have read so many bytes on this machine. Copies yield to those.
 func (l *Lender) NoteScanned(bytes int) { l.yielder.scanned.Add(int64(bytes)) }
 
-// Answer answers wire.Snapshot for the peer in a slot.
+// Answer answers wire.Snapshot for the peer in a slot. Heirs have the slots from raft.Size on.
 func (l *Lender) Answer(ctx context.Context, from int, encoded []byte) ([]byte, error) {
 	var req request
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Offset < 0 || req.Bytes <= 0 {

@@ -1,0 +1,168 @@
+package heal
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
+)
+
+// At most one shard in growShare is copied for its split at once, but in any case minCopies are.
+const growShare = 8
+
+// Grow has shards split until there are so many. It refuses unless the spares will do, but for some silent ones.
+// A growth that has begun is never refused, nor taken back.
+func Grow(silent []*topology.Node, shards int) Order {
+	return func(t *topology.Topology, m *placer.Map) error {
+		switch {
+		case shards < t.Shards:
+			return fault.New(fault.BadRequest, "the cluster has %d shards already, and shards are never joined", t.Shards)
+		case shards > topology.MaxShards:
+			return fault.New(fault.BadRequest, "a cluster has at most %d shards", topology.MaxShards)
+		case shards <= max(t.Shards, m.Layout.Goal):
+			return nil
+		case !m.IsOpen:
+			return fault.New(fault.BadRequest, "a query server runs an earlier release; upgrade all nodes first")
+		}
+		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
+			return slices.Contains(m.Drained, n.Name) || slices.ContainsFunc(silent, n.Is)
+		})
+		free, needed := newStock(t, spares), shards-t.Shards-len(m.Layout.Heirs)
+		for possible := range needed {
+			if len(free.complete(nil)) < topology.Replicas {
+				return fault.New(fault.BadRequest, "too few spares answer: %d new shards need %d, each three on different machines, "+
+					"and the %d that answer make %d; add some with `sluice machine add` or `sluice up --add-spares`",
+					needed, needed*topology.Replicas, len(spares), possible)
+			}
+		}
+		m.Relayout(func(l *topology.Layout) { l.Goal = shards })
+		return nil
+	}
+}
+
+// Appointments names the heirs of some shards that are yet to be split off.
+type Appointments map[int][topology.Replicas]string
+
+// Appointments returns those that are due: for the next shards in order, and in place of heirs that are of no use.
+func (s Scene) Appointments() Appointments {
+	t, due := s.Topology, Appointments{}
+	var (
+		spares []*topology.Node
+		free   *stock
+		credit map[string]int
+	)
+	end := min(t.Layout().Goal, t.Shards+max(minCopies, t.Shards/growShare))
+	for child := t.Shards; child < end && t.Parent(child) < t.Shards && t.NextChild(t.Parent(child)) == child; child++ {
+		heirs := slices.DeleteFunc(t.Heirs(child), s.isUselessHeir)
+		if len(heirs) == topology.Replicas {
+			continue
+		}
+		if free == nil {
+			spares = slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
+			free, credit = newStock(t, s.holding(topology.NoSeat, spares)), leadership.Credit(t)
+		}
+		// One that has been an heir keeps its copy until the shard has begun, and so can only be that again.
+		for seat := range topology.Replicas {
+			seat := topology.Seat{Shard: child, Replica: seat}
+			for _, former := range s.holding(seat, spares) {
+				isInTheWay := func(n *topology.Node) bool { return n.Seat() == seat || n.Host() == former.Host() && !t.IsLocal() }
+				if !slices.ContainsFunc(heirs, isInTheWay) {
+					heirs = append(heirs, former.In(seat))
+				}
+			}
+		}
+		if heirs = free.complete(heirs); len(heirs) < topology.Replicas {
+			break // no later shard could be split before this one
+		}
+		due[child] = seatHeirs(child, heirs, credit)
+	}
+	return due
+}
+
+func (s Scene) isUselessHeir(n *topology.Node) bool {
+	lacksRoom := s.Seen[n.Name] == Sighting{} && s.isSeen(n.Name)
+	return lacksRoom || s.isDrained(n) || s.Seen[n.Name].SilentFor > s.healAfter() && !s.isHeld(n)
+}
+
+// seatHeirs gives the spares among three nodes the seats that are left. That of the leader goes to the machine with the
+// most credit, which it spends.
+func seatHeirs(child int, heirs []*topology.Node, credit map[string]int) (names [topology.Replicas]string) {
+	slices.SortStableFunc(heirs, func(a, b *topology.Node) int {
+		return cmp.Or(cmp.Compare(b.Shard, a.Shard), cmp.Compare(credit[b.Host()], credit[a.Host()]))
+	})
+	for _, n := range heirs {
+		seat := n.Replica
+		if n.IsSpare() {
+			for seat = leadership.FirstChoice(child); names[seat] != ""; {
+				seat = (seat + 1) % topology.Replicas
+			}
+		}
+		names[seat] = n.Name
+		credit[n.Host()] += leadership.Earnings(seat == leadership.FirstChoice(child))
+	}
+	return names
+}
+
+// A stock is the spares that are left, by machine. In a cluster on one host, each process stands for a machine.
+type stock []*shelf
+
+type shelf struct {
+	host, rack string
+	spares     []*topology.Node
+	// inRack counts the spares of the whole rack.
+	inRack *int
+}
+
+func newStock(t *topology.Topology, spares []*topology.Node) *stock {
+	var all stock
+	byHost, byRack, isLocal := map[string]*shelf{}, map[string]*int{}, t.IsLocal()
+	for _, n := range spares {
+		if byRack[n.Rack] == nil {
+			byRack[n.Rack] = new(int)
+		}
+		host := n.Host()
+		if isLocal {
+			host = n.Name
+		}
+		if byHost[host] == nil {
+			byHost[host] = &shelf{host: host, rack: n.Rack, inRack: byRack[n.Rack]}
+			all = append(all, byHost[host])
+		}
+		byHost[host].spares = append(byHost[host].spares, n)
+		*byRack[n.Rack]++
+	}
+	return &all
+}
+
+// complete adds spares to some nodes until there are three, or none is left on another machine. They share no rack if
+// that can be. It takes from the racks and machines that have the most, which leaves the most shards possible.
+func (s *stock) complete(nodes []*topology.Node) []*topology.Node {
+	for len(nodes) < topology.Replicas {
+		var hosts, racks []string
+		for _, n := range nodes {
+			hosts, racks = append(hosts, n.Host()), append(racks, n.Rack)
+		}
+		plenty := func(m *shelf) int {
+			if m.rack != "" && slices.Contains(racks, m.rack) {
+				return 0
+			}
+			return *m.inRack
+		}
+		var best *shelf
+		for _, m := range *s {
+			isBetter := best == nil || cmp.Or(cmp.Compare(plenty(m), plenty(best)), cmp.Compare(len(m.spares), len(best.spares))) > 0
+			if isBetter && len(m.spares) > 0 && !slices.Contains(hosts, m.host) {
+				best = m
+			}
+		}
+		if best == nil {
+			break
+		}
+		nodes, best.spares = append(nodes, best.spares[0]), best.spares[1:]
+		*best.inRack--
+	}
+	return nodes
+}

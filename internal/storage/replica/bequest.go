@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/refill"
+)
+
+// A bequest is a replica's service to the heirs of its shard: snapshots, entries, and at last the news of the cut.
+type bequest struct {
+	loop   *loop
+	shard  int
+	nodes  *topology.Holder
+	view   *atomic.Pointer[view]
+	store  *datadir.Store
+	lender *refill.Lender
+	// isCurrent is the session's.
+	isCurrent func() bool
+
+	// The rest belongs to the loop.
+	entries *logReader
+	// followers holds how far each heir's store was durable when it last called.
+	followers [raft.Size]struct {
+		durable uint64
+		heard   time.Time
+	}
+}
+
+// handleHeirs registers a call that heirs make.
+func (r *Replica) handleHeirs(method string, answer func(*bequest, context.Context, *topology.Node, heir.Request) ([]byte, error)) {
+	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
+		var req heir.Request
+		if err := cbor.Unmarshal(encoded, &req); err != nil {
+			return nil, errMalformed
+		}
+		return answer(r.session.Load().bequest, ctx, from, req)
+	})
+}
+
+// confirmedCut returns the shard's last cut, once two voters know of it. Until then, two that do not could show a
+// reader the child's series without the child's writes.
+func (b *bequest) confirmedCut() *placer.Cut {
+	var cut placer.Cut
+	v, note := b.view.Load(), b.store.Load().CutNote()
+	if note == nil || json.Unmarshal(note, &cut) != nil || v.confirmed < cut.Birth.Roster.Index {
+		return nil
+	}
+	cut.In = v.History.ID
+	return &cut
+}
+
+// admit fails unless the caller is an heir of this shard, and the replica has what that needs.
+func (b *bequest) admit(from *topology.Node, seat topology.Seat) error {
+	t := b.nodes.Snapshot()
+	switch known := t.Node(from.Name); {
+	case known == nil || known.Seat() != seat || seat.Shard != t.NextChild(b.shard):
+		return fault.New(fault.Unavailable, "shard %d does not know %s as its heir", b.shard, from.Name)
+	case !b.isCurrent() || b.view.Load().Roster.Founding == 0:
+		return fault.New(fault.Unavailable, "the replica that it copies is not ready")
+	default:
+		return nil
+	}
+}
+
+func (b *bequest) answerSnapshot(ctx context.Context, from *topology.Node, req heir.Request) ([]byte, error) {
+	if err := b.admit(from, req.Seat); err != nil {
+		return nil, err
+	}
+	if !b.view.Load().Continues(req.Line) {
+		return nil, errOtherStore
+	}
+	return b.lender.Answer(ctx, raft.Size+req.Seat.Replica, req.Snapshot)
+}
+
+// answerFollow hands out only entries that the store has applied, and none once that is cut.
+// So no heir ever applies the cut as its parent does.
+func (b *bequest) answerFollow(ctx context.Context, from *topology.Node, req heir.Request) ([]byte, error) {
+	isCut := func() bool { return !b.store.Load().Residue().Holds(uint64(req.Seat.Shard)) }
+	through := func() uint64 { return min(b.store.Load().Applied(), b.view.Load().Commit.Index) }
+	polling, cancel := context.WithTimeout(ctx, heir.PollTime)
+	defer cancel()
+	refusal := b.admit(from, req.Seat)
+	if refusal == nil {
+		_ = b.loop.await(polling, func() bool { return through() > req.Applied || isCut() }) // no news is news too
+	}
+	last := through()
+	switch {
+	case isCut():
+		return b.tellCut(polling, req.Seat.Shard)
+	case refusal != nil:
+		return nil, refusal
+	}
+	news, err := ask(ctx, b.loop, func() func() heir.News { return func() heir.News { return b.news(req, last) } })
+	if err != nil {
+		return nil, err
+	}
+	return cbor.Marshal(news)
+}
+
+func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
+	var cut *placer.Cut
+	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(); return cut != nil }) != nil || cut.Child != child {
+		return nil, fault.New(fault.Unavailable, "the replica that it copies cannot confirm the cut")
+	}
+	return cbor.Marshal(heir.News{Cut: cut})
+}
+
+func (b *bequest) news(req heir.Request, last uint64) heir.News {
+	v, follower := b.view.Load(), &b.followers[req.Seat.Replica]
+	news := heir.News{History: v.History.ID, Line: v.Line(), IsForeign: req.Applied > 0 && !v.Continues(req.Line), Base: b.entries.Base()}
+	if news.IsForeign || req.Applied < news.Base {
+		return news
+	}
+	if follower.durable, follower.heard = req.Durable, b.loop.now; req.Applied < last {
+		news.Entries = b.entries.readUpTo(req.Applied+1, last, max(1, b.entries.batchBytes>>learnerHalvings))
+	}
+	return news
+}
+
+// neededAfter returns the index after which the log is kept for heirs. One that restarts has only what was durable.
+func (b *bequest) neededAfter() uint64 {
+	index := uint64(math.MaxUint64)
+	if t := b.nodes.Snapshot(); len(t.Heirs(t.NextChild(b.shard))) == 0 {
+		clear(b.followers[:])
+	}
+	for _, f := range b.followers {
+		if b.loop.now.Sub(f.heard) < goneAfter {
+			index = min(index, f.durable)
+		}
+	}
+	return index
+}

@@ -1,0 +1,282 @@
+// Package heir fills the store of a shard that is yet to be split off its parent. docs/growing.md has the steps.
+//
+// An heir copies one of the parent's stores, and applies the parent's committed entries to that. It has no log and no
+// vote, so nothing that it does or suffers can harm the parent. Once the map has recorded the cut, it deletes the
+// parent's half, and is the store of a replica.
+package heir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/fxamacker/cbor/v2"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/refill"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+const (
+	// lineNote holds a raft.Line whose Last is the first entry of the store's last term. It lies in the store's folder,
+	// and so goes wherever the store goes.
+	lineNote = "LINE"
+	// The pause after a step that has failed doubles between these.
+	minPause, maxPause = 20 * time.Millisecond, time.Second
+	// holdTimeout bounds the work for a Hold, which looks at the store every holdPollEvery.
+	holdTimeout, holdPollEvery = 5 * time.Second, 2 * time.Millisecond
+)
+
+// Config is what an Heir needs.
+type Config struct {
+	Nodes *topology.Holder
+	// Self has its seat in the new shard.
+	Self    *topology.Node
+	Network wire.Network
+	AskMap  func(context.Context, placer.Request) (placer.Reply, error)
+	// Store must be changed by nothing else.
+	Store       *datadir.Store
+	Incarnation uint64
+
+	// These are those of refill.Config.
+	Ledger     *flow.Ledger
+	Log        *slog.Logger
+	BatchBytes int
+	Fetched    *atomic.Int64
+	Random     func() uint64
+}
+
+// An Heir is run by one goroutine. Any may call its other methods.
+type Heir struct {
+	cfg      Config
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	parents  *parents
+	refiller *refill.Refiller
+	// noted is the lineNote.
+	noted   atomic.Pointer[raft.Line]
+	failure atomic.Pointer[error]
+}
+
+// An Inheritance is what a replica's log begins with, as raft.Node.Inherit takes it.
+type Inheritance struct {
+	Birth  raft.Reseed
+	From   raft.Line
+	IsSure bool
+}
+
+// New returns an Heir that goes on from what its store holds, until ctx ends.
+func New(ctx context.Context, cfg Config) *Heir {
+	h := &Heir{cfg: cfg, parents: &parents{network: cfg.Network, nodes: cfg.Nodes, seat: cfg.Self.Seat(), source: cfg.Self.Replica}}
+	h.ctx, h.end = context.WithCancelCause(ctx)
+	h.refiller = refill.New(refill.Config{
+		Store: cfg.Store, Peers: h.parents, Ledger: cfg.Ledger, Log: cfg.Log, BatchBytes: cfg.BatchBytes, Fetched: cfg.Fetched,
+		Random: cfg.Random, CannotMend: true,
+		Guard:      func(attempt func(context.Context) error) error { return attempt(h.ctx) },
+		IsUrgent:   func() bool { return false },
+		HasLost:    func() bool { return false },
+		Replicated: func() uint64 { return math.MaxUint64 },
+		OnCopied:   func(dir string) error { return h.folder(dir).SaveNote(lineNote, h.parents.line) },
+		OnReplaced: h.noteStore,
+	})
+	h.noteStore(nil)
+	return h
+}
+
+func (h *Heir) folder(path string) datadir.Dir {
+	return datadir.Dir{FS: h.cfg.Store.Dir.FS, Root: path, Log: h.cfg.Log}
+}
+
+func (h *Heir) storeFolder() datadir.Dir { return h.folder(h.cfg.Store.Dir.Path(datadir.StoreDir)) }
+
+// noteStore takes the outcome of opening a store.
+func (h *Heir) noteStore(err error) {
+	if h.noted.Store(new(datadir.ReadNote[raft.Line](h.storeFolder(), lineNote))); err != nil {
+		h.end(err)
+	}
+}
+
+func (h *Heir) lineAt(applied uint64) raft.Line {
+	line := *h.noted.Load()
+	line.Last.Index = max(line.Last.Index, applied)
+	return line
+}
+
+// Run returns once the new shard has begun. The store is then durable through the cut. If it is not one of those
+// that the cut was made with, it has been emptied instead, and there is no Inheritance.
+// Run fails only if the Heir's context ends, or no store is open any more.
+func (h *Heir) Run() (*Inheritance, error) {
+	defer h.end(errors.New("it is no heir any more"))
+	for pause := minPause; h.ctx.Err() == nil; {
+		inheritance, isOver, err := h.step()
+		switch h.failure.Store(&err); {
+		case err != nil:
+			h.parents.source = (h.parents.source + 1) % raft.Size
+			timing.Sleep(h.ctx, pause)
+			pause = min(2*pause, maxPause)
+		case isOver:
+			h.refiller.DropCopy()
+			return inheritance, nil
+		default:
+			pause = minPause
+		}
+	}
+	return nil, context.Cause(h.ctx)
+}
+
+func (h *Heir) step() (_ *Inheritance, isOver bool, _ error) {
+	news, err := h.askParent()
+	switch hasBegun := !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self); {
+	case hasBegun, news.Cut != nil:
+		inheritance, err := h.inherit(news.Cut)
+		return inheritance, true, err
+	case err != nil:
+	case news.IsForeign:
+		err = h.beginAnew(news.History)
+	default:
+		err = h.catchUp(news)
+	}
+	return nil, false, err
+}
+
+func (h *Heir) askParent() (news News, _ error) {
+	ctx, cancel := context.WithTimeout(h.ctx, 2*PollTime+time.Duration(h.cfg.BatchBytes)*time.Second/peer.SlowestLink)
+	defer cancel()
+	own := h.cfg.Store.Load()
+	req := Request{Line: h.lineAt(own.Applied()), Applied: own.Applied(), Durable: own.Durable()}
+	reply, err := h.parents.ask(ctx, h.parents.source, FollowCall, req)
+	if err == nil {
+		err = cbor.Unmarshal(reply, &news)
+	}
+	return news, err
+}
+
+func (h *Heir) catchUp(news News) error {
+	own := h.cfg.Store.Load()
+	if h.parents.line = news.Line; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
+		return h.refiller.Refill(max(news.Base, own.Applied()))
+	}
+	for _, e := range news.Entries {
+		if store.IsLoss(e.Command()) { // no entry says which samples the parent's stores have dropped
+			return h.refiller.Refill(e.Index)
+		}
+		if line := news.Line; e.Term != h.noted.Load().Last.Term || own.Applied() == 0 {
+			line.Last = e.Position
+			if err := h.storeFolder().SaveNote(lineNote, line); err != nil {
+				return err
+			}
+			h.noted.Store(&line)
+		}
+		if _, err := own.Apply(h.ctx, e.Index, e.Command()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// beginAnew empties a store that a replica of some history has found to be of another line. The map must agree,
+// since an override may have cost the parent a cut that is recorded, and this store is then the new shard's.
+func (h *Heir) beginAnew(theirs raft.HistoryID) error {
+	reply, err := h.cfg.AskMap(h.ctx, placer.Request{Shard: h.parents.shard()})
+	switch {
+	case err != nil:
+		return err
+	case !reply.Row.IsCurrent(theirs), !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self):
+		return errors.New("the replica that it copies is behind the map")
+	}
+	h.cfg.Log.Warn("the parent has gone on without entries that this copy may hold, so it is made anew")
+	return h.empty()
+}
+
+func (h *Heir) empty() error {
+	h.refiller.DropCopy()
+	err := h.cfg.Store.Replace("")
+	h.noteStore(err)
+	return err
+}
+
+// inherit has the map record the cut, if it is given one, and then acts on the map's word alone.
+func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
+	self, own := h.cfg.Self, h.cfg.Store.Load()
+	reply, err := h.cfg.AskMap(h.ctx, placer.Request{Shard: self.Shard, Cut: cut})
+	birth := reply.Row.Reseed
+	switch {
+	case err != nil:
+		return nil, err
+	case birth.History.ID == 0:
+		return nil, errors.New("the map has no record of the cut")
+	}
+	residue, applied := h.cfg.Nodes.Snapshot().FirstResidue(self.Shard), own.Applied()
+	isCut := own.Residue() == residue // before a crash
+	if isCut {
+		applied--
+	}
+	from := h.lineAt(applied)
+	isNamed := len(reply.Row.Ancestors) == 0 && birth.Roster.Nodes[self.Replica] == raft.NodeID(self.ID())
+	if !isNamed || applied != birth.After.Index || from.Last != birth.After {
+		h.cfg.Log.Info("the shard has begun without this copy, which is deleted")
+		return nil, h.empty()
+	}
+	if !isCut {
+		if _, err := own.Apply(h.ctx, birth.Roster.Index, own.CutCommand(residue.Modulus, nil)); err != nil {
+			return nil, err
+		}
+	}
+	isSure := cut != nil && cut.Birth == birth && cut.Incarnations[self.Replica] == h.cfg.Incarnation
+	return &Inheritance{birth, from, isSure}, own.Flush(h.ctx)
+}
+
+// Hold answers HoldCall.
+func (h *Heir) Hold(req Hold) (Held, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, holdTimeout)
+	defer cancel()
+	own := h.cfg.Store.Load()
+	for own.Applied() < req.Through && timing.Sleep(ctx, holdPollEvery) {
+		own = h.cfg.Store.Load()
+	}
+	applied := own.Applied()
+	line := h.lineAt(applied) // before the flush, which fails if the store has been replaced
+	if req.Seat != h.cfg.Self.Seat() || applied < req.Through || own.Stats().DamagedFiles > 0 {
+		return Held{}, fault.New(fault.Unavailable, "it %s", h.Explain())
+	}
+	if req.Durably {
+		if err := own.Flush(ctx); err != nil {
+			return Held{}, fault.New(fault.Unavailable, "%v", err)
+		}
+	}
+	return Held{line, h.cfg.Incarnation}, nil
+}
+
+// Failure returns why the last step has failed, or nil.
+func (h *Heir) Failure() error {
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Explain says what the heir does, for an operator.
+func (h *Heir) Explain() string {
+	doing := fmt.Sprintf("copies shard %d, to begin shard %d", h.parents.shard(), h.cfg.Self.Shard)
+	switch copied, failure := h.refiller.Progress(), h.Failure(); {
+	case copied != nil && copied.Size > 0:
+		return fmt.Sprintf("%s: %s of %s", doing, humanize.IBytes(uint64(copied.Done)), humanize.IBytes(uint64(copied.Size)))
+	case failure != nil:
+		return doing + ": " + fault.From(failure).Message
+	default:
+		return fmt.Sprintf("%s: at entry %d", doing, h.cfg.Store.Load().Applied())
+	}
+}

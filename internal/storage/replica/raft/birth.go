@@ -1,0 +1,51 @@
+package raft
+
+import "slices"
+
+// When a shard is split, three heirs, which have stores and no logs, come to hold all of its entries. Its next entry is
+// then the cut. The new shard continues the same entries, but has a roster of the heirs at the cut's index.
+// That is a reseed without a seed, and without ancestors in the new shard's row.
+
+// A Line says whose committed entries an heir's store holds. The zero value is that of no shard.
+type Line struct {
+	// History has no ID, since a reseed without a loss continues the line.
+	History  History
+	Override OldOverride `json:",omitzero"`
+	EraBegan uint64      `json:",omitzero"`
+	// Last is one of those entries, or a later one that is committed.
+	Last Position
+}
+
+// Line returns that of a replica's committed entries.
+func (s *Status) Line() Line { return Line{s.History.named(0), s.Override, s.EraBegan, s.Commit} }
+
+// Continues reports whether a replica's log may have all entries of a line: no override or fork has come between.
+func (s *Status) Continues(l Line) bool {
+	known := slices.DeleteFunc(append(s.Leaps.Sides(), s.Commit), Position.IsAdopted)
+	return l.History == s.History.named(0) && !slices.ContainsFunc(known, l.Last.excludes)
+}
+
+// Birth returns the start of the shard that the leader would split off with its next entry.
+func (s *Status) Birth(id HistoryID, heirs [Size]NodeID) Reseed {
+	roster := Roster{Term: s.Term, Index: s.Last.Index + 1, Seat: None, Full: true, Nodes: heirs, Founding: s.History.Founding}
+	return Reseed{History: s.History.named(id), After: s.Last, Roster: roster}
+}
+
+// Inherit makes an heir's blank log that of the new shard. Its store must be durable through the cut.
+//
+// isSure says that the cut names this incarnation. That is older than the shard, and so can have forgotten no promise
+// to it. It need not recover, and two such replicas begin without the third.
+func (n *Node) Inherit(birth Reseed, from Line, isSure bool) {
+	first := birth.Roster
+	n.stored = first.Index
+	n.enter(birth.History)
+	n.reset(Base{first.Position(), first})
+	n.state.Lost, n.state.Version = false, NamesNodes
+	n.state.Override, n.state.EraBegan = from.Override, from.EraBegan
+	n.enterTerm(first.Term)
+	n.reseat()
+	if isSure {
+		n.recovery.planned, n.recovery.term = true, first.Term
+		n.recover()
+	}
+}
