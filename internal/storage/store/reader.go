@@ -249,10 +249,16 @@ func (r *reader) Samples(start, end int64) (chunk.Samples, error) {
 
 // Has reports whether the current series has a sample from start to end.
 func (r *reader) Has(start, end int64) (bool, error) {
+	_, found, err := r.Find(start, end)
+	return found, err
+}
+
+// Find is Has, with the evidence.
+func (r *reader) Find(start, end int64) (piece.Evidence, bool, error) {
 	for {
 		limit := min(r.enter(start), end)
-		if has, err := r.union.Has(start, limit); has || err != nil || limit == end {
-			return has, err
+		if e, found, err := r.union.Find(piece.Range{Start: start, End: limit}); found || err != nil || limit == end {
+			return e, found, err
 		}
 		start = limit + 1
 	}

@@ -201,28 +201,6 @@ func (u *Union) Samples(start, end int64) (chunk.Samples, error) {
 	return u.merged, nil
 }
 
-// Has reports whether the current series has a sample from start to end.
-func (u *Union) Has(start, end int64) (bool, error) {
-	straddled := false
-	for _, c := range u.current {
-		s, err := c.At(start)
-		if err != nil {
-			return false, err
-		}
-		if s.Count > 0 && s.MinTime <= end {
-			if s.MinTime >= start || s.MaxTime <= end {
-				return true, nil
-			}
-			straddled = true
-		}
-	}
-	if !straddled {
-		return false, nil
-	}
-	s, err := u.Samples(start, end)
-	return s.Len() > 0, err
-}
-
 // Overlay adds top to base, where it replaces samples of the same time. It may
 // exchange the memory of base and spare.
 func Overlay(base, spare *chunk.Samples, top chunk.Samples) {

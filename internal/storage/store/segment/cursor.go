@@ -202,6 +202,14 @@ func (c *Cursor) loadPage() error {
 	return err
 }
 
+// MaxGap implements piece.SpacedLayer.
+func (c *Cursor) MaxGap() (int64, error) {
+	if err := c.loadPage(); err != nil {
+		return 0, err
+	}
+	return c.page.maxGap(c.picked), nil
+}
+
 // AppendEncoded implements piece.Layer.
 func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 	if err := c.loadPage(); err != nil {

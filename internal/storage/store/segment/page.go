@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"math"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -12,7 +13,7 @@ import (
 //	uint16 number of rows, int64 base time, uint64 offset of the first chunk
 //	for each row, a word: the series' number<<22 | the size of its details<<16 | the size of its chunk
 //	for each row, its details: uint32 checksum of the chunk, uint64 sum, varint last time - base time,
-//	    uvarint duration, uvarint 4×count + flags, and with hasNaNSum that uint64
+//	    uvarint duration, uvarint 4×count + flags, with hasNaNSum that uint64, and perhaps a byte for its longest gap
 //
 // The words alone are enough to find a series, at about a nanosecond a row.
 type page struct {
@@ -27,15 +28,18 @@ const (
 	headerBytes     = 2 + 8 + 8
 	wordBytes       = 8
 	minDetailsBytes = 4 + 8 + 3
-	maxRowBytes     = wordBytes + 4 + 8 + binary.MaxVarintLen64 + 4 + 2 + 8
+	maxRowBytes     = wordBytes + 4 + 8 + binary.MaxVarintLen64 + 4 + 2 + 8 + 1
 
 	// RowBytes is about what a fragment takes in its page.
-	RowBytes = 26
+	RowBytes = 27
 	// MaxNumber is the greatest number of a series that a row can hold.
 	MaxNumber = 1<<42 - 1
 
 	isContested = 1
 	hasNaNSum   = 2
+
+	// A gap is rounded up to whole gapUnits.
+	gapUnit = 60_000
 )
 
 // A place is a row, with the offsets of its details in the page and of its chunk in the file.
@@ -120,8 +124,23 @@ func (p *page) maxTime(at place) int64 {
 }
 
 func (p *page) summary(at place) chunk.Summary {
+	s, _ := p.cutSummary(at)
+	return s
+}
+
+// maxGap finds the byte for it by the length of what follows the summary. Earlier releases neither write nor read that.
+func (p *page) maxGap(at place) int64 {
+	_, rest := p.cutSummary(at)
+	if own := len(rest) - len(p.data[p.next(at).details:]); own%addressBytes != 1 {
+		return chunk.Window
+	}
+	return int64(rest[0]) * gapUnit
+}
+
+// cutSummary also returns the rest of the page.
+func (p *page) cutSummary(at place) (s chunk.Summary, rest []byte) {
 	details := p.data[at.details+4:]
-	s := chunk.Summary{Sum: le.Uint64(details)}
+	s = chunk.Summary{Sum: le.Uint64(details)}
 	details = details[8:]
 	difference, n := binary.Varint(details)
 	details = details[max(n, 0):]
@@ -133,9 +152,9 @@ func (p *page) summary(at place) chunk.Summary {
 	s.MinTime = s.MaxTime - int64(duration)
 	s.Count, s.Contested = int(count>>2), count&isContested != 0
 	if count&hasNaNSum != 0 && len(details) >= 8 {
-		s.NaNSum = le.Uint64(details)
+		s.NaNSum, details = le.Uint64(details), details[8:]
 	}
-	return s
+	return s, details
 }
 
 // A draft is a page being filled.
@@ -149,7 +168,7 @@ func (d *draft) size() int   { return headerBytes + len(d.words) + len(d.details
 func (d *draft) full() bool  { return d.size()+maxRowBytes > pageBytes }
 
 // add appends a row. Its address in the archive is 0 if its chunk is local.
-func (d *draft) add(number uint64, s chunk.Summary, block tree.Block, address uint64) {
+func (d *draft) add(number uint64, s chunk.Summary, block tree.Block, gap int64, address uint64) {
 	if d.empty() {
 		d.baseTime, d.firstChunk = s.MaxTime, block.Offset
 	}
@@ -168,6 +187,9 @@ func (d *draft) add(number uint64, s chunk.Summary, block tree.Block, address ui
 	d.details = binary.AppendUvarint(d.details, count)
 	if s.NaNSum != 0 {
 		d.details = le.AppendUint64(d.details, s.NaNSum)
+	}
+	if units := (gap + gapUnit - 1) / gapUnit; units <= math.MaxUint8 && units*gapUnit < s.MaxTime-s.MinTime {
+		d.details = append(d.details, byte(units))
 	}
 	if address != 0 {
 		d.details = le.AppendUint64(d.details, address)

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/base/varint"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -92,7 +93,7 @@ func (w *Writer) AddRemote(key series.Key, number uint64, f piece.Remote) error 
 	if at < 0 {
 		at, d.objects = len(d.objects), append(d.objects, object...)
 	}
-	d.add(number, f.Summary, tree.Block{Offset: w.out.Size(), Checksum: f.Checksum}, uint64(f.Offset)<<28|uint64(f.Size)<<12|uint64(at))
+	d.add(number, f.Summary, tree.Block{Offset: w.out.Size(), Checksum: f.Checksum}, chunk.Window, uint64(f.Offset)<<28|uint64(f.Size)<<12|uint64(at))
 	w.info.RemoteBytes += int64(f.Size)
 	return w.endRow(key, number, f.Summary)
 }

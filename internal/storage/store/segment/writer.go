@@ -16,6 +16,7 @@ type Writer struct {
 	info      Info
 	directory *tree.Writer
 	draft     draft
+	decoder   chunk.Decoder
 	last      bound // of the draft's last row
 
 	clusterBytes int
@@ -38,7 +39,11 @@ func NewWriter(out *tree.Output, clusterBytes int) *Writer {
 // Add appends a fragment. Fragments must come in order of key and time.
 // It may change the bytes of encoded.
 func (w *Writer) Add(key series.Key, number uint64, s chunk.Summary, encoded []byte) error {
-	w.draft.add(number, s, w.out.Append(encoded), 0)
+	gap, isKnown := w.decoder.LongestGap(encoded, s.Count)
+	if !isKnown {
+		gap = chunk.Window
+	}
+	w.draft.add(number, s, w.out.Append(encoded), gap, 0)
 	return w.endRow(key, number, s)
 }
 
