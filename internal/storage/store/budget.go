@@ -1,7 +1,7 @@
 package store
 
-// The cache of pages may have one part in so many of Options.Ledger.
-const pagesShare = 8
+// Each cache may have one part in so many of Options.Ledger.
+const pagesShare, inventoriesShare = 8, 12
 
 // A budget divides Options.Memory.
 type budget int64

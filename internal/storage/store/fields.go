@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // A fieldList is some label names or values, each encoded as in a key.
@@ -19,14 +20,18 @@ type fieldList struct {
 }
 
 type field struct {
-	start, end uint32 // in text
-	hasSample  bool
+	start, end     uint32 // in text
+	piece.Evidence        // from one selected series that has the field
 }
 
 const fieldBytes = int(unsafe.Sizeof(field{}))
 
 func (l *fieldList) key(f field) series.Key { return l.text[f.start:f.end] }
 func (l *fieldList) bytes() int             { return len(l.text) + fieldBytes*len(l.fields) }
+
+func (l *fieldList) clone() fieldList {
+	return fieldList{slices.Clone(l.text), slices.Clone(l.fields), l.cutoff}
+}
 
 // leastFields keeps the least of the distinct fields that it is given, up to limit bytes.
 // Half as much again may wait to be sorted out.
@@ -38,10 +43,6 @@ type leastFields struct {
 }
 
 var fieldSeed = maphash.MakeSeed()
-
-func (l *leastFields) reset(limit int) {
-	l.text, l.fields, l.cutoff, l.slots, l.limit = l.text[:0], l.fields[:0], nil, l.slots[:0], limit
-}
 
 // note adds a field unless l has it, and returns it, or nil if it does not fit. That is valid until the next call.
 func (l *leastFields) note(key series.Key) *field {

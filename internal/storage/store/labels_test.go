@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -77,4 +79,83 @@ func TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A lister asks one store for the same list again and again.
+type lister struct {
+	*testing.T
+	store *Store
+	model model
+	req   stream.Request
+}
+
+func newLister(t *testing.T, count int) lister {
+	l := lister{t, newStore(t, Options{Ledger: flow.NewStorageLedger(64 << 20)}), model{}, stream.Request{
+		Start: epoch + day, End: epoch + 2*day, Content: stream.LabelValues, Label: "id",
+	}}
+	saveMinute(t, l.store, l.model, 0, count, epoch+day)
+	flush(t, l.store)
+	return l
+}
+
+// list checks the answer, and returns how often the selector was tried.
+func (l lister) list() int64 {
+	l.Helper()
+	filter, counter := filterFor(`{id=~"m.+"}`), &tryCounter{Context: l.Context()}
+	check(l, compare(must(drain(l.store.Scan(l.req, filter.WithContext(counter, func() {})))), l.model.records(l.req, filter)))
+	return int64(counter.tries)
+}
+
+func TestAListIsRememberedThroughWritesAndStaysExact(t *testing.T) {
+	t.Parallel()
+	const count = 15_000 // two passes
+	l := newLister(t, count)
+	s, m := l.store, l.model
+	first := l.list()
+	saveMinute(t, s, m, 0, count, epoch+day+minute)
+	l.req.End += minute
+	if again := l.list(); first < count || again > 10 {
+		t.Errorf("the list tried %d values, and after live writes %d", first, again)
+	}
+	remove := func(text string) {
+		must(apply(s, deletion(s, text, epoch, epoch+3*day)))
+		m.remove(filterFor(text), epoch, epoch+3*day)
+	}
+	for _, change := range []func(){
+		func() { saveMinute(t, s, m, count, count+2, epoch+day) }, // new series
+		func() { // and some outside the range
+			saveMinute(t, s, m, count+2, count+9, epoch+day)
+			saveMinute(t, s, m, count+9, count+99, epoch)
+		},
+		func() { saveMinute(t, s, m, count+80, count+81, epoch+day) }, // a late sample for one of those
+		func() { saveMinute(t, s, m, -1, 0, epoch+day) },              // before all others
+		func() { remove(`{zone="1"}`) },
+		func() { check(t, sweep(s)) },
+		func() { saveMinute(t, s, m, 1, 2, epoch+day) }, // a dropped series returns
+	} {
+		change()
+		l.list()
+		flush(t, s)
+		l.list()
+	}
+}
+
+func TestACancelledListLeavesNoWrongInventory(t *testing.T) {
+	t.Parallel()
+	l := newLister(t, 100)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	must(drain(l.store.Scan(l.req, filterFor(`{id=~"m.+"}`).WithContext(ctx, func() {}))))
+	l.list()
+}
+
+func TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory(t *testing.T) {
+	t.Parallel()
+	l := newLister(t, 10)
+	saveMinute(t, l.store, l.model, 10, 5000, epoch)
+	saveMinute(t, l.store, l.model, 4000, 4001, epoch+day)
+	l.list()
+	flush(t, l.store)
+	l.req.Start = epoch
+	l.list()
 }

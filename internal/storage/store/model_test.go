@@ -597,6 +597,13 @@ func (h *history) scan(r *replica) {
 	if err := compare(got, h.model.records(req, filter)); err != nil {
 		h.t.Fatalf("at index %d, %+v: %v", len(h.log), req, err)
 	}
+	// These lists are asked for after every scan, so they come from inventories.
+	for _, content := range []stream.Content{stream.LabelNames, stream.LabelValues} {
+		list := stream.Request{Start: req.Start, End: req.End, Content: content, Label: "id"}
+		if err := compare(must(drain(r.Scan(list, everything))), h.model.records(list, everything)); err != nil {
+			h.t.Fatalf("at index %d, %+v: %v", len(h.log), list, err)
+		}
+	}
 	if r.LastEdit() != h.lastEdit {
 		h.t.Fatalf("the last edit is %d, not %d", r.LastEdit(), h.lastEdit)
 	}

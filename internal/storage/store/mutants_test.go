@@ -13,8 +13,7 @@ var mutants = flag.Bool("mutants", false, "run tests on broken copies of the cod
 //
 //	go test ./internal/storage/store -run Mutants -v -mutants
 func TestMendingCatchesMutants(t *testing.T) {
-	// Each is a test, a file, and pairs of its text and what replaces it.
-	for name, m := range map[string][]string{
+	requireCaught(t, map[string][]string{
 		"a store that is ahead of its log is read": {"TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp", "scan.go",
 			"applied < s.view.Mended", "applied > applied+s.view.Mended"},
 		"a peer may lack what an earlier mend brought": {"TestASecondMendKeepsWhatTheFirstHasBrought", "mend_segment.go",
@@ -99,7 +98,12 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"outputFS{r.fs, r}", "r.fs"},
 		"a reserve that is lent does not count": {"TestTheReserveIsLentOnlyToTheManifest", "reserve.go",
 			"	defer r.hold(shared)()\n", ""},
-	} {
+	})
+}
+
+// requireCaught takes, for each mutant, a test, a file, and pairs of its text and what replaces it.
+func requireCaught(t *testing.T, all map[string][]string) {
+	for name, m := range all {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)
 			if !*mutants {

@@ -247,13 +247,7 @@ func (r *reader) Samples(start, end int64) (chunk.Samples, error) {
 	return r.union.Samples(start, end)
 }
 
-// Has reports whether the current series has a sample from start to end.
-func (r *reader) Has(start, end int64) (bool, error) {
-	_, found, err := r.Find(start, end)
-	return found, err
-}
-
-// Find is Has, with the evidence.
+// Find reports whether the current series has a sample from start to end, and returns the evidence.
 func (r *reader) Find(start, end int64) (piece.Evidence, bool, error) {
 	for {
 		limit := min(r.enter(start), end)

@@ -56,6 +56,8 @@ type scan struct {
 	shared *tree.SharedPages
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
+	// narrow, if set, hears of each view that the scan takes. It returns the numbers whose tables must be read.
+	narrow func(*scan) numberRange
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
 	// a Digest record whose Sum is the series' number.
 	list   func(*scan, table.Row) (bool, error)
@@ -74,6 +76,8 @@ type scan struct {
 	finished bool  // with the current series
 	effort   int   // since the last record
 	record   stream.Record
+	evidence piece.Evidence // for the last Name record
+	isSieved bool           // a census has let it pass over series
 	err      error
 }
 
@@ -173,6 +177,8 @@ func (s *scan) tableCursors(files standIns) []table.Cursor {
 	numbers := s.reader.numbers
 	if s.list != nil {
 		numbers = s.listed
+	} else if s.narrow != nil {
+		numbers = s.narrow(s)
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
 	var unfiltered *table.Selection
@@ -282,12 +288,14 @@ func (s *scan) noteVain() {
 	effort, subset, err := s.census.noteVain()
 	if s.effort += effort; s.store.notice(err) == nil && subset != nil {
 		s.walk.rows.Narrow(subset)
+		s.isSieved = true
 	}
 }
 
-func (s *scan) hasSamples(row table.Row) (bool, error) {
+func (s *scan) hasSamples(row table.Row) (found bool, err error) {
 	s.reader.focus(row.Key, row.Number, s.span)
-	return s.reader.Has(s.span.Start, s.span.End)
+	s.evidence, found, err = s.reader.Find(s.span.Start, s.span.End)
+	return found, err
 }
 
 func (s *scan) readPiece(row table.Row) (found bool, err error) {

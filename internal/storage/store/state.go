@@ -115,6 +115,10 @@ func (r numberRange) overlaps(other numberRange) bool {
 	return r.first <= other.last && other.first <= r.last
 }
 
+func (r numberRange) covers(other numberRange) bool {
+	return r.first <= other.first && other.last <= r.last
+}
+
 func (r numberRange) hull(other numberRange) numberRange {
 	return numberRange{min(r.first, other.first), max(r.last, other.last)}
 }

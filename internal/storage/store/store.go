@@ -101,6 +101,7 @@ type Store struct {
 	applied, lastEdit atomic.Uint64
 	cache             numberCache
 	pages             *tree.PageCache
+	inventories       *cache.Cache[inventoryID, *inventory]
 	warmer            warmer
 	sealed            sealedIndex
 	spareCores        spareCores
@@ -128,6 +129,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	}
 	s.reserve, s.spareCores = newReserve(s.folder), newSpareCores()
 	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
+	s.inventories = cache.New[inventoryID, *inventory](opts.Ledger, inventoriesShare)
 	_, formatted, err := s.list()
 	if err != nil {
 		return nil, err
@@ -184,6 +186,7 @@ func (s *Store) Close() (err error) {
 		defer s.committing.Unlock()
 		s.view.Load().release()
 		s.pages.Clear()
+		s.inventories.Clear()
 		err = s.dirLock.Close()
 	})
 	return err

@@ -16,6 +16,9 @@ type Listing struct {
 	From, Before series.Key
 	// Lacks hears of the fields of the selected series, and reports whether the list still wants a series with one. It may lower Before.
 	Lacks func(field series.Key) bool
+	// Skip may spare a walk through the fields of a file's series, which have the numbers from first to last.
+	// If it knows, it returns the least that follows a field and may be lacking, or nil for none.
+	Skip func(field series.Key, first, last uint64) (next series.Key, knows bool)
 }
 
 // Fields yields those fields of a key that are of the list's kind.
@@ -40,8 +43,8 @@ func (l *Listing) gains(key series.Key) (gains bool) {
 		return true
 	}
 	l.Fields(key, func(field series.Key) bool {
-		gains = l.Lacks(field)
-		return !gains
+		gains = l.Lacks(field) || gains
+		return true
 	})
 	return gains
 }
@@ -62,12 +65,23 @@ func (s *Selection) listLacking(l *Listing, selected *bitmap) error {
 		if lacks && !s.listed.addList(s.postings.Value()) {
 			return s.malformed()
 		}
-		if lacks || l.Label != nil || len(field) == 0 {
+		var next series.Key
+		skips := false
+		if !lacks {
+			next, skips = l.Skip(field, s.file.FirstNumber, s.file.LastNumber)
+		}
+		switch {
+		case skips && next == nil:
+			return nil
+		case skips:
+			s.target = append(s.target[:prefix], next...)
+		case lacks || l.Label != nil || len(field) == 0:
 			found, err = s.read(s.postings.Next(), s.target[:prefix])
 			continue
+		default:
+			s.target = append(s.target[:prefix], field...)
+			s.target[len(s.target)-1]++ // the field's end, so this is past all values of that name
 		}
-		s.target = append(s.target[:prefix], field...)
-		s.target[len(s.target)-1]++ // the field's end, so this is past all values of that name
 		found, err = s.read(s.postings.Seek(s.target), s.target[:prefix])
 	}
 	return err

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// An inventory is what passes have found out about a stretch of a list of labels. It never changes, and it is
+// no answer, since it has no range of time. It holds two kinds of fact, and no write can make either untrue:
+//
+//   - The selected series with some numbers have no other fields. A number's key never changes, and new series get new numbers.
+//   - A field has evidence of some samples. Only an edit or a mend takes samples away, and those change the basis.
+//
+// It never says that a field has no sample. So a pass looks again at each field whose evidence does not show its range,
+// and at all newer series. A late sample is thus listed at once, and live writes cost a list nothing.
+type inventory struct {
+	fieldList // in order
+	numbers   numberRange
+	basis     inventoryBasis
+}
+
+var noInventory = &inventory{numbers: noNumbers}
+
+// include adds to s.numbers. Those are one range, so it forgets them if the others lie apart.
+func (s *inventory) include(numbers numberRange) {
+	switch {
+	case numbers.first > numbers.last:
+	case s.numbers.overlaps(numberRange{numbers.first - 1, numbers.last + 1}):
+		s.numbers = s.numbers.hull(numbers)
+	default:
+		s.numbers = numbers
+	}
+}
+
+// An inventoryBasis is taken before a pass reads anything.
+type inventoryBasis struct{ lastEdit, epoch uint64 }
+
+func (s *Store) inventoryBasis() inventoryBasis { return inventoryBasis{s.LastEdit(), s.Mark().epoch} }
+
+// An inventoryID stands for the selectors, the label and the start of the stretch.
+type inventoryID [sha256.Size]byte
+
+func inventoryIDOf(filter selector.Filter, label, from series.Key) inventoryID {
+	text := series.AppendField(series.AppendField(make(series.Key, 0, 256), []byte(label)), []byte(from))
+	for _, matchers := range filter {
+		text = binary.AppendUvarint(text, uint64(len(matchers)))
+		for _, m := range matchers {
+			text = series.AppendField(series.AppendField(append(text, byte(m.Type)), m.Name), m.Value)
+		}
+	}
+	return sha256.Sum256(text)
+}

@@ -1,0 +1,19 @@
+package store
+
+import "testing"
+
+// TestListsCatchMutants shows that each limit on what an inventory claims is needed.
+func TestListsCatchMutants(t *testing.T) {
+	const exact = "TestAListIsRememberedThroughWritesAndStaysExact"
+	requireCaught(t, map[string][]string{
+		"evidence outlives a deletion": {exact, "labels_pass.go", "known.basis == p.basis", "true"},
+		"new series are not read":      {exact, "labels_pass.go", "wanted.first > wanted.last", "true"},
+		"a late sample is not seen":    {exact, "labels_pass.go", "i == len(p.doubts)", "true"},
+		"a cancelled pass has seen all": {"TestACancelledListLeavesNoWrongInventory", "labels_pass.go",
+			" && !p.filter.IsCancelled()", ""},
+		"a sieved pass has seen all": {"TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory", "labels_pass.go",
+			" && !p.scan.isSieved", ""},
+		"a range may be shorter than a gap": {"TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange", "piece/evidence.go",
+			"r.End-r.Start+1", "r.End-r.Start+2"},
+	})
+}

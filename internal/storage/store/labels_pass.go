@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// keysPerProgress is how many series a labelPass reads between two records.
+const keysPerProgress = 1 << 14
+
+// A labelPass brings one inventory up to date for a range of time. It learns of fields from the postings, and
+// reads only the series whose field has shown no sample in the range yet: about one for each.
+type labelPass struct {
+	*labelScan
+	listing table.Listing
+	scan    *scan
+	source  stream.Source // of scan
+	span    piece.Range   // the request's, without what retention hides
+
+	id     inventoryID
+	basis  inventoryBasis
+	known  *inventory   // from an earlier pass, or else noInventory
+	doubts []series.Key // its fields that show no sample in span
+	// covered are the series of the tables that the scan reads, in each view that it takes.
+	covered numberRange
+
+	least     leastFields // a copy of known, once the scan has met a field
+	isCopied  bool
+	hasLearnt bool       // evidence
+	result    *fieldList // nil until the pass has ended
+}
+
+// startPass begins with the least field that is from or greater.
+func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
+	p := &labelPass{labelScan: l, span: noTimes, known: noInventory, covered: allNumbers, basis: l.store.inventoryBasis()}
+	p.listing, p.least.limit = table.Listing{From: from, Lacks: p.lacks, Skip: p.skip}, limit
+	if l.req.Content == stream.LabelValues {
+		p.listing.Label = series.AppendField(nil, l.req.Label)
+	}
+	if p.isRemembered() {
+		p.id = inventoryIDOf(l.filter, p.listing.Label, from)
+		if known, found := l.store.inventories.Get(p.id); found && known.basis == p.basis {
+			p.known, p.listing.Before = known, known.cutoff
+		}
+	}
+	p.scan = newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys, Archive: l.req.Archive}, l.filter)
+	p.scan.listing, p.scan.narrow = &p.listing, p.narrow
+	p.scan.sharePages()
+	p.source = p.scan.source()
+	return p, p.scan.start()
+}
+
+// isRemembered is false for a part of a list, since no other scan would have the same borders.
+func (p *labelPass) isRemembered() bool {
+	return p.store.inventories != nil && p.req.After.IsZero() && len(p.req.Through) == 0
+}
+
+// narrow is the scan's. Without doubts, only the series that the inventory does not know can add to the list.
+func (p *labelPass) narrow(s *scan) numberRange {
+	if p.span == noTimes {
+		p.span, s.req.Start = s.span, s.span.Start // which stays if the cutoff is taken back
+		for _, f := range p.known.fields {
+			if !f.Shows(p.span) {
+				p.doubts = append(p.doubts, p.known.key(f))
+			}
+		}
+	}
+	wanted, known := s.reader.numbers, p.known.numbers
+	if len(p.doubts) == 0 && known.has(wanted.first) {
+		if wanted.first = known.last + 1; wanted.first > wanted.last {
+			wanted = noNumbers
+		}
+	}
+	read := s.view.wholeTables(wanted)
+	p.covered = numberRange{max(p.covered.first, read.first), min(p.covered.last, read.last)}
+	return wanted
+}
+
+// wholeTables returns all numbers of the parts of the table that have any of the given ones.
+func (v *view) wholeTables(numbers numberRange) numberRange {
+	whole := numbers
+	for _, f := range v.Tables {
+		if f.numbers().overlaps(numbers) {
+			whole = whole.hull(f.numbers())
+		}
+	}
+	for m := range v.memtables {
+		if first, next := m.series.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {
+			whole = whole.hull(numberRange{first, next - 1})
+		}
+	}
+	return whole
+}
+
+func (p *labelPass) lacks(key series.Key) bool {
+	f := p.note(key)
+	return f != nil && !f.Shows(p.span)
+}
+
+func (p *labelPass) skip(key series.Key, first, last uint64) (next series.Key, knows bool) {
+	if !p.known.numbers.covers(numberRange{first, last}) {
+		return nil, false
+	}
+	i, found := slices.BinarySearchFunc(p.doubts, key, func(a, b series.Key) int { return bytes.Compare(a, b) })
+	if found {
+		i++
+	}
+	if i == len(p.doubts) {
+		return nil, true
+	}
+	return p.doubts[i], true
+}
+
+// note returns a field of the pass, or nil if it belongs to another.
+func (p *labelPass) note(key series.Key) *field {
+	if bytes.Compare(key, p.listing.From) < 0 || p.req.After.Covers(series.Cursor{Key: key, Time: series.EndOfSeries}) ||
+		len(p.req.Through) > 0 && bytes.Compare(key, p.req.Through) > 0 {
+		return nil
+	}
+	if !p.isCopied {
+		p.least.fieldList, p.isCopied = p.known.clone(), true
+	}
+	f := p.least.note(key)
+	p.listing.Before = p.least.cutoff
+	return f
+}
+
+// advance goes on with the pass for a while.
+func (p *labelPass) advance() error {
+	for range keysPerProgress {
+		r, err := p.source.Next()
+		if errors.Is(err, io.EOF) {
+			p.finish()
+			return nil
+		}
+		if err != nil || r.Kind() == stream.Progress {
+			return err
+		}
+		p.listing.Fields(r.Key(), func(key series.Key) bool {
+			if f := p.note(key); f != nil {
+				f.Evidence, p.hasLearnt = p.scan.evidence, true
+			}
+			return true
+		})
+	}
+	return nil
+}
+
+func (p *labelPass) finish() {
+	p.source.Close()
+	now := &inventory{fieldList: p.known.fieldList, basis: p.basis, numbers: p.known.numbers}
+	isChanged := p.hasLearnt || p.isCopied && (len(p.least.fields) != len(now.fields) || !bytes.Equal(p.least.cutoff, now.cutoff))
+	if isChanged {
+		p.least.sort()
+		now.fieldList = p.least.fieldList
+	}
+	if sawAll := p.span.Start <= p.span.End && !p.scan.isSieved && !p.filter.IsCancelled(); sawAll {
+		now.include(p.covered)
+	}
+	if p.result = &now.fieldList; p.isRemembered() && (isChanged || now.numbers != p.known.numbers) {
+		p.store.inventories.Put(p.id, now, cap(now.text)+fieldBytes*cap(now.fields)+len(now.cutoff))
+	}
+}
