@@ -1,6 +1,6 @@
 # Newcomers that restart stop a move of the map
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed before any release.
 
 **Found by** the register's simulation.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A node that has accepted nothing cannot be told from one that has lost its disk.
 
-**Fix.** None yet. Moving one placer at a time would end it. The window is one round trip.
+**Fix.** A move begins only once no newcomer's disk is empty. Until then a round just gives them the value. Moving one placer at a time would also have done, but passes through sets that nobody would choose.
 
-**Test.** `TestAMoveOutlastsARestartOfItsNewcomers` in `internal/storage/placer/register` is expected to fail.
+**Test.** `TestAMoveOutlastsARestartOfItsNewcomers` in `internal/storage/placer/register`. The simulation no longer excuses a schedule that ends so.

@@ -252,11 +252,15 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 	if slices.Equal(chosen, current) {
 		return
 	}
-	_, err := t.change(ctx, register.Change{From: current, Members: chosen}, nil)
+	move := register.Change{From: current, Members: chosen}
+	o, err := t.change(ctx, move, nil)
+	if err == nil && !slices.Equal(o.placers, chosen) { // that round has only filled the newcomers' disks
+		o, err = t.change(ctx, move, nil)
+	}
 	if err == nil {
 		_, err = t.change(ctx, register.Change{}, nil)
 	}
-	if err != nil {
+	if err != nil || !slices.Equal(o.placers, chosen) {
 		t.cfg.Log.Info("the map will be moved again", "to", chosen, "error", err)
 		return
 	}

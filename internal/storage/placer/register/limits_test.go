@@ -47,6 +47,7 @@ func (f *fleet) mustRun(c Change) {
 	if _, err := f.run(firstFour, c); err != nil {
 		f.t.Fatal(err)
 	}
+	synctest.Wait()
 }
 
 // requireNoRoundAmong cuts some members off from all others.
@@ -79,6 +80,7 @@ func TestRetiredMembersOnOldDisksFormNoQuorum(t *testing.T) {
 		inFleet(t, func(f *fleet) {
 			copies := maps.Clone(f.disks)
 			f.direct["d"] = nil
+			f.mustRun(Change{From: firstFour, Members: lastFour}) // it fills their disks
 			f.mustRun(Change{From: firstFour, Members: lastFour})
 			for _, name := range firstFour[1:] {
 				f.start(name, copies[name])
@@ -89,13 +91,18 @@ func TestRetiredMembersOnOldDisksFormNoQuorum(t *testing.T) {
 }
 
 func TestAMoveOutlastsARestartOfItsNewcomers(t *testing.T) {
-	knownbug.Expect(t, "too many of the map's disks are empty", func(t *testing.T) {
+	for rounds := range 2 {
 		inFleet(t, func(f *fleet) {
-			f.mustRun(Change{From: firstFour, Members: lastFour})
+			move := Change{From: firstFour, Members: lastFour}
+			for range rounds {
+				f.mustRun(move)
+			}
+			before := maps.Clone(f.disks)
+			f.mustRun(move)
 			for _, name := range lastFour[1:] { // as if they had crashed between their promises and the value
-				f.start(name, State{Promised: f.disks[name].Promised, Lost: true})
+				f.start(name, State{Promised: f.disks[name].Promised, Accepted: before[name].Accepted, Lost: rounds == 0})
 			}
 			f.mustRun(Change{})
 		})
-	})
+	}
 }

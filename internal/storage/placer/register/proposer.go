@@ -53,7 +53,8 @@ type Proposer struct {
 type Change struct {
 	// Data returns the next data. It may be called for a round that fails.
 	Data func(current []byte) ([]byte, error)
-	// Members, if not nil, are to keep the register, if From still do. That takes two rounds.
+	// Members, if not nil, are to keep the register, if From still do. That takes two rounds,
+	// after any in which those with empty disks only get the value.
 	From, Members []string
 	// Ask names more nodes to ask and to wait for, such as one that wants to be sure.
 	// Consult names those that may know of later members. They are waited for like any member.
@@ -234,11 +235,11 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 		}
 	case latest.Former != nil && latest.Ballot == r.chosen: // no round can do without the new members any more
 		next.Former = nil
-	case latest.Former == nil && c.Members != nil && slices.Equal(c.From, latest.Members):
+	case latest.Former == nil && c.Members != nil && slices.Equal(c.From, latest.Members) && r.mayMove(promises):
 		next.Members, next.Former = c.Members, latest.Members
 	}
 	next.Incarnations = map[string]uint64{}
-	for _, name := range union(next.Everyone(), latest.Everyone()) { // those that leave should hear of it
+	for _, name := range union(next.Everyone(), latest.Everyone(), r.change.Members) { // also those that leave, or are to join
 		if p, ok := promises[name]; ok {
 			next.Incarnations[name] = p.Incarnation
 		} else if incarnation, ok := latest.Incarnations[name]; ok {
@@ -249,6 +250,15 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 		next.Data, err = r.change.Data(latest.Data)
 	}
 	return next, err
+}
+
+// mayMove reports whether each newcomer has promised, and has a disk that is not empty. Were several with empty disks
+// to restart before they had accepted, they would pass for members that have lost theirs.
+func (r *round) mayMove(promises map[string]Promise) bool {
+	return !slices.ContainsFunc(r.change.Members, func(name string) bool {
+		p, ok := promises[name]
+		return !slices.Contains(r.change.From, name) && (!ok || p.Memory == Lost)
+	})
 }
 
 // descent returns that of the value to write.

@@ -52,14 +52,14 @@ func TestSimulation(t *testing.T) {
 			})
 		}
 	})
-	t.Logf("%d rounds passed and %d failed, with %d moves, %d restarts and %d bad disks; %d schedules ended with too many empty disks",
-		seen.passed.Load(), seen.failed.Load(), seen.moves.Load(), seen.restarts.Load(), seen.badDisks.Load(), seen.stuck.Load())
+	t.Logf("%d rounds passed and %d failed, with %d moves, %d restarts and %d bad disks",
+		seen.passed.Load(), seen.failed.Load(), seen.moves.Load(), seen.restarts.Load(), seen.badDisks.Load())
 	if *schedules >= 100 && !failed.Load() && min(seen.passed.Load(), seen.moves.Load(), seen.badDisks.Load()) < int64(*schedules)/4 {
 		t.Error("the schedules get nowhere")
 	}
 }
 
-type counts struct{ passed, failed, moves, restarts, badDisks, stuck atomic.Int64 }
+type counts struct{ passed, failed, moves, restarts, badDisks atomic.Int64 }
 
 type simulation struct {
 	seed     uint64
@@ -237,12 +237,6 @@ func (s *simulation) finish(random *rand.Rand) (err error) {
 		if err = s.add(context.Background(), p, Change{Consult: names}, random); err == nil && p.cached.Former == nil {
 			return nil
 		}
-	}
-	// Nodes that join have empty disks until they accept. If too many restart before that, an operator must step in.
-	isLost := func(name string) bool { return s.member(name).state.Load().Lost }
-	if empty := slices.DeleteFunc(p.cached.Everyone(), func(name string) bool { return !isLost(name) }); len(empty) > 1 {
-		s.seen.stuck.Add(1)
-		return nil
 	}
 	return fmt.Errorf("no round completes on %v and %v: %w", p.cached.Members, p.cached.Former, err)
 }
