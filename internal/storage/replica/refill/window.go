@@ -11,6 +11,8 @@ const (
 	leastPartBytes, firstPartBytes = 8 << 10, 32 << 10
 	// allowedQueue is how much a copy may add to a round trip, besides half of the quickest.
 	allowedQueue = 2 * time.Millisecond
+	// A queue delays every call, and jitter only some. So a window shrinks only once no call has been quick for queueTime.
+	queueTime = 250 * time.Millisecond
 )
 
 // A window sizes the parts of a copy, so that they fill the path but not its queues, in which writes would wait.
@@ -20,11 +22,12 @@ type window struct {
 	mu          sync.Mutex
 	bytes, most int
 	quickest    time.Duration
+	lastQuick   time.Time
 }
 
 // newWindow returns one that keeps at most a batch in flight.
 func newWindow(batchBytes int) *window {
-	most := max(batchBytes/callsInFlight, min(batchBytes, leastPartBytes))
+	most := max(batchBytes*(aheadBatches-1)/callsInFlight, min(batchBytes, leastPartBytes))
 	return &window{bytes: min(firstPartBytes, most), most: most, quickest: snapshotTimeout}
 }
 
@@ -42,8 +45,8 @@ func (w *window) observe(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.quickest = min(w.quickest, took); took < w.quickest*3/2+allowedQueue {
-		w.bytes += w.bytes / 16
-	} else {
+		w.bytes, w.lastQuick = w.bytes+w.bytes/16, time.Now()
+	} else if time.Since(w.lastQuick) > queueTime {
 		w.bytes -= w.bytes / 8
 	}
 	w.bytes = min(max(w.bytes, leastPartBytes), w.most)
