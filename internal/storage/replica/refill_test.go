@@ -117,7 +117,7 @@ func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ distance, least, most time.Duration }{
 		"in 1 s": {5 * time.Millisecond, 5 * time.Second, 7 * time.Second},
-		"in 9 s": {100 * time.Millisecond, 8 * time.Second, 10 * time.Second},
+		"in 9 s": {145 * time.Millisecond, 8 * time.Second, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mostlyRefill(t, c.distance, func(s *shard, source int, _ int64) {

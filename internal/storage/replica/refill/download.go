@@ -22,8 +22,8 @@ const (
 	snapshotTimeout = 30 * time.Second
 	// sizeBytes precede the data in each reply, and hold the size of the whole snapshot.
 	sizeBytes = 8
-	// aheadBatches are fetched ahead of the disk. On a full node, that is what the copy writes between two syncs.
-	aheadBatches = 2
+	// aheadBatches are fetched ahead of the disk. On a full node, that fills 300 MB/s through 20 ms of jitter.
+	aheadBatches = 4
 )
 
 // A request asks for part of a snapshot. One for its start makes a new one, which must reach Needed.
@@ -68,6 +68,10 @@ type download struct {
 	// rate is that from the first reply, which may have waited for a flush, to the last.
 	rate  rate
 	first time.Time
+	pacer pacer
+	// The last Read has returned so many bytes, at readAt. Its caller has been writing them since.
+	read   int
+	readAt time.Time
 }
 
 // open has the source make a snapshot.
@@ -104,6 +108,9 @@ func (d *download) from(offset int64) io.Reader {
 }
 
 func (d *download) Read(p []byte) (n int, err error) {
+	if now := time.Now(); d.read > 0 && !d.isUrgent() && !timing.Sleep(d.ctx, d.pacer.restAfter(now, d.read, now.Sub(d.readAt))) {
+		return 0, d.ctx.Err()
+	}
 	switch {
 	case len(d.unread) > 0:
 	case d.request.Offset == 0:
@@ -115,6 +122,7 @@ func (d *download) Read(p []byte) (n int, err error) {
 	}
 	n = copy(p, d.unread)
 	d.from(d.request.Offset + int64(n))
+	d.read, d.readAt = n, time.Now()
 	return n, err
 }
 
@@ -162,7 +170,7 @@ func (d *download) fetchAhead() {
 				defer close(p.done)
 				began := time.Now()
 				if p.data, _, p.err = d.fetch(ctx, req); p.err == nil {
-					d.window.observe(time.Since(began))
+					d.window.observe(req.Bytes, time.Since(began))
 				}
 				return nil
 			})

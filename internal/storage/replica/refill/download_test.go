@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -23,7 +24,8 @@ const gigabit = 125_000_000 // bytes a second
 // A path serves a snapshot through a link with one queue.
 type path struct {
 	peer.Set
-	roundTrip time.Duration
+	// A call takes up to jitter longer than roundTrip.
+	roundTrip, jitter time.Duration
 	// These are in bytes a second. The receiver's disk takes no time if it has no rate.
 	linkRate, diskRate, scanRate int
 	mostBytes                    int
@@ -54,17 +56,21 @@ func (p *path) Call(ctx context.Context, _ int, _ string, encoded []byte) ([]byt
 	queue := max(0, time.Until(p.freeAt)) + time.Duration(len(data))*time.Second/time.Duration(p.linkRate)
 	p.freeAt, p.noted, p.queues = time.Now().Add(queue), time.Now(), append(p.queues, queue)
 	p.mu.Unlock()
-	timing.Sleep(ctx, queue+p.roundTrip)
+	timing.Sleep(ctx, queue+p.roundTrip+time.Duration(series.Mix(uint64(req.Offset))%uint64(p.jitter+1)))
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(p.snapshot))), data...), ctx.Err()
+}
+
+func (p *path) download(t *testing.T) *download {
+	const batchBytes = 2 << 20
+	return &download{
+		ctx: t.Context(), peers: p, isUrgent: func() bool { return p.isUrgent }, onFetch: func(int, Progress) {},
+		request: request{Bytes: batchBytes}, window: newWindow(batchBytes),
+	}
 }
 
 // copy returns the share of the link that a copy takes, and the 99th percentile of the link's queue.
 func (p *path) copy(t *testing.T) (share float64, queue time.Duration) {
-	const batchBytes = 2 << 20
-	d := &download{
-		ctx: t.Context(), peers: p, isUrgent: func() bool { return p.isUrgent }, onFetch: func(int, Progress) {},
-		request: request{Bytes: batchBytes}, window: newWindow(batchBytes),
-	}
+	d := p.download(t)
 	defer d.stop()
 	began, stretch := time.Now(), make([]byte, disk.DirtyBytes)
 	p.noted = began
@@ -93,6 +99,7 @@ func TestACopyFillsItsPathButNoQueue(t *testing.T) {
 		"a disk as slow as the link": {&path{roundTrip: near, linkRate: gigabit, diskRate: gigabit}, .85, 1, 4 * ms},
 		"a fast link":                {&path{roundTrip: near, linkRate: 10 * gigabit}, .9, 1, 4 * ms},
 		"another zone":               {&path{roundTrip: 4 * ms, linkRate: gigabit}, .9, 1, 8 * ms},
+		"jitter":                     {&path{roundTrip: ms, jitter: 8 * ms, linkRate: gigabit / 2}, .85, 1, 12 * ms},
 		"a source with less memory":  {&path{roundTrip: near, linkRate: gigabit, mostBytes: 40_000}, .9, 1, 4 * ms},
 		"beside a slow reader":       {&path{roundTrip: near, linkRate: gigabit, scanRate: 1 << 20}, .9, 1, 4 * ms},
 		"beside a night":             {&path{roundTrip: near, linkRate: gigabit, scanRate: gigabit / 3}, .04, .1, 4 * ms},
@@ -108,4 +115,24 @@ func TestACopyFillsItsPathButNoQueue(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The disk is a cloud volume's: a write takes no time, unless it exceeds the rate, or comes behind one that does.
+func TestACopyLeavesRoomOnADiskThatIsItsLimit(t *testing.T) {
+	const diskRate, burst = 2 << 20, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		p := &path{roundTrip: time.Millisecond, linkRate: gigabit, snapshot: make([]byte, 32<<20)}
+		d := p.download(t)
+		defer d.stop()
+		var heldBack time.Duration
+		began, paidAt, buffer := time.Now(), time.Now(), make([]byte, 64<<10)
+		for n, err := d.Read(buffer); err == nil; n, err = d.Read(buffer) {
+			owed := max(0, time.Until(paidAt)) + time.Duration(n)*time.Second/diskRate
+			paidAt, heldBack = time.Now().Add(owed), heldBack+max(0, owed-burst)
+			time.Sleep(owed - burst)
+		}
+		if share := float64(d.request.Offset) / time.Since(began).Seconds() / diskRate; share < .85 || heldBack > 2*paceSpan {
+			t.Errorf("the copy has %.2f of the disk, which holds writes back for %v", share, heldBack)
+		}
+	})
 }
