@@ -15,7 +15,11 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
-const copyBufferBytes = 256 << 10
+const (
+	copyBufferBytes = 256 << 10
+	// copySyncBytes are written between syncs. The logs of the disk's other nodes wait behind each.
+	copySyncBytes = 1 << 20
+)
 
 // A SnapshotReader returns the bytes of a snapshot from an offset on. It is first called with 0.
 type SnapshotReader func(offset int64) io.Reader
@@ -241,12 +245,11 @@ func (c *Copy) complete(path string, want tree.Extent, source SnapshotReader) (e
 		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	buffer, stretches := make([]byte, min(copyBufferBytes, want.Size)), disk.Stretches{File: out}
-	for sum.Size < want.Size && err == nil {
-		stretch := &io.LimitedReader{R: source(sum.Size), N: min(stretches.Begin(), want.Size-sum.Size)}
+	for buffer := make([]byte, min(copyBufferBytes, want.Size)); sum.Size < want.Size && err == nil; {
+		stretch := &io.LimitedReader{R: source(sum.Size), N: min(copySyncBytes, want.Size-sum.Size)}
 		err = appendAll(out, &sum, stretch, buffer)
-		if syncErr := stretches.End(sum.Size, err != nil || sum.Size == want.Size); syncErr != nil {
-			return errors.Join(syncErr, c.remove(path)) // nobody knows what the file holds now
+		if syncErr := out.SyncData(); syncErr != nil { // nobody knows what the file holds now
+			return errors.Join(syncErr, c.remove(path))
 		}
 	}
 	c.held[path] = sum
