@@ -38,7 +38,7 @@ func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 		return errOlderStore
 	case own.Admits(stored, state.Version):
 	case own == 0 && state.Lost && contents.Log.Last().Index == 0:
-		own = stored
+		own, state.Joined = stored, [raft.Size]uint64{} // it has heard of those recoveries in another history
 	case former != nil && former.ID.Admits(stored, 0) && reach <= former.Through: // a crash has come between the two
 	case stored == 0 && state.History.LostAt == 0 && state.Override.Term == 0: // every later history has continued it
 	case !isNamed && state.History.ID == 0 && stored < own && stored >= raft.FoundingHistory(log.StoreEra()):

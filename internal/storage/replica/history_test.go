@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
 
 // A history is what clients have asked of a shard and been told. It judges what readers are shown.
@@ -166,4 +170,21 @@ func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem s
 		}
 	}
 	return ""
+}
+
+// Its peers may not have recovered in that history yet, and would take their own disks for old.
+func TestAnEmptyLogBringsNoRecoveriesIntoItsStoresHistory(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		empty := raft.NewState(true)
+		empty.Joined = s.live(B).session.Load().view.Load().Joined
+		s.goOnWithout(C)
+		s.settle(A, B)
+		s.crash(A, B)
+		s.replaceFolder(B, datadir.LogDir, nil)
+		s.must(wal.Create(logOptions(s.machines[B].disk, s.topology, s.machines[B].node), empty))
+		s.start(B)
+		if v := s.live(B).session.Load().view.Load(); v.History.ID.IsFounding() || v.Joined != [raft.Size]uint64{} {
+			s.t.Errorf("in the history %x, it tells of recoveries in the terms %v", v.History.ID, v.Joined)
+		}
+	})
 }
