@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
@@ -119,7 +117,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	}
 	slices.SortFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(a.Name, b.Name) })
 	nodes, began := slices.CompactFunc(nodes, (*topology.Node).Is), time.Now()
-	answers := s.exchangeAll(ctx, nodes, semaphore.NewWeighted(maxNeedlessLayouts))
+	answers := s.exchangeAll(ctx, nodes, len(nodes) > fewNodes)
 	silent := map[string]time.Time{}
 	for _, n := range watched {
 		holds, hasAnswered := answers[n.Name]

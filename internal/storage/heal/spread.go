@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -84,11 +82,11 @@ func (s Spreader) take(theirs exchange) exchange {
 
 // Exchange leaves this node and another with the later of their layouts, and returns what that one holds.
 func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
-	return s.exchange(ctx, node, nil)
+	return s.exchange(ctx, node, false)
 }
 
-// exchange is Exchange, but gives a storage node a layout that changes nothing for it only if needless allows that.
-func (s Spreader) exchange(ctx context.Context, node *topology.Node, needless *semaphore.Weighted) (*topology.Seat, error) {
+// exchange is Exchange. With ifConcerned, a storage node gets no layout that changes nothing for it.
+func (s Spreader) exchange(ctx context.Context, node *topology.Node, ifConcerned bool) (*topology.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.Placers.Topology.Snapshot().Layout()
@@ -104,8 +102,7 @@ func (s Spreader) exchange(ctx context.Context, node *topology.Node, needless *s
 		if request = s.take(reply); request.Layout == nil || hasSent {
 			return reply.Holds, nil
 		}
-		isNeedless := node.Role == topology.Storage && reply.Concerns == concerns(s.Placers.Topology.Snapshot(), node.Name)
-		if needless != nil && isNeedless && !needless.TryAcquire(1) {
+		if ifConcerned && node.Role == topology.Storage && reply.Concerns == concerns(s.Placers.Topology.Snapshot(), node.Name) {
 			return reply.Holds, nil
 		}
 	}
@@ -113,10 +110,10 @@ func (s Spreader) exchange(ctx context.Context, node *topology.Node, needless *s
 
 // ExchangeAll exchanges with nodes at once, and tells of each that has answered what it holds.
 func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
-	return s.exchangeAll(ctx, nodes, nil)
+	return s.exchangeAll(ctx, nodes, false)
 }
 
-func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, needless *semaphore.Weighted) map[string]*topology.Seat {
+func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, ifConcerned bool) map[string]*topology.Seat {
 	var (
 		calls   sync.WaitGroup
 		mu      sync.Mutex
@@ -126,7 +123,7 @@ func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, needl
 		calls.Go(func() {
 			holds, err := s.holds(), error(nil)
 			if !node.Is(s.Self) {
-				holds, err = s.exchange(ctx, node, needless)
+				holds, err = s.exchange(ctx, node, ifConcerned)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -13,8 +13,8 @@ import (
 const (
 	// maxIdleCalls is how many idle spares it calls in one tick.
 	maxIdleCalls = 128
-	// maxNeedlessLayouts is how many nodes it then gives a layout that does not concern them. Any may be asked for one later.
-	maxNeedlessLayouts = 32
+	// If it calls more than fewNodes, each gets only the layouts that concern it.
+	fewNodes = 64
 )
 
 // concerns sums up what a storage node acts on: its seat, and the nodes of its shard, of that one's next child

@@ -62,7 +62,7 @@ func TestTheSchedulerTellsFewOfManySpares(t *testing.T) {
 				}
 			}
 		}
-		if layouts, calls := board.layouts.Load(), board.calls.Load(); layouts > concerned+maxNeedlessLayouts || calls-layouts > concerned+maxIdleCalls {
+		if layouts, calls := board.layouts.Load(), board.calls.Load(); layouts > concerned || calls-layouts > concerned+maxIdleCalls {
 			t.Errorf("%d calls with %d layouts, for %d nodes that it concerns", calls, layouts, concerned)
 		}
 	})
