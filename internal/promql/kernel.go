@@ -50,7 +50,9 @@ func (s *slider) chooseKernel() {
 		s.kernel = s.landmarks.peak(-1).kernel
 	case isTotal:
 		s.total = &runningTotal{op: op}
-		s.kernel = s.total.kernel
+		if s.kernel = s.total.kernel; op == totalSum || op == totalAvg {
+			s.kernel = s.total.sumKernel()
+		}
 	case !s.Anchored && !s.Smoothed && !s.followsCalendar() &&
 		slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
 		s.kernel = s.extrapolate
@@ -66,6 +68,42 @@ func newestValues(run chunk.Samples, ranges []indexRange, _ int, out []float64) 
 			out[i] = run.Values[r.hi-1]
 		}
 	}
+}
+
+// selectValues is newestValues for evenly spaced steps, which it spares their ranges. It fills out from the step whose
+// range ends at end, for as long as the ranges end by known, and returns how far. run has a sample up to end.
+func (w *window) selectValues(run chunk.Samples, end, known int64, perStep int, out []float64) int {
+	times, values, step := run.Times, run.Values, w.Grid.Step
+	out = out[:(min(known, end+int64(len(out)-1)*step)-end)/step+1]
+	done, newest := 0, 0
+	if perStep > 0 { // each step finds a sample of the same age
+		interval := times[1] - times[0]
+		if first := (end - times[0]) / interval; first < int64(len(times)) && end-times[first] < w.Range {
+			done = copyEvery(out, values[first:], perStep)
+			newest = int(first) + (done-1)*perStep
+		}
+	}
+	for end += int64(done) * step; done < len(out); done, end = done+1, end+step {
+		for newest+1 < len(times) && times[newest+1] <= end {
+			newest++
+		}
+		if end-times[newest] < w.Range {
+			out[done] = values[newest]
+		}
+	}
+	return len(out)
+}
+
+// copyEvery is copy for every nth element of src.
+func copyEvery(dst, src []float64, n int) int {
+	if n == 1 {
+		return copy(dst, src)
+	}
+	dst = dst[:min(len(dst), (len(src)+n-1)/n)]
+	for i := range dst {
+		dst[i] = src[i*n]
+	}
+	return len(dst)
 }
 
 func (w *window) smoothed(times []int64, values []float64, step int) float64 {

@@ -3,6 +3,8 @@ package promql
 import (
 	"math"
 	"math/big"
+
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A sum is kept exactly, as several floats whose true total it is. A term is added to
@@ -19,13 +21,6 @@ const (
 	// exactBits holds a sum of squares times a count, without rounding.
 	exactBits = 4600
 )
-
-// twoSum returns the rounded sum, and exactly what the rounding dropped.
-func twoSum(a, b float64) (sum, lost float64) {
-	sum = a + b
-	part := sum - a
-	return sum, (a - (sum - part)) + (b - part)
-}
 
 func isFinite(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }
 
@@ -44,13 +39,12 @@ func (p *partial) addTerms(offset int, terms []float64) {
 		return
 	}
 	low := p.lowSums()[offset:][:len(terms)]
-	for i, x := range terms {
-		h, dropped := twoSum(high[i], x)
-		l, lost := twoSum(low[i], dropped)
-		if lost == 0 && math.Abs(x) < hugeTerm { // an absent term or sum fails this too
-			high[i], low[i] = h, l
-		} else {
-			p.addTerm(offset+i, x)
+	for i := 0; i < len(terms); i++ {
+		if !isAbsent(terms[i]) && !isAbsent(high[i]) {
+			i += loops.AddExactly(high[i:], low[i:], terms[i:], hugeTerm)
+		}
+		if i < len(terms) {
+			p.addTerm(offset+i, terms[i])
 		}
 	}
 }
@@ -82,7 +76,7 @@ func (p *partial) addTerm(step int, x float64) {
 func (p *partial) cascade(q quantity, step int, x float64) {
 	for level := 0; level == 0 || x != 0; level++ {
 		held := p.column(q, level)
-		held[step], x = twoSum(orZero(held[step]), x)
+		held[step], x = loops.TwoSum(orZero(held[step]), x)
 	}
 }
 

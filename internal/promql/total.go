@@ -2,10 +2,12 @@ package promql
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	loops "kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A totalOp is a function that can take its range in parts.
@@ -43,29 +45,37 @@ func (r *runningTotal) add(values []float64) {
 	if r.count == 0 && r.op != totalSum {
 		r.count, r.value, values = 1, values[0], values[1:]
 	}
-	value := r.value
 	switch r.op {
 	case totalMin:
-		for _, v := range values {
-			if v < value || math.IsNaN(value) {
-				value = v
-			}
-		}
+		low, _ := loops.Extremes(values)
+		r.takePeak(values, low, low < r.value)
 	case totalMax:
-		for _, v := range values {
-			if v > value || math.IsNaN(value) {
-				value = v
-			}
-		}
+		_, high := loops.Extremes(values)
+		r.takePeak(values, high, high > r.value)
 	case totalLast:
 		if len(values) > 0 {
-			value = values[len(values)-1]
+			r.value = values[len(values)-1]
 		}
 	case totalSum, totalAvg:
 		r.addTerms(values)
 		return
 	}
-	r.value, r.count = value, r.count+float64(len(values))
+	r.count += float64(len(values))
+}
+
+// takePeak follows Prometheus: of two zeros the first counts, and of nothing but NaNs the last.
+func (r *runningTotal) takePeak(values []float64, peak float64, isBetter bool) {
+	if len(values) == 0 || !isBetter && !math.IsNaN(r.value) {
+		return
+	}
+	if r.value = peak; peak != 0 && isFinite(peak) {
+		return
+	}
+	if i := slices.Index(values, peak); i >= 0 {
+		r.value = values[i]
+	} else {
+		r.value = values[len(values)-1]
+	}
 }
 
 // addTerms is Prometheus's compensated sum. While all stays finite it needs no branches.
@@ -73,7 +83,7 @@ func (r *runningTotal) addTerms(values []float64) {
 	sum, compensation := r.value, r.compensation
 	for _, v := range values {
 		var lost float64
-		sum, lost = twoSum(sum, v)
+		sum, lost = loops.TwoSum(sum, v)
 		compensation += lost
 	}
 	if !r.overflowed && isFinite(sum) && isFinite(compensation) {
@@ -108,6 +118,34 @@ func (r *runningTotal) kernel(run chunk.Samples, ranges []indexRange, _ int, out
 		if r.count > 0 {
 			out[i] = r.finish()
 		}
+	}
+}
+
+// sumKernel is kernel for sums and averages. It begins four ranges at once, as far as the shortest of them goes.
+func (r *runningTotal) sumKernel() kernel {
+	var sums loops.Sums
+	return func(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
+		if r.count > 0 {
+			r.kernel(run, ranges[:1], 0, out)
+			ranges, out = ranges[1:], out[1:]
+		}
+		var starts [len(sums.Rounded)]int
+		for ; len(ranges) >= len(starts); ranges, out = ranges[len(starts):], out[len(starts):] {
+			n := run.Len()
+			for i := range starts {
+				starts[i], n = int(ranges[i].lo), min(n, int(ranges[i].hi-ranges[i].lo))
+			}
+			loops.SumSideBySide(&sums, run.Values, starts, n)
+			for i, rest := range starts {
+				if n > 0 && isFinite(sums.Rounded[i]) && isFinite(sums.Lost[i]) {
+					r.count, r.value, r.compensation, rest = float64(n), sums.Rounded[i], sums.Lost[i], rest+n
+				}
+				if r.add(run.Values[rest:ranges[i].hi]); r.count > 0 {
+					out[i] = r.finish()
+				}
+			}
+		}
+		r.kernel(run, ranges, 0, out)
 	}
 }
 

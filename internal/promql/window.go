@@ -201,13 +201,27 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 		if perStep < 0 {
 			perStep = s.samplesPerStep(run)
 		}
-		ranges, work := s.findRanges(run.Times, known, perStep, len(out))
-		if err := s.compute(run, ranges, work, out); err != nil {
+		if err := s.decide(run, known, perStep, out); err != nil {
 			return chunk.Samples{}, err
 		}
-		s.step += len(ranges)
 	}
 	return run, nil
+}
+
+// selectWork is what a selected value costs, with its way through a column.
+const selectWork = 6
+
+// decide computes the next steps into out: at least one, and none whose range ends after known.
+func (s *slider) decide(run chunk.Samples, known int64, perStep int, out []float64) error {
+	if s.Function == selectValue && s.At == nil && !s.followsCalendar() {
+		steps := s.selectValues(run, s.end(s.step), known, perStep, out)
+		s.step += steps
+		return s.env.worked(steps * selectWork)
+	}
+	ranges, work := s.findRanges(run.Times, known, perStep, len(out))
+	err := s.compute(run, ranges, work, out)
+	s.step += len(ranges)
+	return err
 }
 
 // samplesPerStep returns how many of run's samples lie between two steps, or 0 if that varies.

@@ -26,6 +26,7 @@ func main() {
 		avx2Loops()
 		avx2PackingLoops()
 		avx2UnpackingLoops()
+		avx2TotalLoops()
 		prefetchLoop()
 		transposeLoop()
 		sipHashLoop()

@@ -122,6 +122,15 @@ func unpackDeltasAVX2(x []int64, src []byte, width uint, previous int64, step in
 func unpackRiceAVX2(x []int64, src []byte, width uint, ones []byte, previous int64, step int64)
 
 //go:noescape
+func extremesAVX2(values []float64) (low float64, high float64)
+
+//go:noescape
+func addExactlyAVX2(high []float64, low []float64, terms []float64, limit float64) (done int)
+
+//go:noescape
+func sumSideBySideAVX2(rounded *[4]float64, lost *[4]float64, a []float64, b []float64, c []float64, d []float64)
+
+//go:noescape
 func prefetch(b []byte)
 
 //go:noescape

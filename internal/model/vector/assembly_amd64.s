@@ -3370,6 +3370,152 @@ loop:
 	VZEROUPPER
 	RET
 
+// func extremesAVX2(values []float64) (low float64, high float64)
+// Requires: AVX, AVX2
+TEXT ·extremesAVX2(SB), NOSPLIT, $0-40
+	MOVQ         values_base+0(FP), AX
+	MOVQ         values_len+8(FP), CX
+	MOVQ         $0x7ff0000000000000, DX
+	VMOVQ        DX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         $0x7ff0000000000000, DX
+	VMOVQ        DX, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         $0xfff0000000000000, DX
+	VMOVQ        DX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         $0xfff0000000000000, DX
+	VMOVQ        DX, X3
+	VPBROADCASTQ X3, Y3
+	SUBQ         $0x08, CX
+
+loop:
+	VMOVDQU      (AX)(CX*8), Y4
+	VMINPD       Y0, Y4, Y0
+	VMAXPD       Y2, Y4, Y2
+	VMOVDQU      32(AX)(CX*8), Y4
+	VMINPD       Y1, Y4, Y1
+	VMAXPD       Y3, Y4, Y3
+	SUBQ         $0x08, CX
+	JG           loop
+	VMOVDQU      (AX), Y4
+	VMINPD       Y0, Y4, Y0
+	VMAXPD       Y2, Y4, Y2
+	VMOVDQU      32(AX), Y4
+	VMINPD       Y1, Y4, Y1
+	VMAXPD       Y3, Y4, Y3
+	VMINPD       Y1, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VMINPD       X1, X0, X0
+	VUNPCKHPD    X0, X0, X1
+	VMINPD       X0, X1, X1
+	VMOVSD       X1, low+24(FP)
+	VMAXPD       Y3, Y2, Y2
+	VEXTRACTF128 $0x01, Y2, X0
+	VMAXPD       X0, X2, X2
+	VUNPCKHPD    X2, X2, X0
+	VMAXPD       X2, X0, X0
+	VMOVSD       X0, high+32(FP)
+	VZEROUPPER
+	RET
+
+// func addExactlyAVX2(high []float64, low []float64, terms []float64, limit float64) (done int)
+// Requires: AVX, AVX2, SSE2
+TEXT ·addExactlyAVX2(SB), NOSPLIT, $0-88
+	MOVQ         high_base+0(FP), AX
+	MOVQ         low_base+24(FP), CX
+	MOVQ         terms_base+48(FP), DX
+	MOVQ         terms_len+56(FP), BX
+	MOVQ         $0x0000000000000000, SI
+	MOVSD        limit+72(FP), X0
+	VBROADCASTSD X0, Y0
+	MOVQ         $0x0000000000000000, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         $0x8000000000000000, DI
+	VMOVQ        DI, X2
+	VPBROADCASTQ X2, Y2
+	ANDQ         $-4, BX
+
+loop:
+	CMPQ    SI, BX
+	JGE     end
+	VMOVDQU (DX)(SI*8), Y3
+	VMOVDQU (AX)(SI*8), Y4
+	VADDPD  Y3, Y4, Y5
+	VSUBPD  Y4, Y5, Y7
+	VSUBPD  Y7, Y5, Y6
+	VSUBPD  Y6, Y4, Y6
+	VSUBPD  Y7, Y3, Y7
+	VADDPD  Y7, Y6, Y6
+	VMOVDQU (CX)(SI*8), Y4
+	VADDPD  Y6, Y4, Y7
+	VSUBPD  Y4, Y7, Y9
+	VSUBPD  Y9, Y7, Y8
+	VSUBPD  Y8, Y4, Y8
+	VSUBPD  Y9, Y6, Y9
+	VADDPD  Y9, Y8, Y8
+	VANDNPD Y3, Y2, Y3
+	VCMPPD  $0x05, Y0, Y3, Y3
+	VCMPPD  $0x04, Y1, Y8, Y8
+	VPOR    Y3, Y8, Y8
+	VTESTPD Y8, Y8
+	JNZ     end
+	VMOVDQU Y5, (AX)(SI*8)
+	VMOVDQU Y7, (CX)(SI*8)
+	ADDQ    $0x04, SI
+	JMP     loop
+
+end:
+	MOVQ SI, done+80(FP)
+	VZEROUPPER
+	RET
+
+// func sumSideBySideAVX2(rounded *[4]float64, lost *[4]float64, a []float64, b []float64, c []float64, d []float64)
+// Requires: AVX, AVX2
+TEXT ·sumSideBySideAVX2(SB), NOSPLIT, $0-112
+	MOVQ         a_base+16(FP), AX
+	MOVQ         b_base+40(FP), CX
+	MOVQ         c_base+64(FP), DX
+	MOVQ         d_base+88(FP), BX
+	MOVQ         a_len+24(FP), SI
+	MOVQ         $0x0000000000000000, DI
+	MOVQ         $0x0000000000000000, R8
+	VMOVQ        R8, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         $0x0000000000000000, R8
+	VMOVQ        R8, X1
+	VPBROADCASTQ X1, Y1
+
+loop:
+	CMPQ         DI, SI
+	JGE          end
+	VBROADCASTSD (AX)(DI*8), Y2
+	VBROADCASTSD (CX)(DI*8), Y3
+	VBLENDPD     $0x02, Y3, Y2, Y3
+	VBROADCASTSD (DX)(DI*8), Y2
+	VBLENDPD     $0x04, Y2, Y3, Y2
+	VBROADCASTSD (BX)(DI*8), Y3
+	VBLENDPD     $0x08, Y3, Y2, Y3
+	VADDPD       Y3, Y0, Y2
+	VSUBPD       Y0, Y2, Y5
+	VSUBPD       Y5, Y2, Y4
+	VSUBPD       Y4, Y0, Y4
+	VSUBPD       Y5, Y3, Y5
+	VADDPD       Y5, Y4, Y4
+	VMOVDQA      Y2, Y0
+	VADDPD       Y4, Y1, Y1
+	INCQ         DI
+	JMP          loop
+
+end:
+	MOVQ    rounded+0(FP), AX
+	VMOVDQU Y0, (AX)
+	MOVQ    lost+8(FP), AX
+	VMOVDQU Y1, (AX)
+	VZEROUPPER
+	RET
+
 // func prefetch(b []byte)
 // Requires: MMX+
 TEXT ·prefetch(SB), NOSPLIT, $0-24

@@ -10,6 +10,7 @@ var avx2 = func() loops {
 	l.fillLine, l.rises, l.subtractLine, l.subtractDeltas = fillLineNarrow, risesNarrow, subtractLineNarrow, subtractDeltasNarrow
 	l.unpackLine, l.unpackDeltas, l.unpackRice = unpackLineNarrow, unpackDeltasNarrow, unpackRiceNarrow
 	l.splitBytes, l.packShorts, l.packCodes = splitBytesNarrow, packShortsNarrow, packCodesNarrow
+	l.extremes, l.addExactly, l.sumSideBySide = extremesNarrow, addExactlyNarrow, sumSideBySideNarrow
 	return l
 }()
 
@@ -183,4 +184,21 @@ func packCodesNarrow(dst, src []byte, code *Code) (bits int) {
 	}
 	entries := widen(code)
 	return bitsUnlessMissing(joinCodesBMI2(dst, src, &entries))
+}
+
+func extremesNarrow(values []float64) (low, high float64) {
+	if len(values) < narrowStride {
+		return extremes(values)
+	}
+	low, high = extremesAVX2(values)
+	return low + 0, high + 0
+}
+
+func addExactlyNarrow(high, low, terms []float64, limit float64) int {
+	done := addExactlyAVX2(high, low, terms, limit)
+	return done + addExactly(high[done:], low[done:], terms[done:], limit)
+}
+
+func sumSideBySideNarrow(sums *Sums, a, b, c, d []float64) {
+	sumSideBySideAVX2(&sums.Rounded, &sums.Lost, a, b, c, d)
 }

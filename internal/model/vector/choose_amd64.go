@@ -10,6 +10,7 @@ var avx512 = loops{
 	zigzagDeltasAVX512, findOnesAVX512, unpackRiceAVX512,
 	divideAVX512, multiplyAVX512, narrowAVX512, truncateAVX512, roundAVX512,
 	sumAVX512, divideAndSumAVX512,
+	extremesNarrow, addExactlyNarrow, sumSideBySideNarrow,
 }
 
 // available returns the implementations that this processor runs, from the slowest to the fastest.

@@ -1,8 +1,9 @@
-// Package vector holds the loops that touch every sample of an export: packing
-// and unpacking integers, turning them into floats, the checksum, and Huffman codes.
+// Package vector holds the loops that touch every sample of an export or a query: packing
+// and unpacking integers, turning them into floats, the checksum, Huffman codes, and PromQL's totals.
 //
 // Each loop exists in plain Go, and in AVX-512 assembly that internal/dev/asmgen
-// writes. The dearest also exist in AVX2. All give the same bits, and the fastest
+// writes. The dearest also exist in AVX2, and the totals only in that.
+// All give the same bits, and the fastest
 // that the processor has is used. GODEBUG=cpu.avx512f=off,cpu.avx2=off hides both.
 //
 // Integer arithmetic wraps. A line is the points start + (i+1)×step, from i = 0.
@@ -45,6 +46,10 @@ type loops struct {
 
 	sum          func(values []float64, times []int64, start, step int64) (total uint64, hasNaN bool)
 	divideAndSum func(values []float64, x []int64, divisor float64, times []int64, start, step int64) uint64
+
+	extremes      func(values []float64) (low, high float64)
+	addExactly    func(high, low, terms []float64, limit float64) (done int)
+	sumSideBySide func(sums *Sums, a, b, c, d []float64)
 }
 
 var plain = loops{
@@ -54,6 +59,7 @@ var plain = loops{
 	zigzagDeltas, findOnes, unpackRice,
 	divide, multiply, narrow, truncate, round,
 	sum, divideAndSum,
+	extremes, addExactly, sumSideBySide,
 }
 
 var fastest = available()[len(available())-1]

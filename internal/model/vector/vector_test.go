@@ -2,6 +2,7 @@ package vector
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -94,6 +95,20 @@ var calls = map[string]func(l *loops, in *input) any{
 	},
 	"divideAndSum": func(l *loops, in *input) any {
 		return l.divideAndSum(in.floats(), in.x, in.power, in.times, in.start, in.step)
+	},
+	"extremes": func(l *loops, in *input) any { return fmt.Sprint(l.extremes(in.values())) },
+	"addExactly": func(l *loops, in *input) any {
+		terms, low := slices.Clone(in.values()), make([]float64, len(in.x))
+		for i := range low {
+			in.floats()[i], low[i] = float64(in.start)/in.power, float64(i%7)*float64(in.step)*0x1p-70
+		}
+		return []any{l.addExactly(in.floats(), low, terms, in.power*in.power), low}
+	},
+	"sumSideBySide": func(l *loops, in *input) any {
+		var sums Sums
+		v, n := in.values(), len(in.x)/2
+		l.sumSideBySide(&sums, v[:n], v[n/2:][:n], v[len(v)-n:], v[n/3:][:n])
+		return fmt.Sprint(sums)
 	},
 }
 
