@@ -232,6 +232,14 @@ func (p *Plan) Notes() annotations.Annotations {
 	return maps.Clone(p.notes)
 }
 
+// TakeNotesOf adds what another plan has found, which has computed some of p's steps in its place.
+func (p *Plan) TakeNotesOf(other *Plan) {
+	for _, note := range other.Notes() {
+		p.note(note)
+	}
+	p.NoteSparse(other.SparseInterval())
+}
+
 // An evaluation is one opening of a plan.
 type evaluation struct {
 	*Env

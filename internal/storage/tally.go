@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	stretchSeriesDays, minStretchSeries = 4096, 64
 	// stretchesAtOnce bounds the borders that are held.
 	stretchesAtOnce = 32
+	// A long range is remembered in periods of minPeriod, which doubles until maxPeriods are as long as the range.
+	minPeriod, maxPeriods int64 = 32 * calendar.Day, 16
 	// workReport is how often a leaf hears that the node's tallies advance.
 	workReport = 20 * time.Millisecond
 )
@@ -97,29 +100,59 @@ func (t *tallySource) begin() (edit stream.Record, err error) {
 	return edit, err
 }
 
-func (t *tallySource) tally() (_ stream.Tally, err error) {
-	req, remembered := t.req, &t.server.tallies.remembered
-	if !req.Tally.After.IsZero() || len(req.Tally.Through) > 0 { // a stale night's many ranges would crowd out the quiet nights
-		return t.sumUpAndReport()
+func (t *tallySource) tally() (stream.Tally, error) {
+	if bounds := t.req.Tally; !bounds.After.IsZero() || len(bounds.Through) > 0 { // a stale night's many ranges would crowd out the quiet nights
+		return t.reporting(t.sumUp)
 	}
+	return t.remembering(func() (stream.Tally, error) { return t.reporting(t.sumUpPeriods) })
+}
+
+// remembering calls sumUp only if the request is new, or something has changed its days.
+func (t *tallySource) remembering(sumUp func() (stream.Tally, error)) (_ stream.Tally, err error) {
+	req, remembered := t.req, &t.server.tallies.remembered
 	asked := stream.Request{Selectors: req.Selectors, Start: req.Start, End: req.End, Modulus: req.Modulus}
 	question := (&feed.OpenRequest{Request: asked}).Encode()
 	if known, found := remembered.Get(question); found && known.isUnchanged() {
 		return known.Tally, nil
 	}
 	now := rememberedTally{isUnchanged: t.server.cfg.Watch(req.Start, req.End)}
-	if now.Tally, err = t.sumUpAndReport(); err == nil {
+	if now.Tally, err = sumUp(); err == nil {
 		remembered.Put(question, now)
 	}
 	return now.Tally, err
 }
 
-// sumUpAndReport is sumUp. Meanwhile it tells the leaf of any work, which only the pump's goroutine may do.
-func (t *tallySource) sumUpAndReport() (tally stream.Tally, _ error) {
+// sumUpPeriods is sumUp, but remembers the parts of a long range. A late sample then costs only its own period.
+func (t *tallySource) sumUpPeriods() (tally stream.Tally, _ error) {
+	start, end := max(t.req.Start, series.MinTime), min(t.req.End, series.MaxTime)
+	if end-start < 2*minPeriod {
+		return t.sumUp()
+	}
+	length := minPeriod << bits.Len64(uint64((end-start)/minPeriod/maxPeriods))
+	var parts [maxPeriods + 1]stream.Tally
+	group, ctx := errgroup.WithContext(t.ctx)
+	group.SetLimit(tallyCores())
+	for i, from := 0, start-(start-series.MinTime)%length; from <= end; i, from = i+1, from+length {
+		period := *t
+		period.ctx, period.req.Start, period.req.End = ctx, max(from, start), min(from+length-1, end)
+		group.Go(func() (err error) {
+			parts[i], err = period.remembering(period.sumUp)
+			return err
+		})
+	}
+	err := group.Wait()
+	for _, part := range parts {
+		tally = tally.Plus(part)
+	}
+	return tally, err
+}
+
+// reporting calls sumUp. Meanwhile it tells the leaf of any work, which only the pump's goroutine may do.
+func (t *tallySource) reporting(sumUp func() (stream.Tally, error)) (tally stream.Tally, _ error) {
 	done := make(chan error)
 	go func() {
 		done <- fault.Contain(func() (err error) {
-			tally, err = t.sumUp()
+			tally, err = sumUp()
 			return err
 		})
 	}()

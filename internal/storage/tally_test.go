@@ -3,6 +3,8 @@ package storage
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/semaphore"
@@ -10,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -52,5 +55,35 @@ func TestATallyIsThatOfTheSamples(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestALateSampleCostsATallyOnlyItsPeriod(t *testing.T) {
+	var daysRead atomic.Int64
+	var late []int64 // the times of the samples so far
+	server := &Server{cfg: Config{
+		Ledger: flow.NewStorageLedger(16 << 20),
+		Scan: func(_ context.Context, req stream.Request, _ selector.Filter) (stream.Source, error) {
+			if req.Content == stream.Digests && req.Through == nil {
+				daysRead.Add((req.End + 1 - req.Start) / chunk.Window)
+			}
+			return merge.New(), nil
+		},
+		Watch: func(start, end int64) func() bool {
+			known := len(late)
+			return func() bool {
+				return !slices.ContainsFunc(late[known:], func(t int64) bool { return start <= t && t <= end })
+			}
+		},
+	}}
+	server.tallies.cores = semaphore.NewWeighted(8)
+	for _, want := range []int64{365, 32, 32} {
+		r := &recorder{reader: reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: frameBytes, Frame: frameBytes})}}
+		req := stream.Request{Selectors: must(selector.Parse("m")), End: 365*chunk.Window - 1, Tally: new(stream.Bounds)}
+		err := server.serve(t.Context(), feed.OpenRequest{Request: req}, r)
+		if got := daysRead.Swap(0); err != nil || got != want {
+			t.Errorf("after %d late samples it read %d days, and not %d: %v", len(late), got, want, err)
+		}
+		late = append(late, int64(100+100*len(late))*chunk.Window)
 	}
 }

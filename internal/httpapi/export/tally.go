@@ -1,9 +1,7 @@
 package export
 
 import (
-	"context"
 	"net/http"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -14,9 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
-
-// tallyShardWait is short, since an export can do without a tally. Nodes of fd531f7c never give one.
-const tallyShardWait = time.Second
 
 // serveTally answers with what an export would be made from now.
 func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
@@ -34,11 +29,8 @@ func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
 		reads = plan.Reads(req)
 	}
 	for i, read := range reads {
-		reads[i] = stream.Request{
-			Selectors: read.Selectors, Start: max(read.Start, series.MinTime), End: min(read.End, series.MaxTime),
-			Shards: read.Shards, ShardCount: req.ShardCount, ShardWait: min(read.ShardWait, tallyShardWait),
-			Tally: &stream.Bounds{After: read.After, Through: read.Through},
-		}
+		read.ShardCount = req.ShardCount
+		reads[i] = backend.TallyOf(read)
 	}
 	return reads
 }
@@ -47,7 +39,7 @@ func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.T
 	input := result.Input{Generator: s.Topology.Snapshot().Synthetic.Name()}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "tally", Overrides: new(stream.OverrideSet)}
 	for _, read := range reads {
-		all, err := s.tallyShards(r.Context(), read, who)
+		all, err := s.open.Tally(r.Context(), read, who)
 		answer.Warnings = result.WithOverrides(nil, who.Overrides.All())
 		if all.Unconfirmed || fault.ReasonOf(err) == fault.TooNew || fault.Is(err, fault.ShardUnavailable) {
 			return result.TallyAnswer{Warnings: answer.Warnings}, nil
@@ -59,23 +51,6 @@ func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.T
 	}
 	answer.Input = &input
 	return answer, nil
-}
-
-func (s *server) tallyShards(ctx context.Context, read stream.Request, who query.Client) (all stream.ShardTally, _ error) {
-	source, err := s.open(ctx, read, who)
-	if err != nil {
-		return all, err
-	}
-	defer source.Close()
-	for record, err := range backend.Records(ctx, source) {
-		if err != nil {
-			return all, err
-		}
-		if record.Kind() == stream.Tallied {
-			all = all.With(record.Tallied())
-		}
-	}
-	return all, nil
 }
 
 // A rememberedTrailer is that of a request, for as long as its input stays the same.

@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/number"
-	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/results"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -93,8 +93,8 @@ func (a *answer) begin(req stream.Request, plan *promql.Plan) {
 	}
 }
 
-func (a *answer) copy(ctx context.Context, result backend.Source) error {
-	for record, err := range backend.Records(ctx, result) {
+func (a *answer) copy(result *results.Result) error {
+	for record, err := range result.Records() {
 		if err == nil && record.Kind() == stream.Piece {
 			err = a.add(record)
 		}

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/results"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -44,6 +45,7 @@ type coordinatorFunc func(ctx context.Context, kind wire.Kind, source write.Sour
 
 type server struct {
 	open     backend.Opener
+	results  *results.Cache
 	save     coordinatorFunc
 	delete   func(context.Context, wire.Deletion) error
 	topology *topology.Holder
@@ -58,7 +60,7 @@ type server struct {
 func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
 		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
-		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
+		queryLog: newQueryLog(cfg.Log, cfg.Metrics), results: results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +

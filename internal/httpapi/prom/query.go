@@ -71,14 +71,14 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	answer.begin(req, plan)
 	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan, IsImpatient: true}
 	who.Overrides = &answer.overrides
-	source, err := s.open(ctx, req, who)
+	source, err := s.results.Open(ctx, req, who, form.Plan)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	defer answer.out.Interrupt(source.Context())()
 	form.Release()
-	if err = answer.copy(ctx, source); err != nil && ctx.Err() != nil {
+	if err = answer.copy(source); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

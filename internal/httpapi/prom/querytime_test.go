@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/results"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -42,6 +43,7 @@ func TestARunawayQueryIsEndedLoggedAndCounted(t *testing.T) {
 					return nil, context.Cause(ctx)
 				}
 			}
+			f.results = results.New(f.open, f.topology, f.ledger, nil)
 			began, response := time.Now(), httptest.NewRecorder()
 			f.mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/api/v1/query?query=sum(kw)&timeout="+c.timeout, nil))
 			if took := time.Since(began); took != c.takes || response.Code != c.status {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,6 +11,10 @@ import (
 
 func TestAYearReadsNoMoreThanItsMonths(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, testAYearReadsNoMoreThanItsMonths) // where no read is slow, which would start prefetching
+}
+
+func testAYearReadsNoMoreThanItsMonths(t *testing.T) {
 	const days, month, count = 360, 30, 200
 	disk := &meteredDisk{FS: vfs.NewMem(), suffix: ".samples"}
 	s, m := newStore(t, Options{FS: disk}), model{}

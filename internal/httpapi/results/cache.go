@@ -1,0 +1,79 @@
+// Package results remembers the results of long PromQL queries.
+//
+// A result is kept with the tallies of the samples that it was computed from, taken before it and again after it. It is
+// used again only if two replicas of each shard give the same tallies once more, after the new query has begun. So it is
+// as fresh as a computed one, and nothing has to tell the cache of a write, an edit, expiry, a loss or a split.
+//
+// Today's samples change all the time, so the steps that read them are always computed. For "the last 30 days":
+//
+//	first time     [ computed, and kept ............... | computed ]
+//	an hour later      [ remembered ................... | computed ... ]
+//	                                                 midnight UTC
+package results
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/cache"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// All results take at most one part in cacheShare of the ledger, and each one part in resultShare.
+const cacheShare, resultShare = 16, 64
+
+// A Cache holds one query server's results. It is safe for concurrent use.
+type Cache struct {
+	open     backend.Opener
+	topology *topology.Holder
+	ledger   *flow.Ledger
+	entries  *cache.Cache[key, *entry]
+	lookups  *prometheus.CounterVec
+}
+
+// An entry is a result. It never changes.
+type entry struct {
+	steps
+	input   input
+	records []stream.Record // Pieces, which may go on after the last of the steps
+	bytes   int64
+	sparse  time.Duration // as in promql.Plan.SparseInterval
+}
+
+// New returns a cache of what open computes.
+func New(open backend.Opener, t *topology.Holder, ledger *flow.Ledger, metrics prometheus.Registerer) *Cache {
+	return &Cache{
+		open: open, topology: t, ledger: ledger, entries: cache.New[key, *entry](ledger, cacheShare),
+		lookups: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "sluice_result_cache_lookups_total",
+			Help: "Long PromQL queries, by whether their result was remembered (hit), had changed (stale), or was new (miss).",
+		}, []string{"outcome"}),
+	}
+}
+
+// A Compiler plans a request, and sets its Selectors.
+type Compiler func(*stream.Request) (*promql.Plan, error)
+
+// Open starts a query of Prometheus's API, whose plan is who.Plan. The caller closes the result.
+func (c *Cache) Open(ctx context.Context, req stream.Request, who query.Client, compile Compiler) (*Result, error) {
+	r := &Result{cache: c, ctx: ctx, question: question{req, who, compile}}
+	err := r.lookUp()
+	// After any other failure, the query itself either gets by, or gives the better error.
+	if !fault.Is(err, fault.MemoryBudget) && !fault.Is(err, fault.Cancelled) {
+		err = r.openRest()
+	}
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}

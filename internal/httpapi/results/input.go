@@ -1,0 +1,49 @@
+package results
+
+import (
+	"context"
+	"errors"
+
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// An input stands for the samples that some steps are computed from.
+//
+// Equal tallies alone would not do. A sample may come during a query, count in its result, and be deleted again.
+// So the shards' last edits must be equal too: without an edit, samples only come, and the tallies show that none has.
+type input struct {
+	cutoff  int64                           // of retention: no earlier sample counts
+	tallies [maxSelectors]stream.ShardTally // of each selector, on all its shards
+}
+
+var errUnconfirmed = errors.New("two replicas give different tallies")
+
+// tally returns the present input of some reads.
+func (c *Cache) tally(ctx context.Context, reads []stream.Request, who query.Client) (in input, err error) {
+	who.Purpose, who.Plan = "tally", nil
+	in.cutoff = series.MinTime
+	for i := 0; i < len(reads); i++ {
+		read := backend.TallyOf(reads[i])
+		if read.Start = max(read.Start, in.cutoff); read.Start > read.End {
+			continue
+		}
+		in.tallies[i], err = c.open.Tally(ctx, read, who)
+		switch cutoff, isExpired := read.PastCutoff(err); {
+		case isExpired:
+			in, i = input{cutoff: cutoff}, -1 // all selectors count from the same time
+		case err != nil:
+			return in, err
+		case in.tallies[i].Unconfirmed:
+			return in, errUnconfirmed
+		}
+	}
+	for _, read := range reads {
+		if err := c.open.CheckCutoff(ctx, c.topology.Snapshot(), read, in.cutoff, who); err != nil {
+			return in, err
+		}
+	}
+	return in, nil
+}

@@ -1,0 +1,88 @@
+package results
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+const (
+	// minSpan is the least time before today that a query must read. A tally saves too little of a shorter one.
+	minSpan = 2 * calendar.Day
+	// maxSelectors bounds the tallies that a query waits for, one after the other.
+	maxSelectors = 8
+)
+
+// A question is a client's query.
+type question struct {
+	req     stream.Request
+	who     query.Client
+	compile Compiler
+}
+
+// steps are a query's from one time to another, both inclusive. If more may follow, the next lies just after last.
+type steps struct{ first, last int64 }
+
+// A key is the same for the questions that can use one another's results.
+type key struct {
+	query, zone    string
+	step, lookback int64
+	// A range that may slide has its first step modulo the step here, and the day of its last settled one.
+	steps
+}
+
+// knowsItsRange finds whatever makes a step's value depend on the query's other steps, and some harmless words too.
+var knowsItsRange = regexp.MustCompile(`(?i)@|\b(start|end|range)\b`)
+
+// settled returns the steps that read nothing of today, if they are worth remembering.
+func (q question) settled() (_ key, _ steps, isWorthIt bool) {
+	req, reads := q.req, q.who.Plan.Reads(q.req)
+	today, oldest, newest := chunk.WindowStart(time.Now().UnixMilli()), int64(series.MaxTime), int64(series.MinTime)
+	for _, read := range reads {
+		oldest, newest = min(oldest, read.Start), max(newest, read.End)
+	}
+	if min(newest, today)-oldest < minSpan || len(reads) > maxSelectors {
+		return key{}, steps{}, false
+	}
+	s := steps{req.Start, req.End}
+	k := key{strings.Clone(req.Query), strings.Clone(req.Zone), req.Step, req.Lookback, s} // or it would keep their whole form
+	if req.Step == 0 || q.who.Plan.Zone != nil || knowsItsRange.MatchString(req.Query) {
+		return k, s, newest < today
+	}
+	s.last -= (s.last - s.first) % req.Step
+	if newest >= today {
+		s.last -= ((newest-today)/req.Step + 1) * req.Step
+	}
+	k.steps = steps{s.first % req.Step, chunk.WindowStart(s.last)}
+	s.last += req.Step - 1
+	return k, s, s.first <= s.last
+}
+
+// wantedOf returns the times of the points that the question takes from a result.
+func (q question) wantedOf(known steps) steps {
+	if q.req.Step == 0 { // a range selector gives points at any time
+		return steps{series.MinTime, series.MaxTime}
+	}
+	return steps{q.req.Start, min(q.req.End, known.last)}
+}
+
+// during returns the question for other steps.
+func (q question) during(s steps) (_ question, err error) {
+	q.req.Start, q.req.End = s.first, s.last
+	q.who.Plan, err = q.compile(&q.req)
+	return q, err
+}
+
+// reads returns the requests for the samples behind some steps.
+func (q question) reads(s steps) (_ []stream.Request, err error) {
+	if q, err = q.during(s); err != nil {
+		return nil, err
+	}
+	return q.who.Plan.Reads(q.req), nil
+}
