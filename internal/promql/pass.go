@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -88,7 +89,7 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 			// A pass fills its table without waiting for the client, so workers hold their memory only briefly.
 			if sh.canBatch() {
 				newJob := func() job { return &seriesJob{encoded: sh.encoded, emit: emit} }
-				raw = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).process(raw)
+				raw = sh.pool(newJob).process(raw)
 			}
 			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
 		}
@@ -146,8 +147,14 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 	}
 }
 
-// canBatch reports whether each series gives one column, and the operations fit WorkerBytes.
+func (sh *shard) pool(newJob func() job) *pool {
+	w := sh.Operations[0].Window
+	start, end := w.widen(0, w.Range+calendar.Day) // no change of the clocks is that large
+	return &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start, newJob: newJob}
+}
+
+// canBatch reports whether a series' values fit a batch, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
 	// A subquery's window alone exceeds the free share.
-	return s.Layout.Grid.Steps <= blockSteps && s.extraBytes() == 0 && !s.hasLongText()
+	return s.Layout.Grid.Steps <= batchValues && s.extraBytes() == 0 && !s.hasLongText()
 }

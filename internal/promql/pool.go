@@ -7,34 +7,36 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 const (
 	// A batch is full at either size. It then takes a worker a few tenths of a millisecond.
 	batchBytes, batchValues = 128 << 10, 32 << 10
-	// maxBatchedSamples limits a series in a batch, and so a worker's window.
-	maxBatchedSamples = 32 << 10
-	// WorkerBytes bounds what one worker holds: a full batch and one more series, their values, and a window.
-	WorkerBytes = 2*(batchBytes+maxBatchedSamples*20) + 16*(batchValues+blockSteps) + maxBatchedSamples*sampleBytes +
-		ShardBytes
+	// fullBatchBytes covers a full batch, its values and its operators.
+	fullBatchBytes = 2*batchBytes + 16*batchValues + ShardBytes
+	// WorkerBytes is a worker's share of memory: a full batch, and one more series. If a series needs more, there are fewer workers.
+	WorkerBytes = fullBatchBytes + 3<<20
 )
 
 // A pool spreads the work on a stream of records over several cores. It cuts the stream
 // into batches between two keys, and delivers their results in the same order.
 //
 // It hands back what it does not take: the last batch, which is all of a small query,
-// and everything from a very long series on.
+// and everything from a series on that it has no memory for.
 type pool struct {
 	env    *Env
-	steps  int // the most values that one key gives
+	steps  int   // the most values that one key gives
+	reach  int64 // as in footprint
 	newJob func() job
 	memory *holding
+	each   int64 // of the batches has so much of that
 
 	filling *batch
 	lastKey []byte
-	samples int      // of the last key
-	running []*batch // oldest first
+	last    footprint // of that key
+	running []*batch  // oldest first
 	stopped atomic.Bool
 }
 
@@ -61,7 +63,7 @@ func (p *pool) process(raw records) records {
 		return raw
 	}
 	return func(handBack func(stream.Record) error) error {
-		p.filling, p.memory = p.newBatch(), p.env.hold("the workers")
+		p.filling, p.memory, p.each = p.newBatch(), p.env.hold("the workers"), WorkerBytes
 		defer p.close()
 		err := raw(func(piece stream.Record) error {
 			if p.filling != nil {
@@ -88,26 +90,51 @@ func (p *pool) add(piece stream.Record) (taken bool, err error) {
 				return false, err
 			}
 		}
-		p.lastKey, p.samples = append(p.lastKey[:0], piece.Key()...), 0
+		p.lastKey, p.last = append(p.lastKey[:0], piece.Key()...), footprint{reach: p.reach, since: series.MinTime}
 		p.filling.keys++
 	}
-	// A piece of few samples counts for its bytes.
-	p.samples += max(piece.Summary().Count, len(piece)/20)
-	if p.samples > maxBatchedSamples {
-		return false, nil
+	need, records := fullBatchBytes+p.last.add(piece)+16*int64(p.steps), p.filling.records
+	if need > p.each || p.memory.bytes == 0 && len(records) > batchBytes/8 {
+		if p.each = max(p.each, need+need/8); !p.reserve(len(p.running) + 1) {
+			return false, nil
+		}
 	}
-	if p.memory.bytes == 0 && len(p.filling.records) > batchBytes/8 && p.memory.tryResize(WorkerBytes) != nil {
-		return false, nil
+	if len(piece) > cap(records)-len(records) { // append would grow by quarters, and so copy a long series five times
+		p.filling.records = append(make([]byte, 0, 2*len(records)+len(piece)), records...)
 	}
 	p.filling.records = append(p.filling.records, piece...)
 	return true, nil
+}
+
+// reserve reports whether there is memory for so many batches. The pool's share must allow two, or nothing runs side by side.
+func (p *pool) reserve(batches int) bool {
+	return int64(max(batches, 2))*p.each <= int64(p.env.Workers+1)*WorkerBytes && p.memory.tryResize(int64(batches)*p.each) == nil
+}
+
+// A footprint adds up what a worker holds for one key.
+type footprint struct {
+	// reach is the longest time whose samples it decodes at once, or 0 if it decodes all.
+	reach int64
+	bytes int64
+	// recent counts the samples since a time within reach, and earlier those of the stretch before.
+	since, recent, earlier int64
+}
+
+// add takes the key's next piece, and returns the bytes that are held then.
+func (f *footprint) add(piece stream.Record) int64 {
+	s := piece.Summary()
+	if f.reach > 0 && s.MinTime-f.since > f.reach {
+		f.since, f.recent, f.earlier = s.MinTime, 0, f.recent
+	}
+	f.bytes, f.recent = f.bytes+int64(len(piece)), f.recent+int64(s.Count)
+	return 2*f.bytes + (f.earlier+f.recent)*sampleBytes
 }
 
 // start gives the full batch to a worker, and finds another to fill.
 func (p *pool) start() (started bool, err error) {
 	var next *batch
 	switch busy := len(p.running); {
-	case busy < p.env.Workers && p.memory.tryResize(int64(busy+2)*WorkerBytes) == nil:
+	case busy < p.env.Workers && p.reserve(busy+2):
 		next = p.newBatch()
 	case busy == 0:
 		return false, nil

@@ -62,11 +62,11 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	random := func(int) float64 { return r.Float64() }
 	all := meters(400, 1000, random)
-	long := meters(1, 40_000, random)[0] // from which on the pool hands the series back
-	all[390].Samples = long.Samples
-	for _, query := range []string{"sum by (feeder) (rate(m[40000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
+	all[200].Samples = meters(1, 60_000, random)[0].Samples  // for whose whole range a batch must grow
+	all[390].Samples = meters(1, 160_000, random)[0].Samples // from which on the pool then hands the series back
+	for _, query := range []string{"sum by (feeder) (rate(m[160000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
 		`label_join(m, "A", "", "feeder")`, "m"} {
-		req := stream.Request{Query: query, End: 40_000 * minute, Step: 100 * minute}
+		req := stream.Request{Query: query, End: 160_000 * minute, Step: 100 * minute}
 		want := answer(newTree(all, 1), req)
 		parallel := newTree(all, 1)
 		parallel.workers = 3

@@ -43,7 +43,7 @@ var knowsItsRange = regexp.MustCompile(`(?i)@|\b(start|end|range)\b`)
 // settled returns the steps that read nothing of today, if they are worth remembering.
 func (q question) settled() (_ key, _ steps, isWorthIt bool) {
 	req, reads := q.req, q.who.Plan.Reads(q.req)
-	today, oldest, newest := chunk.WindowStart(time.Now().UnixMilli()), int64(series.MaxTime), int64(series.MinTime)
+	today, oldest, newest := chunk.WindowStart(time.Now().UnixMilli()), series.MaxTime, series.MinTime
 	for _, read := range reads {
 		oldest, newest = min(oldest, read.Start), max(newest, read.End)
 	}
