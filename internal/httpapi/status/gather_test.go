@@ -186,3 +186,24 @@ func TestText(t *testing.T) {
 		t.Errorf("want 26 lines without control characters, got %d:\n%s", lines, &out)
 	}
 }
+
+func TestADeadMachineTakesOneRow(t *testing.T) {
+	c := newFakeCluster(40, 20, 4, 1)
+	dead := []Suspect{{Node: "storage-1-b", Reason: "slow"}}
+	for _, n := range c.services["root-0"].cfg.Topology.Snapshot().Nodes {
+		if n.Address = "sound:1"; n.Role == topology.Storage && n.Replica == 2 && n.Shard > 20 {
+			n.Address, c.dead[n.Name], dead = "db9:1", true, append(dead, Suspect{Node: n.Name, Reason: "silent"})
+		}
+	}
+	for leaf := range 20 {
+		c.reports[fmt.Sprint("leaf-", leaf)] = Report{Node: Node{State: Ready}, Suspects: dead}
+	}
+	var out strings.Builder
+	if err := c.services["root-0"].Gather(t.Context()).WriteText(&out, false); err != nil {
+		t.Fatal(err)
+	}
+	text := strings.Join(strings.Fields(out.String()), " ")
+	if !strings.Contains(text, "db9 - 19 0 unreachable") || !strings.Contains(text, "and 19 more slow") || strings.Contains(text, "storage-30-c") {
+		t.Error(&out)
+	}
+}

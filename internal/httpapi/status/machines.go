@@ -119,3 +119,10 @@ func (c *Cluster) machineRows() (rows [][]string) {
 	}
 	return rows
 }
+
+// isOnSilentMachine reports whether one of machineRows says all there is to say of a node.
+func (c *Cluster) isOnSilentMachine(n Node) bool {
+	return n.State == Unreachable && len(c.Machines) > 1 && slices.ContainsFunc(c.Machines, func(m Machine) bool {
+		return m.Host == n.Host && m.Unreachable == m.Replicas+m.Learners+m.Spares
+	})
+}

@@ -31,6 +31,7 @@ const (
 type Node struct {
 	Name string        `json:"name"`
 	Role topology.Role `json:"role"`
+	Host string        `json:"host,omitempty"`
 	// Parent is the server above this one in the default tree.
 	Parent string `json:"parent,omitempty"`
 	// Shard is set for a storage node that has a seat.
@@ -195,7 +196,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 	nodes := slices.Concat(t.Nodes, added)
 	for _, n := range nodes {
 		node := byName[n.Name]
-		node.Name, node.Role, node.BudgetBytes = n.Name, n.Role, n.Memory
+		node.Name, node.Role, node.Host, node.BudgetBytes = n.Name, n.Role, n.Host(), n.Memory
 		node.State = cmp.Or(node.State, Unreachable)
 		if n.Role == topology.Storage && !n.IsSpare() && !t.IsHeir(n) && !n.Is(t.Learner(n.Shard)) {
 			node.Shard = &n.Shard

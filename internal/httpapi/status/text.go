@@ -92,7 +92,7 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	title, nodes := "Nodes", c.Nodes
 	if len(nodes) > maxRows && !all {
 		title = "Nodes that need attention"
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Ready && n.Reason == "" })
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Ready && n.Reason == "" || c.isOnSilentMachine(n) })
 	}
 	section(title,
 		columns("NAME", "VERSION", "STREAMS", "RESERVED", "BUDGET", "SERIES", "OLDEST", "CUTOFF", "FREE DISK",
@@ -192,9 +192,20 @@ func (c *Cluster) queryRows() (rows [][]string) {
 	return rows
 }
 
+// suspectRows has one for each node that answers. Any other is suspected by every server, and listed anyway.
 func (c *Cluster) suspectRows() (rows [][]string) {
+	byNode := map[string][]Suspect{}
 	for _, s := range c.Suspects {
-		rows = append(rows, []string{s.Node, s.By, s.Reason})
+		byNode[s.Node] = append(byNode[s.Node], s)
+	}
+	for _, n := range c.Nodes {
+		switch all := byNode[n.Name]; {
+		case len(all) == 0 || n.State == Unreachable:
+		case len(all) == 1:
+			rows = append(rows, []string{n.Name, all[0].By, all[0].Reason})
+		default:
+			rows = append(rows, []string{n.Name, fmt.Sprintf("%s and %d more", all[0].By, len(all)-1), all[0].Reason})
+		}
 	}
 	return rows
 }

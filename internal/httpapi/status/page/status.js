@@ -34,7 +34,9 @@ function renderAttention(cluster) {
   const row = (what, state, bad, why) =>
     element("tr", "", element("td", "", what), element("td", bad ? "bad" : "", state), element("td", "text", why));
   const lost = cluster.degraded_shards.filter((s) => !s.quorum);
-  const explained = (n) => n.state !== "ready" && lost.some((s) => s.shard === n.shard);
+  const machines = cluster.machines.length > 1 ? cluster.machines : [];
+  const silent = new Set(machines.filter((m) => m.unreachable === m.replicas + m.learners + m.spares).map((m) => m.host));
+  const explained = (n) => (n.state !== "ready" && lost.some((s) => s.shard === n.shard)) || (n.state === "unreachable" && silent.has(n.host));
   const ready = new Set(cluster.nodes.filter((n) => n.state === "ready").map((n) => n.name));
   const { map, remedy } = cluster;
   const rows = [
@@ -46,12 +48,13 @@ function renderAttention(cluster) {
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
     ...(cluster.grows_to ? [row("the cluster", "growing", false, `${count(cluster.shards)} of ${count(cluster.grows_to)} shards`)] : []),
     ...(cluster.copies ?? []).map((c) => row(`shard ${c.shard}`, `${c.learner} replaces ${c.replaces}`, false, c.progress)),
-    ...(cluster.machines.length > 1 ? cluster.machines : []).filter((m) => m.state !== "up").map((m) =>
+    ...machines.filter((m) => m.state !== "up").map((m) =>
       row(`machine ${m.host}`, m.state, false, `${count(m.replicas)} replicas, ${count(m.spares)} spares`)),
     ...(cluster.losses ?? []).map((l) => row(`shard ${l.shard}`, "may have lost writes", false, "queries warn of its override until: sluice override --acknowledge")),
     ...(cluster.moves ?? []).map((m) => row(m.node, "shares a rack with a peer", false, `move it to one of ${m.to.join(", ")}`)),
     ...(cluster.unknown_racks ? [row("the topology", "racks unknown", false, `give one "rack" to the nodes of each of ${count(cluster.unknown_racks.length)} machines, such as ${cluster.unknown_racks[0]}`)] : []),
-    ...cluster.suspects.filter((s) => ready.has(s.node)).map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
+    ...[...Map.groupBy(cluster.suspects.filter((s) => ready.has(s.node)), (s) => s.node).values()].map(([s, ...more]) =>
+      row(s.node, `suspected by ${s.by}${more.length ? ` and ${count(more.length)} more` : ""}`, false, s.reason)),
   ];
   $("#attention").hidden = rows.length === 0;
   $("#attention tbody").replaceChildren(...rows);
