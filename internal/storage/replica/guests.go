@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -103,15 +104,17 @@ func (s *session) explainGuest(v *view) string {
 // releaseCall takes a releaseRequest, and returns the voters if the shard can do without the caller's disk.
 const releaseCall = "shard.release"
 
+var errPair = fault.New(fault.Unavailable, "the shard has only two voters")
+
+// otherSparesTime is how long after a seat is due to be filled a retired voter leaves that to other spares.
+const otherSparesTime = 2 * time.Minute
+
 type releaseRequest struct {
-	Seat topology.Seat
-	// IsCopy says that the disk's own log gives the seat to another node, as a learner's does.
-	IsCopy   bool
+	Seat     topology.Seat
 	Founding raft.Founding
 }
 
-// answerRelease consents only if this replica is whole, and the map has a roster of three without the caller.
-// For a copy a pair will do, if that lacks another seat: the caller may be the only spare that could fill it.
+// answerRelease consents only if this replica is whole, and the map has a roster with another voter in the caller's seat.
 func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters [raft.Size]raft.NodeID, _ error) {
 	if req.Seat.Shard != r.cfg.Self.Shard {
 		return voters, fault.New(fault.Unavailable, "it holds shard %d", r.cfg.Self.Shard)
@@ -135,8 +138,8 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 		return voters, fault.New(fault.Unavailable, "it is of another founding of the shard")
 	case !isSettled:
 		return voters, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
-	case v.excluded != raft.None && (!req.IsCopy || v.excluded == req.Seat.Replica):
-		return voters, fault.New(fault.Unavailable, "the shard has only two voters")
+	case v.excluded == req.Seat.Replica:
+		return voters, errPair
 	default:
 		return v.voters, nil
 	}
@@ -170,8 +173,7 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 		return founding != 0 && founding == reply.Row.Founding, err
 	}
 	var (
-		known     = cmp.Or(v.LastRoster.Nodes, r.founders())
-		req       = releaseRequest{r.cfg.Self.Seat(), known[r.self] != v.Node, founding}
+		req       = releaseRequest{r.cfg.Self.Seat(), founding}
 		consented [raft.Size]raft.NodeID
 		named     [][raft.Size]raft.NodeID
 		failures  error
@@ -185,8 +187,23 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 		}
 		consented[seat], named = raft.NodeID(node.ID()), append(named, voters)
 	}
-	if slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented}) {
+	hasConsent := slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented})
+	wasVoter := cmp.Or(v.LastRoster.Nodes, r.founders())[r.self] == v.Node
+	if hasConsent && wasVoter && slices.Contains(consented[:], 0) {
+		return false, r.mayLeavePair()
+	}
+	if r.pairSince = (time.Time{}); hasConsent {
 		return isEmpty || founding != 0, nil
 	}
 	return false, cmp.Or(failures, errors.New("the shard's voters are changing"))
+}
+
+// mayLeavePair lets a retired voter go on a pair's word, once no other spare has come for the seat that is out.
+func (r *Replica) mayLeavePair() error {
+	t := r.cfg.Nodes.Snapshot()
+	r.pairSince = cmp.Or(r.pairSince, time.Now())
+	if t.Learner(r.cfg.Self.Shard) != nil || time.Since(r.pairSince) < cmp.Or(t.HealAfter, heal.DefaultAfter)+otherSparesTime {
+		return errPair
+	}
+	return nil
 }

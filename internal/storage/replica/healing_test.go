@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
@@ -307,16 +306,14 @@ func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
 }
 
 func TestARetiredVoterThatIsTheOnlySpareFillsAnotherSeat(t *testing.T) {
-	knownbug.Expect(t, "the shard has only two voters", func(t *testing.T) {
-		inCluster(t, func(c *cluster) {
-			letThrough := c.retireC()
-			c.must(c.give(heal.Undrain, C))
-			c.kill(A)
-			c.await("a pair", func() bool { return c.status(B).Fenced != "" })
-			letThrough()
-			if c.pass(time.Minute); c.holders(0)[A] != C {
-				c.t.Fatal(c.machines[C].tenancy.tenant.Refusal())
-			}
-		})
+	inCluster(t, func(c *cluster) {
+		letThrough := c.retireC()
+		c.must(c.give(heal.Undrain, C))
+		c.kill(A)
+		c.await("a pair", func() bool { return c.status(B).Fenced != "" })
+		letThrough()
+		if c.awaitHolders(C, B, G); !c.hasSetAside(C) {
+			c.t.Error("C has erased its disk on a pair's word")
+		}
 	})
 }

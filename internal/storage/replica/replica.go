@@ -110,6 +110,8 @@ type Replica struct {
 	// frozenFor is the reseed in which the last session took part, if that has given its disk up. The blank disk
 	// takes part in its place. The loops hand it on.
 	frozenFor raft.HistoryID
+	// pairSince is when AskToLeave began to get the consent of only a pair.
+	pairSince time.Time
 	opened    time.Time
 	wasUnused bool
 	counters
