@@ -82,7 +82,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.FirstShards(), n.Self.Shard, n.Self.Replica)
 	}
-	cfg.Watch, cfg.Archive = r.Watch, bucket.Chunks
+	cfg.Watch, cfg.VersionOf, cfg.Archive = r.Watch, r.VersionOf, bucket.Chunks
 	server := storage.NewServer(cfg)
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{

@@ -30,6 +30,10 @@ func (t *shardTally) Next() (stream.Record, error) {
 		return nil, fault.New(fault.Internal, "a replica of shard %d has sent no tally", t.shard)
 	}
 	t.isSent = true
+	if t.req.Version {
+		both, isConfirmed := a.Tallied().Version.Beside(b.Tallied().Version)
+		return stream.AppendTallied(nil, t.shard, stream.ShardTally{Version: both, Unconfirmed: !isConfirmed}), nil
+	}
 	return stream.AppendTallied(nil, t.shard, stream.ShardTally{
 		Tally: a.Tallied().Tally, Unconfirmed: a.Tallied() != b.Tallied(),
 		Edit: max(t.standing(t.data).Edit, t.standing(t.second()).Edit),

@@ -35,6 +35,8 @@ type Config struct {
 	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
 	// Watch returns a function that reports whether the samples from start to end are sure to be as they were at this call.
 	Watch func(start, end int64) (isUnchanged func() bool)
+	// VersionOf returns that of the days from start to end.
+	VersionOf func(start, end int64) stream.Version
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
 	// HasRoster, if set, reports whether a reader must ask who votes, which release fd531f7c does not.

@@ -83,6 +83,10 @@ func (t *tallySource) Next() (stream.Record, error) {
 			return edit, err
 		}
 	}
+	if cfg := &t.server.cfg; t.req.Version {
+		t.isAnswered = true
+		return stream.AppendTallied(nil, cfg.Shard, stream.ShardTally{Version: cfg.VersionOf(t.req.Start, t.req.End)}), nil
+	}
 	tally, err := t.tally()
 	t.isAnswered = true
 	return stream.AppendTallied(nil, t.server.cfg.Shard, stream.ShardTally{Tally: tally}), err
@@ -90,7 +94,9 @@ func (t *tallySource) Next() (stream.Record, error) {
 
 // begin opens a scan of no series. A tally that is remembered needs that too, since it waits for the log, and refuses expired time.
 func (t *tallySource) begin() (edit stream.Record, err error) {
-	err = t.read(t.ctx, t.request(stream.Digests, stream.Bounds{Through: series.Key{0}}), false, func(record stream.Record) bool {
+	req := t.request(stream.Digests, stream.Bounds{Through: series.Key{0}})
+	req.End = req.Start
+	err = t.read(t.ctx, req, false, func(record stream.Record) bool {
 		if record.Kind() == stream.Edit {
 			edit = bytes.Clone(record)
 		}

@@ -1,8 +1,8 @@
 // Package results remembers the results of long PromQL queries.
 //
-// A result is kept with the tallies of the samples that it was computed from, taken before it and again after it. It is
-// used again only if two replicas of each shard give the same tallies once more, after the new query has begun. So it is
-// as fresh as a computed one, and nothing has to tell the cache of a write, an edit, expiry, a loss or a split.
+// A result is kept with a record of its input, which two replicas of each shard gave before it was computed. It is
+// used again only if they give the same once more, after the new query has begun. So it is as fresh
+// as a computed one, and nothing has to tell the cache of a write, an edit, expiry, a loss or a split.
 //
 // Today's samples change all the time, so the steps that read them are always computed. For "the last 30 days":
 //

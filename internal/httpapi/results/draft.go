@@ -17,7 +17,7 @@ type draft struct {
 }
 
 // An entry takes entryBytes beside its records, and each of those slotBytes in a list that is growing.
-const entryBytes, slotBytes = 512, 64
+const entryBytes, slotBytes = 1 << 10, 64
 
 // add reports whether the entry has room for the next record of the result.
 func (d *draft) add(record stream.Record, limit int64) bool {

@@ -12,28 +12,33 @@ import (
 
 // An input stands for the samples that some steps are computed from.
 //
+// At first it has the versions of their days, which cost nothing. But a late sample of any series changes those. So once a
+// result has gone stale, the next has tallies. They cost a fifth of the query, and only the selected series change them.
+//
 // Equal tallies alone would not do. A sample may come during a query, count in its result, and be deleted again.
 // So the shards' last edits must be equal too: without an edit, samples only come, and the tallies show that none has.
 type input struct {
-	cutoff  int64                           // of retention: no earlier sample counts
-	tallies [maxSelectors]stream.ShardTally // of each selector, on all its shards
+	isTallied bool
+	cutoff    int64                           // of retention: no earlier sample counts
+	tallies   [maxSelectors]stream.ShardTally // of each selector, on all its shards
 }
 
-var errUnconfirmed = errors.New("two replicas give different tallies")
+var errUnconfirmed = errors.New("two replicas differ")
 
-// tally returns the present input of some reads.
-func (c *Cache) tally(ctx context.Context, reads []stream.Request, who query.Client) (in input, err error) {
+// inputOf returns the present input of some reads.
+func (c *Cache) inputOf(ctx context.Context, reads []stream.Request, isTallied bool, who query.Client) (in input, err error) {
 	who.Purpose, who.Plan = "tally", nil
-	in.cutoff = series.MinTime
+	in = input{isTallied: isTallied, cutoff: series.MinTime}
 	for i := 0; i < len(reads); i++ {
 		read := backend.TallyOf(reads[i])
+		read.Version = !isTallied
 		if read.Start = max(read.Start, in.cutoff); read.Start > read.End {
 			continue
 		}
 		in.tallies[i], err = c.open.Tally(ctx, read, who)
 		switch cutoff, isExpired := read.PastCutoff(err); {
 		case isExpired:
-			in, i = input{cutoff: cutoff}, -1 // all selectors count from the same time
+			in, i = input{isTallied: isTallied, cutoff: cutoff}, -1 // all selectors count from the same time
 		case err != nil:
 			return in, err
 		case in.tallies[i].Unconfirmed:

@@ -42,9 +42,10 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 // A cluster is some series in maps, and the real engine over them.
 type cluster struct {
 	*rand.Rand
-	series map[string]map[int64]float64
-	edits  uint64
-	cutoff int64
+	series  map[string]map[int64]float64
+	changed []int64 // the times of all samples that have come or gone
+	edits   uint64
+	cutoff  int64
 	// lagging, if set, has the tallies that one replica goes on giving, by their questions.
 	lagging, last map[string]stream.Tally
 	// before and after, if set, happen once, around the next computation.
@@ -83,6 +84,10 @@ func (c *cluster) open(ctx context.Context, req stream.Request, who query.Client
 		return &frames{Source: new(recordList)}, nil
 	case req.Start < c.cutoff:
 		return nil, fault.Expired(c.cutoff)
+	case req.Version:
+		isElsewhere := func(t int64) bool { return t < chunk.WindowStart(req.Start) || chunk.WindowStart(t) > req.End }
+		version := stream.Version{ID: 1 + uint64(len(slices.DeleteFunc(slices.Clone(c.changed), isElsewhere)))}
+		return &frames{Source: &recordList{stream.AppendTallied(nil, 0, stream.ShardTally{Version: version})}}, nil
 	}
 	tally, question := stream.ShardTally{Edit: c.edits}, fmt.Sprint(req.Selectors, req.Start, req.End)
 	for _, piece := range c.pieces(req) {
@@ -143,6 +148,7 @@ func (c *cluster) sample() (map[int64]float64, int64) {
 func (c *cluster) pass(hours int) {
 	for range hours {
 		time.Sleep(time.Hour)
+		c.changed = append(c.changed, time.Now().UnixMilli())
 		for _, key := range slices.Sorted(maps.Keys(c.series)) {
 			if c.IntN(9) > 0 {
 				c.series[key][time.Now().UnixMilli()] = float64(c.IntN(1000))
@@ -155,15 +161,17 @@ func (c *cluster) pass(hours int) {
 func (c *cluster) change() (sequel func()) {
 	samples, t := c.sample()
 	late := t + 1 + c.Int64N(hour-1)
-	write, lose := func() { samples[late] = 1000 + c.Float64() }, func() { delete(samples, late) }
+	write := func() { samples[late], c.changed = 1000+c.Float64(), append(c.changed, t) }
+	lose := func() { delete(samples, late); c.changed = append(c.changed, t) }
 	switch c.IntN(12) {
 	case 0:
 		write()
 	case 1: // a correction
-		samples[t], c.edits = 1000+c.Float64(), c.edits+1
+		late, c.edits = t, c.edits+1
+		write()
 	case 2: // a deletion, or a loss
-		delete(samples, t)
-		c.edits += c.Uint64N(2)
+		late, c.edits = t, c.edits+c.Uint64N(2)
+		lose()
 	case 3: // retention moves, or is taken back
 		c.cutoff = pick(c.Rand, series.MinTime, chunk.WindowStart(t)-2*day)
 	case 4: // one of the two replicas lacks a saved write

@@ -17,7 +17,7 @@ func TestModelCatchesMutants(t *testing.T) {
 		"one replica's tally is enough":    {"input.go", "case in.tallies[i].Unconfirmed:\n\t\t\treturn in, errUnconfirmed", "default:\nin.tallies[i].Unconfirmed = false"},
 		"edits do not count":               {"input.go", "switch cutoff,", "in.tallies[i].Edit = 0\nswitch cutoff,"},
 		"only the first selector counts":   {"input.go", "i < len(reads)", "i < 1"},
-		"no tally follows the computation": {"result.go", "after == d.input", "after.cutoff == d.input.cutoff"},
+		"no tally follows the computation": {"result.go", "after != d.input", "after.cutoff != d.input.cutoff"},
 		"half a result is kept":            {"result.go", "!r.isWhole ||", ""},
 		"warnings are forgotten":           {"result.go", "len(plan.Notes()) > d.notes", "false"},
 		"earlier steps count as known":     {"result.go", "known.first <= settled.first &&", ""},

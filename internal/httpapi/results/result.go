@@ -33,19 +33,19 @@ func (r *Result) lookUp() error {
 	if !isWorthIt {
 		return nil
 	}
-	outcome := "miss"
+	outcome, hasChanged := "miss", false
 	defer func() { c.lookups.WithLabelValues(outcome).Inc() }()
 	if known, found := c.entries.Get(key); found && known.first <= settled.first && settled.first <= known.last {
-		now, _, err := r.tally(known.steps)
+		now, _, err := r.inputOf(known.steps, known.input.isTallied)
 		if err != nil {
 			return err
 		}
-		if outcome = "stale"; now == known.input {
+		if outcome, hasChanged = "stale", true; now == known.input {
 			outcome, r.replay = "hit", newReplay(known, r.wantedOf(known.steps), c.ledger, r.who.Overhead)
 			return nil
 		}
 	}
-	before, reads, err := r.tally(settled)
+	before, reads, err := r.inputOf(settled, hasChanged)
 	if err == nil {
 		r.draft = &draft{key: key, entry: entry{steps: settled, input: before}, reads: reads, memory: c.ledger.Empty(flow.Elastic)}
 		r.draft.notes = len(r.who.Plan.Notes())
@@ -53,12 +53,12 @@ func (r *Result) lookUp() error {
 	return err
 }
 
-func (r *Result) tally(s steps) (input, []stream.Request, error) {
+func (r *Result) inputOf(s steps, isTallied bool) (input, []stream.Request, error) {
 	reads, err := r.reads(s)
 	if err != nil {
 		return input{}, nil, err
 	}
-	in, err := r.cache.tally(r.ctx, reads, r.who)
+	in, err := r.cache.inputOf(r.ctx, reads, isTallied, r.who)
 	return in, reads, err
 }
 
@@ -116,12 +116,14 @@ func (r *Result) keep() {
 	if d == nil || !r.isWhole || len(plan.Notes()) > d.notes { // a warning about the data would have to be repeated
 		return
 	}
-	// A loss takes samples away without an edit, so one that has come meanwhile must be noticed now.
-	if after, err := r.cache.tally(r.ctx, d.reads, r.who); err == nil && after == d.input {
-		kept := d.entry
-		kept.sparse = plan.SparseInterval()
-		r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+entryBytes)
+	if d.input.isTallied { // a loss takes samples away without an edit, so one that has come meanwhile must be noticed now
+		if after, err := r.cache.inputOf(r.ctx, d.reads, true, r.who); err != nil || after != d.input {
+			return
+		}
 	}
+	kept := d.entry
+	kept.sparse = plan.SparseInterval()
+	r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+entryBytes)
 }
 
 // joined puts each series' remembered steps before its computed ones.

@@ -67,6 +67,9 @@ type Request struct {
 	// After is then a position among those records.
 	Tally *Bounds `cbor:"28,keyasint,omitzero"`
 
+	// Version, beside Tally, asks for each shard's Version in place of its tally. That reads no series.
+	Version bool `cbor:"50,keyasint,omitzero"`
+
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
 	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
 	Groups []byte                `cbor:"11,keyasint,omitzero"`

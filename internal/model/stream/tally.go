@@ -37,6 +37,8 @@ type Bounds struct {
 // A ShardTally is what a Tallied record says.
 type ShardTally struct {
 	Tally
+	// Version is set in place of Tally and Edit, if the request asks for that.
+	Version Version
 	// These are set by the leaf. Edit is the last that either of two replicas had applied.
 	Edit uint64
 	// Unconfirmed says that their tallies differ, as while a write is on its way.
@@ -45,7 +47,7 @@ type ShardTally struct {
 
 // With returns the tally of the shards of both. Its Edit rises with either's.
 func (t ShardTally) With(other ShardTally) ShardTally {
-	return ShardTally{t.Plus(other.Tally), t.Edit + other.Edit, t.Unconfirmed || other.Unconfirmed}
+	return ShardTally{t.Plus(other.Tally), Version{ID: t.Version.ID + other.Version.ID}, t.Edit + other.Edit, t.Unconfirmed || other.Unconfirmed}
 }
 
 // TalliedAt returns the position of a shard's Tallied record.
@@ -57,12 +59,18 @@ func TalliedAt(shard int) series.Cursor {
 func AppendTallied(dst []byte, shard int, t ShardTally) Record {
 	header := instant(series.EndOfSeries)
 	header.Sum, header.NaNSum, header.Contested = t.Sum, uint64(t.Samples), t.Unconfirmed
-	return appendRecord(dst, Tallied, TalliedAt(shard).Key, header, binary.AppendUvarint(nil, t.Edit))
+	body := binary.AppendUvarint(nil, t.Edit)
+	if t.Version != (Version{}) {
+		body, _ = binary.Append(body, le, t.Version) // integers always encode
+	}
+	return appendRecord(dst, Tallied, TalliedAt(shard).Key, header, body)
 }
 
 // Tallied returns what a Tallied record says.
 func (r Record) Tallied() ShardTally {
 	header := r.Summary()
-	edit, _ := binary.Uvarint(r.Chunk())
-	return ShardTally{Tally{int64(header.NaNSum), header.Sum}, edit, header.Contested}
+	edit, size := binary.Uvarint(r.Chunk())
+	var version Version
+	_, _ = binary.Decode(r.Chunk()[max(size, 0):], le, &version) // it fails if there is none
+	return ShardTally{Tally{int64(header.NaNSum), header.Sum}, version, edit, header.Contested}
 }

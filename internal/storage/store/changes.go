@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
@@ -32,16 +33,16 @@ func (s *Store) IsUnchangedSince(mark Mark, start, end int64) bool {
 	c := &s.machine.changes
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if mark.epoch != c.epoch || c.anyDay > mark.applied {
-		return false
-	}
-	first, last := dayNumber(max(start, series.MinTime)), dayNumber(min(end, series.MaxTime))
-	for day, index := range c.days {
-		if index > mark.applied && first <= day && day <= last {
-			return false
-		}
-	}
-	return true
+	return mark.epoch == c.epoch && c.last(start, end) <= mark.applied
+}
+
+// Version returns that of the days from start to end.
+func (s *Store) Version(start, end int64) stream.Version {
+	mark, c := s.Mark(), &s.machine.changes
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed := c.last(start, end)
+	return stream.Version{ID: series.Mix(c.epoch + changed), Changed: changed, Applied: mark.applied}
 }
 
 // changes knows which entry has last changed each day, since the store was opened.
@@ -57,6 +58,17 @@ type changes struct {
 		index uint64
 		start int64
 	}
+}
+
+// last returns the last entry that may have changed a sample from start to end.
+func (c *changes) last(start, end int64) uint64 {
+	first, last, changed := dayNumber(max(start, series.MinTime)), dayNumber(min(end, series.MaxTime)), c.anyDay
+	for day, index := range c.days {
+		if first <= day && day <= last {
+			changed = max(changed, index)
+		}
+	}
+	return changed
 }
 
 func (c *changes) noteSample(index uint64, t int64) {

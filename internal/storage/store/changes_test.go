@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -13,6 +15,10 @@ func TestAMarkHoldsUntilItsDaysChange(t *testing.T) {
 	s, random := newStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
 	for round := range int64(200) {
 		mark, first := s.Mark(), random.Int64N(days)
+		var versions [days]uint64
+		for d := range int64(days) {
+			versions[d] = s.Version(d*day, d*day).ID
+		}
 		last := min(first+random.Int64N(2), days-1)
 		items := itemsOf(numbered(random.IntN(3)), evenly(first*day+round, day, int(last-first+1), 1))
 		switch random.IntN(4) {
@@ -30,6 +36,8 @@ func TestAMarkHoldsUntilItsDaysChange(t *testing.T) {
 		for d := range int64(days) {
 			if got, want := s.IsUnchangedSince(mark, d*day, d*day+day-1), d < first || d > last; got != want {
 				t.Fatalf("round %d has changed the days %d to %d, and day %d is unchanged: %v", round, first, last, d, got)
+			} else if isSame := s.Version(d*day, d*day).ID == versions[d]; isSame != want {
+				t.Fatalf("round %d has changed the days %d to %d, and day %d has the same version: %v", round, first, last, d, isSame)
 			}
 		}
 	}
@@ -43,17 +51,37 @@ func TestAMarkHoldsUntilItsDaysChange(t *testing.T) {
 	}
 }
 
+func TestAVersionIsConfirmedOnceBothReplicasHaveItsDays(t *testing.T) {
+	opts := Options{FS: vfs.NewMem()}
+	s, peer := newStore(t, opts), newStore(t, Options{})
+	require := func(want bool, when string) {
+		t.Helper()
+		if _, got := peer.Version(0, day-1).Beside(s.Version(0, day-1)); got != want {
+			t.Errorf("%s, the version is confirmed: %v", when, got)
+		}
+	}
+	save(t, s, numbered(1), evenly(0, 1, 1, 1))
+	require(false, "while one lacks a sample")
+	flush(t, s)
+	check(t, s.Close())
+	s = openStore(t, opts)
+	require(false, "when the other has forgotten which day that was")
+	save(t, peer, numbered(1), evenly(0, 1, 1, 1))
+	save(t, s, numbered(1), evenly(day, 1, 1, 1))
+	require(true, "while one lacks only another day")
+}
+
 func TestAMendEndsAllMarks(t *testing.T) {
 	s, peer := newStore(t, Options{}), newStore(t, Options{})
 	for _, replica := range []*Store{s, peer} {
 		save(t, replica, numbered(1), evenly(0, 1000, 1000, 1))
 		flush(t, replica)
 	}
-	mark := s.Mark()
+	mark, version := s.Mark(), s.Version(0, 1)
 	flipBit(t, s.fs, s.view.Load().Segments[0].disk.Path, 0.1)
 	_, _ = s.Scrub(t.Context(), 1<<20) // which finds the damage
 	check(t, mend(s, peer))
-	if s.IsUnchangedSince(mark, 0, 1) {
+	if s.IsUnchangedSince(mark, 0, 1) || s.Version(0, 1).ID == version.ID {
 		t.Error("the mark holds, although a mend may change samples without an entry")
 	}
 }

@@ -149,6 +149,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.machine.state = c.State.clone()
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
+	s.machine.changes.anyDay = c.State.Index
 	s.cache.generation = c.generationAt(&c.State)
 	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, subjects: s.loadSubjects()}
 	v.gatherTombstones()

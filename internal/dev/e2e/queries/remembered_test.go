@@ -42,7 +42,9 @@ func TestARememberedResultFollowsItsSamples(t *testing.T) {
 	}{
 		{func() {}, 1000},
 		{func() { c.Save(e2e.Samples{{Name: "m3", Time: 150 * calendar.Day}: 7}) }, 1007},
-		{func() { e2e.Send(t, c.URL+writeproto.ReplacePath, e2e.Samples{{Name: "m4", Time: 9 * calendar.Day}: 21}) }, 1027},
+		{func() {
+			e2e.Send(t, c.URL+writeproto.ReplacePath, e2e.Samples{{Name: "m4", Time: 9 * calendar.Day}: 21})
+		}, 1027},
 		{func() { c.Sluice("delete", "--match", "m5", "--all-time", "--yes").Succeeded() }, 927},
 		{func() { c.Sluice("grow", "--shards", "3").Succeeded() }, 927},
 		{func() { c.Save(samples.Only(func(p e2e.Point) bool { return p.Name == "m5" })) }, 1027},
