@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -151,7 +152,7 @@ func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*
 			}
 			return nil
 		})
-		client := &Client{Topology: topology.Hold(cluster), Network: outlet{s, n}}
+		client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}}
 		p, err := Open(Config{
 			Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: errorfs.Wrap(vfs.NewMem(), inject),
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -17,6 +18,10 @@ const rollCallTimeout = 2500 * time.Millisecond
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
 func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error)) (waited string, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var gathering sync.WaitGroup // the placers that are left may have missed a revocation
+	gathering.Go(func() { p.ShareTokens(ctx, p.Topology.Snapshot().Nodes) })
 	isServed := make(chan bool, 1)
 	go func() { isServed <- p.isServedByAnother(ctx) }()
 	_, err := p.look(ctx, rollCallTimeout)
@@ -49,7 +54,7 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error))
 	if err != nil {
 		return "", err
 	}
-	p.ShareTokens(ctx, p.Topology.Snapshot().Nodes) // the placers that are left may have missed a revocation
+	gathering.Wait()
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, register.Change{Ask: p.order(), Force: true}, func(m *Map) {
