@@ -63,4 +63,6 @@ Sketches would bound the memory, but give wrong figures. The root instead counts
 | A lone write, median ms | 2.7 to 3.7 | 3.1 to 3.3 | 2.9 to 3.2 |
 | A day's backfill of 40,000 new series, million samples a second | 28.5 to 34.7 | 30.7 to 33.0 | 27.7 to 31.8 |
 
+The second row looked slower, and six more runs each on four cores did not settle it (1.28 to 1.77 ms before, 1.12 to 1.96 after). So three clusters ran side by side on those cores, and one client sent each a tiny instant query in random turn, 3,000 times. In four such rounds the medians were 1.17 to 1.46 ms before, 1.08 to 1.32 with `grants`, and 1.09 to 1.34 with a named token. The new build was the quicker in every round, for no known reason, and a named token cost 11 to 27 µs more than one of `grants`.
+
 The backfill's median is 8% lower with a named token, which sends those samples twice.

@@ -120,8 +120,10 @@ func TestLargeQueriesAreLimitedAndEndWithTheirToken(t *testing.T) {
 		t.Errorf("the lanes of one export were not run as one query:\n%s", out.Stderr)
 	}
 
+	night := *r
+	night.job = "night"
 	hold := func(secret string) io.ReadCloser {
-		response, err := r.open(secret, r.URL+large, nil)
+		response, err := night.open(secret, r.URL+large, nil)
 		if r.must(err); response.StatusCode != http.StatusOK {
 			t.Fatal(response.Status)
 		}
@@ -129,6 +131,7 @@ func TestLargeQueriesAreLimitedAndEndWithTheirToken(t *testing.T) {
 	}
 	running := hold(planner)
 	defer running.Close()
+	defer hold(planner).Close()
 	defer hold(r.add("other", "read", "--max-exports", "1")).Close()
 	for _, path := range []string{large, "/api/v1/query?time=2026-01-01T00:00:00Z&query=" + all} {
 		if reply := r.send(planner, r.URL+path, nil); reply.Status != http.StatusTooManyRequests || !strings.Contains(reply.Text, "planner") {

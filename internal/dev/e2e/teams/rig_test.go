@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
@@ -35,6 +36,8 @@ type rig struct {
 	t *testing.T
 	// admin is the token of the grants file.
 	admin string
+	// job is sent with each request.
+	job string
 }
 
 func up(t *testing.T, flags ...string) *rig {
@@ -94,6 +97,7 @@ func (r *rig) open(secret, address string, samples e2e.Samples) (*http.Response,
 	}
 	request.Header = header
 	header.Set("Authorization", "Bearer "+secret)
+	header.Set(token.JobHeader, r.job)
 	trust, err := auth.ClientTLS(r.path(auth.CAFile))
 	if err != nil {
 		return nil, err
