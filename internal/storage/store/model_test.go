@@ -640,6 +640,7 @@ func (h *history) finish() {
 	var tables [2][]byte
 	for i, r := range h.replicas {
 		h.catchUp(r)
+		lastBusy := time.Now()
 		time.Sleep(20 * time.Minute)
 		holds(h.t, r.Store, h.model)
 		synctest.Wait() // that scan may have met a damaged excerpt
@@ -647,7 +648,9 @@ func (h *history) finish() {
 		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
 		}
-		if paths, _, _ := r.list(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
+		// An idle store does not wake when a border among its future samples comes within a day.
+		lacksExcerpts := r.ExcerptsDue() > 0 && len(planExcerpts(&v.contents, v.subjects, lastBusy).due) > 0
+		if paths, _, _ := r.list(); lacksExcerpts || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
 			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
 		}
 		var samples int64
