@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -64,15 +65,13 @@ func (d *Decoder) DecodeScaled(src []byte) (Scaled, []float64, Summary, error) {
 // IsVersion1 reports whether the chunks in src, which hold count samples, are all of version 1.
 // It decodes them only if there are several.
 func (d *Decoder) IsVersion1(src []byte, count int) bool {
-	d.src = src
-	if d.byte() != 1 {
-		return false
-	}
-	d.byte() // the scale
-	if d.uvarint() == uint64(count) {
-		return true
-	}
-	return d.read(src, goal{}) == nil && d.newest == 1
+	return len(src) > 0 && src[0] == 1 && (IsSingle(src, count) || d.read(src, goal{}) == nil && d.newest == 1)
+}
+
+// IsSingle reports whether the first chunk in src has all of its count samples.
+func IsSingle(src []byte, count int) bool {
+	first, _ := binary.Uvarint(src[min(2, len(src)):]) // after the version and the scale
+	return first == uint64(count)
 }
 
 func (d *Decoder) read(src []byte, wanted goal) error {

@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/format/task"
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -27,25 +26,10 @@ func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 	if errors.Is(err, errNeedsWhole) {
 		return task.DayOutcome{NeedsWhole: true}, nil
 	}
-	if err == nil && w.file.Size() > 0 {
-		outcome.File, err = w.file.Finish()
+	if err == nil {
+		outcome.File, err = w.finish()
 	}
 	return outcome, err
-}
-
-// A fileWriter writes no chunk that differs from what two replicas have confirmed.
-type fileWriter struct {
-	job     *Job
-	file    *dayfile.Writer
-	decoder chunk.Decoder
-}
-
-func (w *fileWriter) add(piece stream.Record) error {
-	if err := piece.Verify(&w.decoder); err != nil {
-		return err
-	}
-	w.job.Progress(0, len(piece.Chunk()))
-	return w.file.Add(piece.Key(), piece.Summary(), piece.Chunk())
 }
 
 // doubted is the tally of a series on whose digests the replicas differ. It equals no other, and has lost no sample.
