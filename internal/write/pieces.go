@@ -7,13 +7,15 @@ import (
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
 )
 
-// SavePieces is Save for Piece records whose keys are valid, in as many writes as the prepaid bytes need.
+// SavePieces is Save for Piece records whose keys are valid and whose chunks match their summaries,
+// in as many writes as the prepaid bytes need.
 func (c *Coordinator) SavePieces(ctx context.Context, kind wire.Kind, records []byte, prepaid int64) (all Result, _ error) {
 	source := pieceSources.Get().(*pieceSource)
 	defer pieceSources.Put(source)
@@ -36,21 +38,42 @@ type pieceSource struct {
 	rest    []byte
 	decoder chunk.Decoder
 	err     error
+	// splitter is the one that reads it. It takes most chunks as they are.
+	splitter *splitter
 }
 
 var pieceSources = sync.Pool{New: func() any { return new(pieceSource) }}
 
 func (p *pieceSource) Read(add func(series.Key, *chunk.Samples) bool) {
-	var (
-		piece   stream.Record
-		samples chunk.Samples
-	)
 	for more := true; more && len(p.rest) > 0; {
-		if piece, p.rest, p.err = stream.Cut(p.rest); p.err == nil {
-			samples, p.err = p.decoder.Decode(piece.Chunk())
+		var piece stream.Record
+		if piece, p.rest, p.err = stream.Cut(p.rest); p.err != nil {
+			return
+		} else if isARun(piece) {
+			more = p.splitter.addPiece(piece)
+			continue
 		}
+		var samples chunk.Samples
+		samples, p.err = p.decoder.Decode(piece.Chunk())
 		more = p.err == nil && add(piece.Key(), &samples)
 	}
+}
+
+// isARun reports whether a piece's chunk is worth its key, and has no sample that must be refused.
+func isARun(piece stream.Record) bool {
+	size, count := len(piece.Chunk()), piece.Summary().Count
+	return count >= batch.MinEncoded && size <= chunk.MaxBytes && chunk.IsSingle(piece.Chunk(), count) && !piece.Contested() && !piece.Key().Generated()
+}
+
+// addPiece is add for a piece that isARun.
+func (s *splitter) addPiece(piece stream.Record) (more bool) {
+	r, key := s.request, piece.Key()
+	r.series, r.keyBytes, r.result.Saved = r.series+1, r.keyBytes+len(key), r.result.Saved+piece.Summary().Count
+	item := batch.Item{ID: s.hasher.ID(key), Key: key, Run: batch.Run{Encoded: true, Data: piece.Chunk()}}
+	s.addItem(s.placement.Shard(key), item.Append(s.data))
+	s.keys.add(item.ID, key)
+	s.charge(len(key) + keyEntryBytes)
+	return s.err == nil && !s.memory.isNearlySpent()
 }
 
 func (*pieceSource) Shrink(int64, bool)            {}

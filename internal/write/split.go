@@ -66,7 +66,11 @@ func newSplitter(hasher series.Hasher, placement series.Placement) *splitter {
 // split gives r its items, and refuses the samples that no shard could save. It returns the bytes that r holds.
 func (s *splitter) split(r *request, memory *reservation, keepKeys bool) (held int, _ error) {
 	s.request, s.memory, s.keepsKeys = r, memory, keepKeys
-	if s.err = memory.charge(requestBytes); s.err == nil {
+	s.err = memory.charge(requestBytes)
+	if pieces, ok := r.source.(*pieceSource); ok {
+		pieces.splitter = s
+	}
+	if s.err == nil {
 		r.source.Read(s.add)
 	}
 	if s.nameItems(); s.err != nil {

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Runs shorter than this are left plain: encoding would save little, and the
+	// MinEncoded is the shortest run that is encoded. For others that would save little, and the
 	// store would only have to decode them again to join them to others.
-	minEncoded = 16
+	MinEncoded = 16
 	// MaxRunBytes is the size of the largest run.
 	MaxRunBytes = 32 << 10
 )
@@ -60,7 +60,7 @@ type Encoder struct {
 
 // Run encodes samples that fit one chunk. The result is valid until the next call.
 func (e *Encoder) Run(s chunk.Samples) Run {
-	if s.Len() >= minEncoded {
+	if s.Len() >= MinEncoded {
 		e.data = e.chunks.Append(e.data[:0], s)
 		return Run{true, e.data}
 	}
