@@ -42,7 +42,7 @@ func sizeDay(ledger *flow.Ledger, job *daytask.Job) daySize {
 		if job.Action == task.Write {
 			s.parts = atOnce
 		} else if job.Action.Saves() {
-			job.Batches, job.BatchBytes = atOnce, atOnce*128<<10
+			job.Batches, job.BatchBytes = atOnce, 64<<10<<atOnce
 		}
 		if atOnce == 1 || s.bytes(job) <= ledger.Free(flow.Large)/2 {
 			return s
