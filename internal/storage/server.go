@@ -63,7 +63,7 @@ type Server struct {
 // NewServer starts serving streams on cfg.Network.
 func NewServer(cfg Config) *Server {
 	s := &Server{cfg: cfg}
-	s.tallies.cores = semaphore.NewWeighted(int64(tallyCores()))
+	s.tallies.cores, s.tallies.oneCore = semaphore.NewWeighted(int64(tallyCores())), semaphore.NewWeighted(1)
 	s.Server = feed.NewServer(cfg.Network, s.serve)
 	return s
 }

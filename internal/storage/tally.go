@@ -40,9 +40,9 @@ func tallyCores() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // tallies is what those of a node share.
 type tallies struct {
-	remembered memo.Map[rememberedTally]
-	cores      *semaphore.Weighted
-	work       atomic.Int64 // rises while any advances
+	remembered     memo.Map[rememberedTally]
+	cores, oneCore *semaphore.Weighted
+	work           atomic.Int64 // rises while any advances
 }
 
 // A rememberedTally spares a scan for as long as nothing has changed its days.
@@ -232,6 +232,13 @@ func (t *tallySource) sumUpStretch(ctx context.Context, stretch stream.Bounds) (
 	return tally, err
 }
 
+func (t *tallySource) cores() *semaphore.Weighted {
+	if t.req.Tally.Unhurried {
+		return t.server.tallies.oneCore
+	}
+	return t.server.tallies.cores
+}
+
 func (t *tallySource) request(content stream.Content, keys stream.Bounds) stream.Request {
 	req := t.req
 	req.Content, req.After, req.Through, req.Tally = content, keys.After, keys.Through, nil
@@ -243,14 +250,14 @@ func (t *tallySource) admit(ctx context.Context, req *stream.Request, isLong boo
 	var cores int64
 	if isLong && req.Content == stream.Digests {
 		cores = 1
-		if err := t.server.tallies.cores.Acquire(ctx, cores); err != nil {
+		if err := t.cores().Acquire(ctx, cores); err != nil {
 			return func() {}, err
 		}
 	}
 	memory, err := t.server.awaitScan(ctx, isLong)
 	return sync.OnceFunc(func() {
 		memory.Release()
-		t.server.tallies.cores.Release(cores)
+		t.cores().Release(cores)
 	}), err
 }
 

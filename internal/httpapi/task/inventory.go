@@ -55,7 +55,7 @@ func (s *server) occupied(ctx context.Context, req stream.Request, who query.Cli
 }
 
 func (s *server) tallies(ctx context.Context, req stream.Request, who query.Client) (any, error) {
-	req.Tally = new(stream.Bounds)
+	req.Tally = &stream.Bounds{Unhurried: true}
 	var all task.Tallies
 	for record, err := range s.scan(ctx, req, who) {
 		switch {

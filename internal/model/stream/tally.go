@@ -32,6 +32,8 @@ func (t Tally) Minus(part Tally) Tally { return Tally{t.Samples - part.Samples, 
 type Bounds struct {
 	After   series.Cursor `cbor:"1,keyasint,omitzero"`
 	Through series.Key    `cbor:"2,keyasint,omitzero"`
+	// Unhurried tallies share one core on each replica, so that writes find the others free.
+	Unhurried bool `cbor:"3,keyasint,omitzero"`
 }
 
 // A ShardTally is what a Tallied record says.
