@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -110,8 +112,10 @@ func (r *run) begin(ctx context.Context) (err error) {
 			r.drafted, _ = r.To.Manifest(ctx, head.Draft) // without it, its work is done again
 		}
 		if last, found := head.Latest(); found {
-			if r.latest, err = r.To.Manifest(ctx, last.Manifest); err != nil {
+			if r.latest, err = r.To.Manifest(ctx, last.Manifest); fault.Is(err, fault.Unavailable) || s3.IsRefusal(err) {
 				return err
+			} else if err != nil && !r.TakeOver {
+				return fmt.Errorf("%w; put back a copy of that file, or add --take-over once to write every day anew", err)
 			}
 		}
 		return r.admit(*head)

@@ -37,19 +37,25 @@ type keptBackup struct {
 	model e2e.Samples
 }
 
+// Every second cluster keeps its old days only in the backups.
 func TestARestoreEqualsTheModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			h := &history{
-				rig: newRig(t, "--spares", "8", "--heal-after", "3s"), random: rand.New(rand.NewPCG(seed, 0)),
-				today: today(), days: 12, shards: 2,
+			healing := []string{"--spares", "8", "--heal-after", "3s"}
+			h := &history{rig: newRig(t, healing...), random: rand.New(rand.NewPCG(seed, 0)), today: today(), days: 12, shards: 2}
+			if seed%2 == 1 {
+				h.Down()
+				h.archiving(e2e.New(t), append(healing, "--shards", "2", "--leaves", "2")...)
 			}
 			h.model = meterDays(h.today-11*oneDay, 12, 30, 24)
 			h.save(h.model)
 			h.backUpWhole()
+			if seed%2 == 1 {
+				h.review(float64((today()-h.today)/oneDay + 9))
+			}
 			usual := []func(){h.write, h.write, h.write, h.replace, h.delete, h.backUpWhole, h.backUpWhole, h.backUpAndKill, h.backUpAndPrune}
-			steps := []func(){h.heal, h.expire, h.loseAWorker, h.check}
+			steps := []func(){h.heal, h.expire, h.growDuringABackup, h.growDuringABackup, h.loseAWorker, h.check}
 			for len(steps) < *historySteps {
 				steps = append(steps, usual[h.random.IntN(len(usual))])
 			}
@@ -90,11 +96,10 @@ func (h *history) replace() {
 func (h *history) delete() {
 	name, start := h.meter(), h.time()
 	end := start + h.random.Int64N(4*oneDay)
-	text := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
 	if h.random.IntN(5) == 0 {
 		name = "*"
 	}
-	h.run("delete", "--match", name, "--start", text(start), "--end", text(end), "--yes").Succeeded()
+	h.run("delete", "--match", name, "--start", moment(start), "--end", moment(end), "--yes").Succeeded()
 	h.model = h.model.Only(func(p e2e.Point) bool { return name != "*" && p.Name != name || p.Time < start || p.Time > end })
 }
 
@@ -152,6 +157,11 @@ func (h *history) duringABackup(event func()) {
 	h.note()
 }
 
+func (h *history) growDuringABackup() {
+	h.shards++
+	h.duringABackup(func() { h.run("grow", "--shards", fmt.Sprint(h.shards)).Succeeded() })
+}
+
 func (h *history) loseAWorker() { h.duringABackup(func() { h.Restart("leaf-0") }) }
 
 // heal goes on working while a spare takes a replica's place.
@@ -195,7 +205,9 @@ func (h *history) expire() {
 	h.model = h.model.Only(func(p e2e.Point) bool { return p.Time >= cutoff })
 }
 
+// check also reads the cluster itself, whose archived days --keep must have left alone.
 func (h *history) check() {
+	h.RequireHolds(0, h.model)
 	h.run("verify", h.url("backup")).Succeeded()
 	b := h.kept[h.random.IntN(len(h.kept))]
 	h.requireRestores(b.model, 1+h.random.IntN(3), "--as-of", b.asOf)

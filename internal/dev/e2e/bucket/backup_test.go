@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 const oneDay = calendar.Day
@@ -83,6 +84,20 @@ func (r *rig) uploads(work func()) int64 {
 	defer r.stopIntercepting()
 	work()
 	return bytes.Load()
+}
+
+// smallFiles counts the day files of one part that are uploaded during work.
+func (r *rig) smallFiles(work func()) int64 {
+	var files atomic.Int64
+	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
+		if isPart(request) {
+			files.Add(1)
+		}
+		pass()
+	})
+	defer r.stopIntercepting()
+	work()
+	return files.Load()
 }
 
 func now() string { return time.Now().UTC().Format(time.RFC3339Nano) }
@@ -186,15 +201,8 @@ func TestTheManualsBackupAndItsRunbookForALostSite(t *testing.T) {
 	follow(all, site).Succeeded()
 	site.RequireHolds(0, saved.With(live))
 	follow(nightly, site).Exited(1, "--take-over")
-	var files atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if isPart(request) {
-			files.Add(1)
-		}
-		pass()
-	})
-	if follow(takeOver, site).Succeeded(); files.Load() != 1 {
-		t.Errorf("one shard's day is new, and the backup wrote %d files", files.Load())
+	if files := r.smallFiles(func() { follow(takeOver, site).Succeeded() }); files != 1 {
+		t.Errorf("one shard's day is new, and the backup wrote %d files", files)
 	}
 	live[e2e.Point{Name: "m2", Time: today - 2*oneDay + 1}] = 2 // to a day that has the old cluster's shards
 	site.Save(live)
@@ -228,15 +236,8 @@ func TestAKilledBackupGoesOn(t *testing.T) {
 	killed.finish()
 	r.restore(r.Cluster).Exited(1, "no finished backup")
 
-	var again atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if isPart(request) {
-			again.Add(1)
-		}
-		pass()
-	})
-	if r.backUp("--keep", "0s", "--parallel", "1").Succeeded(); again.Load() > 7 { // two may have been under way
-		t.Errorf("15 of 20 files were written, and the next run wrote %d", again.Load())
+	if files := r.smallFiles(func() { r.backUp("--keep", "0s", "--parallel", "1").Succeeded() }); files > 7 { // two may have been under way
+		t.Errorf("15 of 20 files were written, and the next run wrote %d", files)
 	}
 	r.requireRestores(saved, 1)
 }
@@ -264,7 +265,7 @@ func TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles(t *tes
 	}
 }
 
-func TestAWorkerThatThawsAfterARestoreBringsNothingBack(t *testing.T) {
+func TestARestoreOutlastsAFrozenWorker(t *testing.T) {
 	r, saved := newRig(t), meterDays(midnight, 1, 10, 24)
 	r.save(saved)
 	r.backUp().Succeeded()
@@ -352,4 +353,53 @@ func TestBackupsOutlastAStoreThatFailsEveryFourthRequest(t *testing.T) {
 		r.backUp("--keep", "0s").Succeeded()
 	}
 	r.requireRestores(saved, 2)
+}
+
+// The override also begins a new epoch, which the restore's workers must learn.
+func TestAfterAnOverrideBackupsWaitForTheOperator(t *testing.T) {
+	r, saved := newRig(t), meterDays(midnight, 2, 10, 24)
+	r.Stop("storage-1-c")
+	r.save(saved)
+	r.backUp().Succeeded()
+	for _, node := range []string{"storage-1-a", "storage-1-b"} {
+		r.Kill(node)
+		r.Wipe(node)
+	}
+	for _, replica := range "abc" {
+		r.Start("storage-1-" + string(replica))
+	}
+	e2e.Eventually(t, func() error {
+		r.run("override", "--all", "--accept-data-loss") // it is refused until the replicas have met
+		if out := r.run("status", "--check"); out.Status != 0 {
+			return fmt.Errorf("the shard still waits: %s", out.Stdout)
+		}
+		return nil
+	})
+	r.backUp("--keep", "0s").Exited(1, "may be the better copy")
+	r.restore(r.Cluster).Succeeded()
+	r.RequireHolds(0, saved)
+	r.backUp("--take-over").Succeeded()
+	r.backUp("--keep", "0s").Succeeded()
+}
+
+func TestASplitUploadsNothingAndAParentsFileRevivesNothing(t *testing.T) {
+	r, saved := newRig(t, "--spares", "3"), meterDays(midnight, 3, 40, 24)
+	r.save(saved)
+	r.backUp().Succeeded()
+	r.run("grow", "--shards", "3").Succeeded()
+	var moved e2e.Point
+	for p := range saved {
+		if key, _ := series.KeyFromMap(map[string]string{"__name__": p.Name}); p.Time == midnight && key.Shard(4) == 2 {
+			moved = p
+		}
+	}
+	saved[moved] = -1
+	r.save(e2e.Samples{moved: -1}, "--replace")
+	if files := r.smallFiles(func() { r.backUp("--parallel", "1").Succeeded() }); files != 1 {
+		t.Errorf("after a split and one correction, the backup wrote %d files", files)
+	}
+	r.run("verify", r.url("backup")).Succeeded()
+	r.run("delete", "--match", moved.Name, "--day", "2027-01-04", "--yes").Succeeded()
+	r.backUp("--keep", "0s").Succeeded()
+	r.requireRestores(saved.Only(func(p e2e.Point) bool { return p.Name != moved.Name || p.Time/oneDay != midnight/oneDay+1 }), 1)
 }

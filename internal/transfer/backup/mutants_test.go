@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+	"kestrelgrid.example/sluice/internal/dev/s3test"
+)
+
+var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
+
+// TestBackupsCatchMutants takes out each rule that keeps a backup whole, or a deleted sample away.
+func TestBackupsCatchMutants(t *testing.T) {
+	const (
+		here, tasks, whole = "transfer/backup", "transfer/daytask", "dev/e2e/bucket"
+		patches            = "TestEachSeriesIsAsItWasAtSomeTimeOfTheTask"
+	)
+	t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
+	t.Setenv("SLUICE_TEST_STORE", s3test.MinIO)
+	// Paths are below internal.
+	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
+		"a patch keeps a deleted series": {tasks, patches, tasks + "/earlier.go", "if e.row != nil && (", "if false && ("},
+		"a doubted series is unchanged":  {tasks, patches, tasks + "/patch.go", "was != now {", "was != now && now != doubted {"},
+		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "was.Samples > now.Samples", "false"},
+		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},
+		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "run <= s.heldThrough", "run < 0"},
+		"a sweep takes a later run's files": {
+			whole, "TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles", here + "/prune.go", "run <= s.claim.run", "run > 0",
+		},
+		"a loss is a deletion": {whole, "TestAfterAnOverrideBackupsWaitForTheOperator", here + "/admit.go", "len(head.Backups) == 0", "true"},
+		"a parent's file has both halves": {
+			whole, "TestASplitUploadsNothingAndAParentsFileRevivesNothing", "format/catalog/catalog.go", "p.Holds(placement.Hash(key))", "placement.Hash(key) > 0",
+		},
+		"a frozen worker may go on": {
+			"transfer/driver", "TestALongTaskGetsNewSourcesAndAFrozenOneIsWithdrawn", "transfer/driver/pool.go", "p.unanswered[day.Attempt] = true", "",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Logf("%.300s", planted.Failures(t, m.test, "_test.go", "-failfast")[0])
+		})
+	}
+}
