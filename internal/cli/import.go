@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/cancelio"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
@@ -120,6 +121,9 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 
 	report, err := upload.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
+	if err != nil && report.Saved == 0 && !fault.Is(err, fault.Unavailable) && findRepository(cmd, paths[0], &f.server) != nil {
+		return usagef("%s holds backups, which go in with `sluice restore --from`", paths[0])
+	}
 	return endImport(cmd, count(report.Saved, "sample")+" saved", report, err)
 }
 

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
-	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -43,19 +41,9 @@ func (l Link) ReadSigned(ctx context.Context, signed func() (string, error), p [
 			return fault.New(fault.BadRequest, "an object's URL is malformed")
 		}
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1))
-		response, err := link.exchange(request, objectBody)
-		if errors.Is(err, fs.ErrNotExist) {
+		if err = link.readRange(request, p, offset); errors.Is(err, fs.ErrNotExist) {
 			return fault.New(fault.BadRequest, "the store has no such object")
-		} else if err != nil {
-			return err
 		}
-		defer response.Body.Close()
-		if !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-			return lacks("the range that was asked for")
-		}
-		if _, err := io.ReadFull(response.Body, p); err != nil {
-			return cutShort(err)
-		}
-		return nil
+		return err
 	})
 }

@@ -25,20 +25,25 @@ func (b *Bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64)
 			return err
 		}
 		link.onAnswer = b.readClock
-		response, err := link.exchange(request, objectBody)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		// A whole object, or a gateway's page, must not pass for the bytes at offset.
-		if !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-			return lacks("the range that was asked for")
-		}
-		if _, err := io.ReadFull(response.Body, p); err != nil {
-			return cutShort(err)
-		}
-		return nil
+		return link.readRange(request, p, offset)
 	})
+}
+
+// readRange fills p from the answer to a request for just those bytes.
+func (l Link) readRange(request *http.Request, p []byte, offset int64) error {
+	response, err := l.exchange(request, objectBody)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	// A whole object, or a gateway's page, must not pass for the bytes at offset.
+	if !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+		return lacks("the range that was asked for")
+	}
+	if _, err := io.ReadFull(response.Body, p); err != nil {
+		return cutShort(err)
+	}
+	return nil
 }
 
 func (b *Bucket) rangeRequest(ctx context.Context, key string, start, end int64) (*http.Request, error) {

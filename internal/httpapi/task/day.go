@@ -58,6 +58,9 @@ func (s *server) restore(ctx context.Context, t task.Task, job *daytask.Job) (ta
 	}
 	job.Save = func(ctx context.Context, records []byte) (task.Restored, error) {
 		result, err := s.Coordinator.SavePieces(write.WithAttempt(ctx, attempt), kind, records, int64(worker.SavingFactor*job.BatchBytes))
+		if fault.Is(err, fault.ShardUnavailable) { // the driver waits only for what is merely unavailable
+			err = fault.New(fault.Unavailable, "%v", err)
+		}
 		restored := task.Restored{Saved: int64(result.Saved), Expired: int64(result.Expired), Refused: int64(result.Refused - result.Expired)}
 		if restored.Refused > 0 && len(result.Refusals) > 0 {
 			restored.Refusal = fmt.Sprintf("%.1000v", result.Refusals[0])

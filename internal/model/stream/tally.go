@@ -28,6 +28,17 @@ func (t Tally) Plus(other Tally) Tally { return Tally{t.Samples + other.Samples,
 // Minus returns the tally of t's samples without those of a part.
 func (t Tally) Minus(part Tally) Tally { return Tally{t.Samples - part.Samples, t.Sum - part.Sum} }
 
+// SumTallies adds up tallies, unless one is nil for want of confirmation.
+func SumTallies(tallies []*Tally) (all Tally, isConfirmed bool) {
+	for _, t := range tallies {
+		if t == nil {
+			return Tally{}, false
+		}
+		all = all.Plus(*t)
+	}
+	return all, true
+}
+
 // Bounds are a Request's After and Through, for the series of a tally.
 type Bounds struct {
 	After   series.Cursor `cbor:"1,keyasint,omitzero"`

@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -132,15 +131,4 @@ func forEach[T any](ctx context.Context, items []T, atOnce int, work func(contex
 		})
 	}
 	return group.Wait()
-}
-
-// sum adds up tallies, if all are confirmed.
-func sum(tallies []*stream.Tally) (all stream.Tally, isConfirmed bool) {
-	for _, t := range tallies {
-		if t == nil {
-			return stream.Tally{}, false
-		}
-		all = all.Plus(*t)
-	}
-	return all, true
 }

@@ -51,7 +51,7 @@ func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
 	if slices.Contains(d.Rewrite, d.start) {
 		latest, drafted = catalog.Day{}, catalog.Day{}
 	}
-	now, isConfirmed := sum(tallies)
+	now, isConfirmed := stream.SumTallies(tallies)
 	for _, was := range []catalog.Day{latest, drafted, {}} {
 		if isConfirmed && now == was.Tally && !was.Unfinished && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
 			return was, nil

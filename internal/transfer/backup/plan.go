@@ -48,7 +48,7 @@ func planDay(earlier catalog.List, cluster series.Placement, tallies []*stream.T
 		if p.isCurrent || part == nil {
 			continue
 		}
-		switch now, isConfirmed := sum(heirs[part]); {
+		switch now, isConfirmed := stream.SumTallies(heirs[part]); {
 		case isConfirmed && now == part.Tally:
 			p.Tally, p.Files, p.isCurrent = *tallies[shard], part.Files, true
 		case !isConfirmed || part.Samples <= now.Samples && now.Samples <= part.Samples+part.Samples/wholeShare:

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
@@ -103,7 +104,7 @@ func StaleDays(ctx context.Context, client *fetch.Client, m catalog.Manifest) (s
 	err = forEach(ctx, days, daysAtOnce, func(ctx context.Context, start int64) error {
 		return c.whileRetained(ctx, start, start, func(q fetch.Query) error {
 			tallies, err := client.ShardTallies(ctx, q)
-			if now, isConfirmed := sum(tallies); err == nil && q.Start == start && (!isConfirmed || now != m.Day(start).Tally) {
+			if now, isConfirmed := stream.SumTallies(tallies); err == nil && q.Start == start && (!isConfirmed || now != m.Day(start).Tally) {
 				mu.Lock()
 				defer mu.Unlock()
 				stale = append(stale, start)

@@ -16,8 +16,9 @@ import (
 const (
 	// MaxPoolTasks limits a Pool's Tasks. Each has two requests open through a root.
 	MaxPoolTasks = 1024
-	// A task that reads the cluster keeps about scanCores busy on its worker, and one that writes to it savingCores.
-	scanCores, savingCores = 2, 1
+	// savingCores is what a task that writes to the cluster keeps busy on its worker. Others count as
+	// an export's do: twice as many made a backup a fifth faster, and the slowest writes a third slower.
+	savingCores = 1
 	// abortWithin is how long a loser's upload is worth waiting for. A lifecycle rule removes it otherwise.
 	abortWithin = 5 * time.Second
 )
@@ -68,7 +69,7 @@ type order struct {
 
 // Start readies p for Do, and lowers Tasks to what the workers can take. Close must follow.
 func (p *Pool) Start(ctx context.Context) {
-	s, cores, slots := newSchedule(p.Workers, nil, 0, p.Client.RetryFor()), scanCores, 0
+	s, cores, slots := newSchedule(p.Workers, nil, 0, p.Client.RetryFor()), task.Cores, 0
 	if p.Saves {
 		cores = savingCores
 	}

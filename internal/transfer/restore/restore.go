@@ -177,7 +177,7 @@ func (r *run) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.D
 		}
 		r.note(samples, restored)
 	}
-	if action == task.Count && r.selectsAll(day.Start, day.Start+calendar.Day-1) {
+	if r.selectsAll(day.Start, day.Start+calendar.Day-1) && (action == task.Count || r.isPresent(ctx, day)) {
 		note(day.Samples, task.Restored{Saved: day.Samples})
 		return nil
 	}

@@ -79,9 +79,13 @@ func TestDamageToAnyObjectIsFoundAndARewriteMendsIt(t *testing.T) {
 		must(t, os.WriteFile(path, sound, 0o600))
 	}
 	must(t, os.Remove(objects(t, dir, ".day")[0]))
-	c.Sluice("restore", "--from", dir).Exited(1, "days/2027-01-03")
+	up(t).Sluice("restore", "--from", dir).Exited(1, "days/2027-01-03")
 	c.Sluice("backup", "--to", dir, "--rewrite", "2027-01-03", "--keep", "0s").Succeeded()
 	c.Sluice("verify", dir).Succeeded()
+
+	must(t, os.RemoveAll(filepath.Join(dir, "backups")))
+	c.Sluice("backup", "--to", dir).Exited(1, "--take-over")
+	c.Sluice("backup", "--to", dir, "--take-over").Succeeded()
 
 	must(t, os.Remove(filepath.Join(dir, "catalog.json")))
 	c.Sluice("backup", "--to", dir, "--keep", "0s").Exited(1, "but no catalog.json")

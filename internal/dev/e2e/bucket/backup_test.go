@@ -124,7 +124,16 @@ func TestABackupWritesLittleMoreThanTheNewDay(t *testing.T) {
 	if written := r.uploads(func() { r.backUp().Succeeded() }); written > day/20 {
 		t.Errorf("without a change, the backup wrote %d bytes", written)
 	}
-	r.requireRestores(saved.With(more), 3)
+	into := r.other(3)
+	r.restore(into).Succeeded()
+	into.RequireHolds(0, saved.With(more))
+	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
+		if readsDayFile(request) {
+			t.Error("a restore that is run again reads a day that the cluster has")
+		}
+		pass()
+	})
+	r.restore(into).Succeeded()
 }
 
 func TestNoMistakeAndNoOtherClusterSpoilsABackup(t *testing.T) {
@@ -269,6 +278,7 @@ func TestARestoreOutlastsAFrozenWorker(t *testing.T) {
 	r, saved := newRig(t), meterDays(midnight, 1, 10, 24)
 	r.save(saved)
 	r.backUp().Succeeded()
+	r.run("delete", "--match", "*", "--all-time", "--yes").Succeeded()
 	trap := r.trap(1, readsDayFile) // the first task's chunks
 	restoring := r.start("restore", "--from", r.url("backup"), "--parallel", "1", "--retry-for", "5m")
 	if !trap.catches(restoring) {
@@ -279,6 +289,7 @@ func TestARestoreOutlastsAFrozenWorker(t *testing.T) {
 	if status, said := restoring.finish(); status != 0 {
 		t.Fatal(said)
 	}
+	r.RequireHolds(0, saved)
 	r.run("delete", "--match", "*", "--all-time", "--yes").Succeeded()
 	r.Resume("leaf-0")
 	r.AwaitIdle()
@@ -322,8 +333,11 @@ func TestBackupsNeedOnlyTheirOwnRightsAndSmallServers(t *testing.T) {
 	if out := r.backUp().Succeeded(); !strings.Contains(out.Stdout, "1 day, 240 samples") {
 		t.Errorf("the backup says %s", out.Stdout)
 	}
-	r.restore(r.Cluster).Exited(1, "token")
 	for _, role := range []string{"write", "admin"} {
+		as("admin")
+		r.run("delete", "--match", `{__name__=~"m."}`, "--all-time", "--yes").Succeeded()
+		as("read")
+		r.restore(r.Cluster).Exited(1, "token")
 		as(role)
 		if out := r.restore(r.Cluster).Succeeded(); !strings.HasPrefix(out.Stdout, "240 samples saved") || (out.Stderr == "") != (role == "admin") {
 			t.Errorf("with the %s token: %s%s", role, out.Stdout, out.Stderr)
