@@ -10,9 +10,14 @@ type seriesJob struct {
 	encoded []byte
 	emit    func(column) error
 
-	stage   *stage // its own copy, since operations keep scratch space
+	stage *stage // its own copy, since operations keep scratch space
+	*jobBuffers
+}
+
+// jobBuffers outlast their job, and its query.
+type jobBuffers struct {
 	decoder chunk.Decoder
-	// The result: each column's key and values lie in the two buffers.
+	// A seriesJob's result: each column's key and values lie in the two buffers.
 	columns []column
 	keys    []byte
 	values  []float64
@@ -61,7 +66,7 @@ type inOrderJob struct {
 	shard *shard // only read
 
 	stage   *stage
-	decoder chunk.Decoder
+	decoder *chunk.Decoder
 	codec   codec
 }
 
@@ -74,7 +79,7 @@ func (j *inOrderJob) compute(env *Env, raw records) (err error) {
 		j.codec = codec{grid: j.stage.Layout.Grid, span: j.shard.span}
 	}
 	j.pieces = j.pieces[:0]
-	return j.stage.values(env, &j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, j.keep) })
+	return j.stage.values(env, j.decoder, raw)(func(c column) error { return j.codec.writeColumn(c.key, c.first, c.values, j.keep) })
 }
 
 // A groupJob turns the cells of whole groups into Piece records, on the root.
@@ -97,7 +102,7 @@ func (j *groupJob) finished(env *Env, cells records) records {
 // group lies under another mid, no tier below can combine them, and the root gets a cell for every series.
 func finishGroups(env *Env, l *layout, s span, cells records) records {
 	return func(send func(stream.Record) error) error {
-		newJob := func() job { return &groupJob{layout: l, span: s, keptPieces: keptPieces{send: send}} }
+		newJob := func(*jobBuffers) job { return &groupJob{layout: l, span: s, keptPieces: keptPieces{send: send}} }
 		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).process(cells)
 		return (&groupJob{layout: l, span: s}).finished(env, rest)(send)
 	}

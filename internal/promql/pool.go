@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -29,7 +30,7 @@ type pool struct {
 	env    *Env
 	steps  int   // the most values that one key gives
 	reach  int64 // as in footprint
-	newJob func() job
+	newJob func(*jobBuffers) job
 	memory *holding
 	each   int64 // of the batches has so much of that
 
@@ -37,6 +38,7 @@ type pool struct {
 	lastKey []byte
 	last    footprint // of that key
 	running []*batch  // oldest first
+	batches []*batch  // all of them
 	stopped atomic.Bool
 }
 
@@ -50,12 +52,20 @@ type job interface {
 
 type batch struct {
 	job
+	buffers jobBuffers
 	records []byte
 	keys    int
 	done    chan error
 }
 
-func (p *pool) newBatch() *batch { return &batch{job: p.newJob(), done: make(chan error, 1)} }
+var idleBatches reuse.Pool[batch]
+
+func (p *pool) newBatch() *batch {
+	b := idleBatches.Take()
+	b.job, b.records, b.keys, b.done = p.newJob(&b.buffers), b.records[:0], 0, make(chan error, 1)
+	p.batches = append(p.batches, b)
+	return b
+}
 
 // process feeds raw to the workers, and returns the records that the caller must handle itself.
 func (p *pool) process(raw records) records {
@@ -190,7 +200,7 @@ func (p *pool) finish(handBack func(stream.Record) error) error {
 	}
 	left := p.filling.records
 	p.filling = nil
-	defer p.memory.release()
+	defer p.release()
 	return recordsIn(left)(handBack)
 }
 
@@ -199,6 +209,17 @@ func (p *pool) close() {
 	for _, b := range p.running {
 		<-b.done //nolint:errcheck // its result is no longer wanted
 	}
+	p.release()
+}
+
+// release follows the end of all workers.
+func (p *pool) release() {
+	for _, b := range p.batches {
+		if p.each <= WorkerBytes { // or the next pool might not have reserved as much
+			idleBatches.Put(b)
+		}
+	}
+	p.batches = nil
 	p.memory.release()
 }
 

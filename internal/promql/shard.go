@@ -88,7 +88,9 @@ func (sh *shard) lastUnneeded() int64 {
 func (sh *shard) run(send func(stream.Record) error) error {
 	switch {
 	case sh.keepsLabels() && sh.env.ReadsAhead && sh.canBatch():
-		newJob := func() job { return &inOrderJob{shard: sh, keptPieces: keptPieces{send: send}} }
+		newJob := func(b *jobBuffers) job {
+			return &inOrderJob{shard: sh, decoder: &b.decoder, keptPieces: keptPieces{send: send}}
+		}
 		return sh.inOrder((&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).process(sh.readFirst))(send)
 	case sh.keepsLabels():
 		return sh.inOrder(sh.readFirst)(send)
