@@ -202,9 +202,7 @@ func (l *list) add(name series.Key) error {
 	if l.content == stream.Keys {
 		l.text = name.AppendJSON(l.text)
 	} else {
-		text, _ := name.CutField()
-		quoted, _ := json.Marshal(string(text)) // a string always marshals
-		l.text = append(l.text, quoted...)
+		l.text = name.AppendFieldJSON(l.text)
 	}
 	if len(l.text) < listFlushBytes {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -137,7 +138,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 	out.cancel = cancel
 	l.add(h.id, out)
 	go func() {
-		growStack(nil)
+		stack.Grow()
 		err := fault.Contain(func() error { return handler(ctx, out, request) })
 		l.remove(h.id)
 		if ctx.Err() != nil {
@@ -151,17 +152,6 @@ func (l *link) acceptStream(h header, r *reader) error {
 		out.end(err)
 	}()
 	return nil
-}
-
-// growStack gives a new goroutine the 16 KiB of stack that a stream comes to need. Otherwise the runtime doubles
-// it three times on the way, and each time copies all that is on it. That was a tenth of a small query's CPU.
-//
-//go:noinline
-func growStack(never *byte) {
-	if never != nil { // so the frame has its size, but is not cleared
-		var frame [10 << 10]byte
-		*never = frame[*never]
-	}
 }
 
 // end sends the end message. It counts the frames, so a lost one cannot go unnoticed.

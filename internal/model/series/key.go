@@ -285,6 +285,12 @@ func (k Key) appendAnyJSON(dst []byte) []byte {
 	return append(dst, '}')
 }
 
+// AppendFieldJSON appends k's first field as a JSON string.
+func (k Key) AppendFieldJSON(dst []byte) []byte {
+	text, _ := k.CutField()
+	return appendJSONString(dst, text)
+}
+
 // appendJSONString copies text that needs no escaping, which is nearly all text.
 func appendJSONString(dst, text []byte) []byte {
 	if slices.ContainsFunc(text, func(c byte) bool { return c < ' ' || c == '"' || c == '\\' }) {

@@ -1,0 +1,14 @@
+// Package stack spares short-lived goroutines the growth of their stacks.
+package stack
+
+// Grow gives a new goroutine the 16 KiB of stack that a stream comes to need. Otherwise the runtime doubles
+// it three times on the way, and each time copies all that is on it. That was a tenth of a small query's CPU.
+func Grow() { grow(nil) }
+
+//go:noinline
+func grow(never *byte) {
+	if never != nil { // so the frame has its size, but is not cleared
+		var frame [10 << 10]byte
+		*never = frame[*never]
+	}
+}
