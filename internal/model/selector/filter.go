@@ -124,11 +124,6 @@ func (f Filter) WithContext(ctx context.Context, working func()) Filter {
 	return f.cloneWith(func(c *Compiled) { c.ctx, c.working = ctx, working })
 }
 
-// IsCancelled reports whether the context of WithContext has ended, so that f may have passed over series.
-func (f Filter) IsCancelled() bool {
-	return slices.ContainsFunc(slices.Concat(f...), func(c *Compiled) bool { return c.ctx.Err() != nil })
-}
-
 func (f Filter) cloneWith(change func(*Compiled)) Filter {
 	clone := make(Filter, len(f))
 	for i, matchers := range f {

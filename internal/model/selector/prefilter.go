@@ -2,6 +2,7 @@ package selector
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -59,6 +60,12 @@ func (p *Prefilter) Confirm(key series.Key) bool {
 	}
 	p.confirmed = append(p.confirmed[:0], key...)
 	return true
+}
+
+// IsExact reports whether p.Filter has so far picked just what its selectors do. It picks
+// more once the allowance has run out, and less once the context of WithContext has ended.
+func (p *Prefilter) IsExact() bool {
+	return !p.guessed && !slices.ContainsFunc(slices.Concat(p.exact...), func(c *Compiled) bool { return c.ctx.Err() != nil })
 }
 
 // spend reports whether the allowance covers a match of so many steps.

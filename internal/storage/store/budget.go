@@ -1,7 +1,7 @@
 package store
 
 // Each cache may have one part in so many of Options.Ledger.
-const pagesShare, inventoriesShare = 8, 12
+const pagesShare, matchesShare, inventoriesShare = 8, 16, 12
 
 // A budget divides Options.Memory.
 type budget int64

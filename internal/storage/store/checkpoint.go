@@ -75,6 +75,10 @@ type tableFile struct {
 func (f *tableFile) open() *table.File    { return &table.File{Info: f.Info, Disk: f.disk} }
 func (f *tableFile) numbers() numberRange { return numberRange{f.FirstNumber, f.LastNumber} }
 
+func (f *tableFile) cursor(selection *table.Selection, readAhead int64) table.Cursor {
+	return f.open().Cursor(selection, readAhead)
+}
+
 type segmentFile struct {
 	record
 	segment.Info

@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
-	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // standIns puts excerpts in the place of their origins, for a scan whose series belong to each of some subjects.
@@ -17,13 +16,13 @@ type standIns struct {
 	*contents
 	subjects []*subject
 	exact    *subject // one of them that has no other series, or nil
-	shared   *tree.SharedPages
+	open     func(*tableFile, *table.Selection, int64) table.Cursor
 }
 
 // standIns gives none to a sweep, whose findings drop series on all replicas.
 func (s *scan) standIns() standIns {
 	covers := func(candidate *subject) bool { return s.list == nil && s.filter.Filter.Implies(candidate.filter) }
-	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers), shared: s.shared}
+	in := standIns{contents: &s.view.contents, subjects: where(s.view.subjects, covers), open: s.openTable}
 	if i := slices.IndexFunc(in.subjects, func(c *subject) bool { return c.filter.Implies(s.filter.Filter) }); i >= 0 {
 		in.exact = in.subjects[i]
 	}
@@ -54,9 +53,7 @@ func (in standIns) tableCursors(numbers numberRange, selection, exactSelection *
 			}
 		}
 		if f != nil {
-			opened := f.open()
-			opened.Shared = in.shared
-			cursors = append(cursors, opened.Cursor(its, tableReadAheadBytes/int64(len(tables))))
+			cursors = append(cursors, in.open(f, its, tableReadAheadBytes/int64(len(tables))))
 		}
 	}
 	return cursors

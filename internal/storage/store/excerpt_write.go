@@ -129,7 +129,7 @@ func (w *excerptWriter) fill(out *segmentWriter) error {
 	r := newReader([]*segmentFile{w.order.segment}, newTombstoneSet(nil).pick(func(*tombstone) bool { return false }), readAheadBytes)
 	walk := newWalk(r, &stream.Request{Content: stream.Samples})
 	defer walk.close()
-	tables := standIns{contents: w.contents, subjects: []*subject{w.order.subject}, exact: w.order.subject}
+	tables := standIns{contents: w.contents, subjects: []*subject{w.order.subject}, exact: w.order.subject, open: (*tableFile).cursor}
 	err := walk.seek(tables.tableCursors(r.numbers, w.selection(), nil), nil, nil)
 	for err == nil && walk.row.Key != nil {
 		if row := walk.row; row.Selected && r.numbers.has(row.Number) {

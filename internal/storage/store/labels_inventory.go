@@ -1,13 +1,5 @@
 package store
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-
-	"kestrelgrid.example/sluice/internal/model/selector"
-	"kestrelgrid.example/sluice/internal/model/series"
-)
-
 // An inventory is what passes have found out about a stretch of a list of labels. It never changes, and it is
 // no answer, since it has no range of time. It holds two kinds of fact, and no write can make either untrue:
 //
@@ -40,16 +32,8 @@ type inventoryBasis struct{ lastEdit, epoch uint64 }
 
 func (s *Store) inventoryBasis() inventoryBasis { return inventoryBasis{s.LastEdit(), s.Mark().epoch} }
 
-// An inventoryID stands for the selectors, the label and the start of the stretch.
-type inventoryID [sha256.Size]byte
-
-func inventoryIDOf(filter selector.Filter, label, from series.Key) inventoryID {
-	text := series.AppendField(series.AppendField(make(series.Key, 0, 256), []byte(label)), []byte(from))
-	for _, matchers := range filter {
-		text = binary.AppendUvarint(text, uint64(len(matchers)))
-		for _, m := range matchers {
-			text = series.AppendField(series.AppendField(append(text, byte(m.Type)), m.Name), m.Value)
-		}
-	}
-	return sha256.Sum256(text)
+// An inventoryID names the selectors, the label and the start of the stretch.
+type inventoryID struct {
+	filter      filterID
+	label, from string
 }

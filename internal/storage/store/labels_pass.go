@@ -45,7 +45,7 @@ func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
 		p.listing.Label = series.AppendField(nil, l.req.Label)
 	}
 	if p.isRemembered() {
-		p.id = inventoryIDOf(l.filter, p.listing.Label, from)
+		p.id = inventoryID{filterIDOf(l.filter), string(p.listing.Label), string(from)}
 		if known, found := l.store.inventories.Get(p.id); found && known.basis == p.basis {
 			p.known, p.listing.Before = known, known.cutoff
 		}
@@ -161,10 +161,10 @@ func (p *labelPass) finish() {
 		p.least.sort()
 		now.fieldList = p.least.fieldList
 	}
-	if sawAll := p.span.Start <= p.span.End && !p.scan.isSieved && !p.filter.IsCancelled(); sawAll {
+	if sawAll := p.span.Start <= p.span.End && !p.scan.isSieved && p.scan.filter.IsExact(); sawAll {
 		now.include(p.covered)
 	}
 	if p.result = &now.fieldList; p.isRemembered() && (isChanged || now.numbers != p.known.numbers) {
-		p.store.inventories.Put(p.id, now, cap(now.text)+fieldBytes*cap(now.fields)+len(now.cutoff))
+		p.store.inventories.Put(p.id, now, cap(now.text)+fieldBytes*cap(now.fields)+len(now.cutoff)+len(p.id.label)+len(p.id.from))
 	}
 }

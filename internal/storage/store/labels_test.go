@@ -145,8 +145,12 @@ func TestACancelledListLeavesNoWrongInventory(t *testing.T) {
 	l := newLister(t, 100)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	must(drain(l.store.Scan(l.req, filterFor(`{id=~"m.+"}`).WithContext(ctx, func() {}))))
-	l.list()
+	for _, l.req.Content = range []stream.Content{stream.LabelValues, stream.Keys} {
+		must(drain(l.store.Scan(l.req, filterFor(`{id=~"m.+"}`).WithContext(ctx, func() {}))))
+		if first, again := l.list(), l.list(); first < 100 || again > 10 {
+			t.Errorf("the selector was tried %d times, and then %d", first, again)
+		}
+	}
 }
 
 func TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory(t *testing.T) {
@@ -158,4 +162,13 @@ func TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory(t *testing.T) 
 	flush(t, l.store)
 	l.req.Start = epoch
 	l.list()
+
+	l = newLister(t, 0) // and so few series that their keys could be kept
+	saveMinute(t, l.store, l.model, 0, 1300, epoch)
+	flush(t, l.store)
+	saveMinute(t, l.store, l.model, 0, 1, epoch+day)
+	for _, l.req.Start = range []int64{epoch + day, epoch} {
+		l.req.Content = stream.Keys
+		l.list()
+	}
 }

@@ -69,6 +69,7 @@ type scan struct {
 	reader   *reader
 	walk     *walk
 	census   census
+	recorded int // the bytes of keys that its matchesRecorders have taken
 
 	span     piece.Range
 	from     int64 // where the current series goes on

@@ -101,6 +101,7 @@ type Store struct {
 	applied, lastEdit atomic.Uint64
 	cache             numberCache
 	pages             *tree.PageCache
+	matches           *cache.Cache[matchesID, matches]
 	inventories       *cache.Cache[inventoryID, *inventory]
 	warmer            warmer
 	sealed            sealedIndex
@@ -129,6 +130,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	}
 	s.reserve, s.spareCores = newReserve(s.folder), newSpareCores()
 	s.pages = cache.New[tree.PageID, any](opts.Ledger, pagesShare)
+	s.matches = cache.New[matchesID, matches](opts.Ledger, matchesShare)
 	s.inventories = cache.New[inventoryID, *inventory](opts.Ledger, inventoriesShare)
 	_, formatted, err := s.list()
 	if err != nil {
@@ -187,6 +189,7 @@ func (s *Store) Close() (err error) {
 		defer s.committing.Unlock()
 		s.view.Load().release()
 		s.pages.Clear()
+		s.matches.Clear()
 		s.inventories.Clear()
 		err = s.dirLock.Close()
 	})
