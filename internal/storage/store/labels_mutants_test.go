@@ -7,8 +7,10 @@ func TestListsCatchMutants(t *testing.T) {
 	const exact = "TestAListIsRememberedThroughWritesAndStaysExact"
 	requireCaught(t, map[string][]string{
 		"evidence outlives a deletion": {exact, "labels_pass.go", "known.basis == p.basis", "true"},
-		"new series are not read":      {exact, "labels_pass.go", "wanted.first > wanted.last", "true"},
-		"a late sample is not seen":    {exact, "labels_pass.go", "i == len(p.doubts)", "true"},
+		"evidence heeds only the deletions in its range": {"TestEvidenceKnowsOfADeletionOutsideItsRange", "labels_pass.go",
+			"wholeDays(s.span)", "s.span"},
+		"new series are not read":   {exact, "labels_pass.go", "wanted.first > wanted.last", "true"},
+		"a late sample is not seen": {exact, "labels_pass.go", "i == len(p.doubts)", "true"},
 		"a cancelled pass has seen all": {"TestACancelledListLeavesNoWrongInventory", "labels_pass.go",
 			" && p.scan.filter.IsExact()", ""},
 		"a cancelled scan has all matches": {"TestACancelledListLeavesNoWrongInventory", "matches.go", " && r.scan.filter.IsExact()", ""},

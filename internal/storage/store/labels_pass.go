@@ -72,6 +72,8 @@ func (p *labelPass) narrow(s *scan) numberRange {
 			}
 		}
 	}
+	// Evidence tells of whole fragments, so it must also heed the deletions beside the range.
+	s.reader.tombstones = s.view.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(wholeDays(s.span)) })
 	wanted, known := s.reader.numbers, p.known.numbers
 	if len(p.doubts) == 0 && known.has(wanted.first) {
 		if wanted.first = known.last + 1; wanted.first > wanted.last {

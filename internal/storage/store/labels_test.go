@@ -172,3 +172,20 @@ func TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory(t *testing.T) 
 		l.list()
 	}
 }
+
+func TestEvidenceKnowsOfADeletionOutsideItsRange(t *testing.T) {
+	t.Parallel()
+	l := newLister(t, 0)
+	samples := evenly(epoch, minute, 1440, 1)
+	save(t, l.store, numbered(1), samples)
+	l.model.add(numbered(1), samples)
+	flush(t, l.store)
+	l.store.committing.Lock() // so nothing is purged
+	defer l.store.committing.Unlock()
+	must(apply(l.store, deletion(l.store, "*", epoch+day/2, epoch+day)))
+	l.model.remove(everything, epoch+day/2, epoch+day)
+	for _, l.req.Start = range []int64{epoch, epoch + day/2} {
+		l.req.End = l.req.Start + day/4
+		l.list()
+	}
+}
