@@ -35,7 +35,6 @@ type scan struct {
 	memory  *flow.Reservation
 	lent    *flow.Reservation // beyond memory, to a scan of many days
 	opened  time.Time
-	excused time.Time
 	source  stream.Source // nil until the first Next
 	written stream.Source // the part of source that is not generated
 
@@ -73,6 +72,9 @@ func (s *Server) awaitScan(ctx context.Context, isLong bool) (*flow.Reservation,
 
 func (s *Server) await(ctx context.Context, pool flow.Pool, limit time.Duration) (*flow.Reservation, error) {
 	ledger, bytes := s.cfg.Ledger, s.cfg.ScanBytes+synthetic.ScanBytes
+	if s.cfg.MoreScanBytes != nil {
+		bytes += s.cfg.MoreScanBytes()
+	}
 	if memory, err := ledger.Try(ctx, pool, bytes); err == nil { // which needs no timer
 		return memory, nil
 	}
@@ -106,7 +108,7 @@ func (s *scan) Next() (stream.Record, error) {
 			return record, s.awaitArchive()
 		}
 		if s.req.Archive.HasFetched() {
-			s.excuseDelay()
+			s.pump.Starved(time.Microsecond, time.Now()) // by which the leaf knows that the archive sets the pace
 		}
 		if s.costly {
 			s.reportCostly(record)
@@ -134,14 +136,6 @@ func (s *scan) awaitArchive() (err error) {
 		s.memory, err = s.server.awaitScan(s.ctx, true)
 	}
 	return err
-}
-
-// excuseDelay counts all the time since the last record as a wait for the archive.
-// The leaf then tries no spare for its speed, which would fetch a whole batch again.
-func (s *scan) excuseDelay() {
-	now := time.Now()
-	s.pump.Starved(min(now.Sub(s.excused), now.Sub(s.opened)), now)
-	s.excused = now
 }
 
 // noteOverride tells the leaf of an override after a request's start, since what that gave up may have been in the range.

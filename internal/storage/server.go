@@ -39,6 +39,8 @@ type Config struct {
 	VersionOf func(start, end int64) stream.Version
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
+	// MoreScanBytes, if set, returns what it may hold beyond that at present.
+	MoreScanBytes func() int64
 	// HasRoster, if set, reports whether a reader must ask who votes, which release fd531f7c does not.
 	HasRoster func() bool
 	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it,

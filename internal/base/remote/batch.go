@@ -17,8 +17,9 @@ import (
 var ErrNotYet = errors.New("the block has not been fetched yet")
 
 const (
-	// maxBatchBytes takes about ten round trips to consume, so more would gain little.
-	maxBatchBytes = 64 << 20
+	// A batch is at most firstBatchBytes larger than all before it, which bounds what a stream that is given up
+	// has fetched in vain. maxBatchBytes takes several round trips to consume, so more would gain little.
+	firstBatchBytes, maxBatchBytes = 8 << 20, 64 << 20
 	// blockOverhead bounds what is held to know of a block and of its request.
 	blockOverhead = 512
 	// planningStep is how much a plan reserves at a time.
@@ -33,14 +34,15 @@ type Batch struct {
 	client *Client
 	memory *flow.Reservation // nil until it wants a block
 
-	spans []*span // in order
+	spans   []*span // in order
+	fetched int64   // by all plans
 	// awaited is the span of the last block that was asked for, if that is under way.
 	awaited *span
 
 	wanted []Block // since Plan, in the order of their use
-	// planned is the bytes of those and of the spans that have been used since Plan. Of memory, spare is not given out yet.
-	planned, spare int64
-	isFull         bool
+	// planned is the bytes of those and of the spans that have been used since Plan. So far, granted are reserved.
+	planned, granted int64
+	isFull           bool
 }
 
 // Batch returns an empty one, which must be closed.
@@ -83,15 +85,15 @@ func (b *Batch) want(block Block) {
 	if n := len(b.wanted); n > 0 && (b.isFull || b.wanted[n-1] == block) {
 		return
 	}
-	ledger, cost := b.client.ledger, int64(block.Size)+blockOverhead
 	if b.memory == nil {
-		b.memory = ledger.Empty(flow.Archive)
+		b.memory = b.client.ledger.Empty(flow.Archive)
 	}
-	b.wanted, b.planned, b.spare = append(b.wanted, block), b.planned+cost, b.spare-cost
-	if b.spare < 0 {
-		// It leaves others as much as it takes.
-		b.isFull = b.planned > min(maxBatchBytes, ledger.Free(flow.Archive)) || b.memory.Resize(b.memory.Bytes()+planningStep-b.spare) != nil
-		b.spare = planningStep
+	b.wanted, b.planned = append(b.wanted, block), b.planned+int64(block.Size)+blockOverhead
+	if b.planned > b.granted {
+		// What the batch holds now gives way to the plan. That leaves a third of what is free to others.
+		b.granted = b.planned + planningStep
+		room := (b.client.ledger.Free(flow.Archive) + b.memory.Bytes()) * 2 / 3
+		b.isFull = b.granted > min(room, firstBatchBytes+b.fetched, maxBatchBytes) || b.memory.Resize(max(b.memory.Bytes(), b.granted)) != nil
 	}
 }
 
@@ -105,7 +107,7 @@ func (b *Batch) Forgo(block Block) {
 
 // Plan begins a pass that finds out which blocks are needed.
 func (b *Batch) Plan() {
-	b.wanted, b.planned, b.isFull, b.awaited = nil, 0, false, nil
+	b.wanted, b.planned, b.granted, b.isFull, b.awaited = nil, 0, 0, false, nil
 	for _, s := range b.spans {
 		s.isUsed = false
 	}
@@ -130,7 +132,7 @@ func (b *Batch) Fetch() error {
 		return !s.isUsed
 	})
 	added := spansOf(b.wanted)
-	if b.wanted, b.awaited, b.spare = nil, nil, 0; b.memory == nil {
+	if b.wanted, b.awaited, b.isFull = nil, nil, false; b.memory == nil {
 		return nil
 	}
 	b.spans = append(b.spans, added...)
@@ -146,6 +148,7 @@ func (b *Batch) Fetch() error {
 		b.spans = slices.DeleteFunc(b.spans, func(s *span) bool { return s.done == nil })
 		return err
 	}
+	b.fetched += b.planned
 	b.client.start(added)
 	return nil
 }

@@ -45,7 +45,7 @@ func (a *Archive) Prepare(_ context.Context, r *Rig) error {
 
 // Run times each read once. The first run archives.
 func (a *Archive) Run(ctx context.Context, r *Rig) (f Figures, err error) {
-	all := r.data.during(int64(1-r.Data.Days)*dayMinutes, int64(r.Data.Minutes))
+	all := r.data.during(int64(1-r.Data.Days)*dayMinutes, r.Data.Minutes)
 	if a.archived == nil {
 		if a.archived, err = a.archive(ctx, r, all); err != nil {
 			return nil, err
@@ -72,15 +72,16 @@ func (a *Archive) Run(ctx context.Context, r *Rig) (f Figures, err error) {
 }
 
 func (a *Archive) archive(ctx context.Context, r *Rig, all *dataset) (f Figures, _ error) {
-	before := r.diskBytes()
 	if err := r.command(ctx, "backup", "--to", r.Spec.Archive); err != nil {
 		return nil, err
 	}
 	began, nodes := time.Now(), len(r.state.WithRole(topology.Storage))
 	old := min((began.Add(-r.topology.Archive.LocalTime()).UnixMilli()-all.start)/calendar.Day, int64(r.Data.Days))
+	var archivedBytes float64
 	for {
 		metrics, err := r.sumMetrics(ctx)
 		if err == nil && int64(metrics["sluice_archive_days"]) == old*int64(nodes) {
+			archivedBytes = metrics["sluice_archive_bytes"]
 			break
 		}
 		if err != nil || !timing.Sleep(ctx, time.Second/2) {
@@ -89,8 +90,9 @@ func (a *Archive) archive(ctx context.Context, r *Rig, all *dataset) (f Figures,
 	}
 	f.add("archived_days", float64(old))
 	f.add("archiving_seconds", time.Since(began).Seconds())
-	f.add("disk_before_mb", float64(before)/1e6)
-	f.add("disk_after_mb", float64(r.diskBytes())/1e6)
+	disk := float64(r.diskBytes())
+	f.add("disk_mb", disk/1e6)
+	f.add("disk_percent_of_all_local", 100*disk/(disk+archivedBytes))
 	return f, nil
 }
 

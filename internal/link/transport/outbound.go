@@ -55,7 +55,7 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
 	if size := len(frame.Bytes); out.packs {
 		if frame.Bytes = stream.Pack(frame.Bytes); len(frame.Bytes) < size {
-			h.kind, h.b = kindPacked, uint32(size) // a storage node has no input to be starved by
+			h.kind, h.b = kindPacked, uint32(size) // a witness seldom waits for the archive, which is its only input
 		}
 	}
 	out.link.outbox.put(message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit})

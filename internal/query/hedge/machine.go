@@ -170,6 +170,9 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 		m.pace.restart(m.pace.delivered, old)
 	}
 	m.pace.own -= blocked
+	if m.Route.Tier == 0 && blocked > 0 { // for the archive, from which a spare would fetch a whole batch again
+		m.pace.restart(m.pace.delivered, nil)
+	}
 	m.pace.overdue = measure{}
 }
 

@@ -30,6 +30,7 @@ import (
 //	tick N PRIMARY [SPARE]   N ticks pass, in which each is quiet, answers, works or is blocked
 //	stream TIME NODE=TIME... frames flow for a time, and each node takes so long for one; a spare that takes a second loses
 //	progress TIME NODE=...   the same, with only Progress records in the frames
+//	fetch TIME NODE=...      the same as stream, from nodes that say they have waited for their own input
 //	move                     the primary is found gone while the input still has records
 //	pong NODE                the node answers a ping
 //	heard NODE               it acknowledges a cancellation, late
@@ -153,9 +154,11 @@ func (s *server) apply(t *testing.T, words []string) error {
 	case "tick":
 		return s.tick(must(strconv.Atoi(words[1])), words[2], words[len(words)-1])
 	case "stream":
-		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendName(nil, nil))
+		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendName(nil, nil), 0)
+	case "fetch":
+		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendName(nil, nil), time.Microsecond)
 	case "progress":
-		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendProgress(nil, nil))
+		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendProgress(nil, nil), 0)
 	case "move":
 		m.Move(s.now)
 	case "pong":
@@ -195,7 +198,7 @@ func (s *server) tick(n int, primary, spare string) error {
 }
 
 // stream plays a merge that is faster than any node, so that it runs dry before every frame.
-func (s *server) stream(length time.Duration, speeds []string, record stream.Record) error {
+func (s *server) stream(length time.Duration, speeds []string, record stream.Record, starved time.Duration) error {
 	m, frameTime := s.machine, map[*topology.Node]time.Duration{}
 	for _, speed := range speeds {
 		name, each, _ := strings.Cut(speed, "=")
@@ -216,7 +219,7 @@ func (s *server) stream(length time.Duration, speeds []string, record stream.Rec
 		}
 		s.now = s.now.Add(frameTime[sender])
 		s.linkBytes[sender] += 1000
-		m.Delivered(s.now, sender, 0, s.linkBytes[sender])
+		m.Delivered(s.now, sender, starved, s.linkBytes[sender])
 		m.Consumed(record)
 		s.show()
 	}

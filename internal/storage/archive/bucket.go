@@ -21,9 +21,9 @@ import (
 const (
 	// patience is how long a request that keeps failing is tried. A query then tries the other replicas.
 	patience = 4 * time.Second
-	// A node has one request under way for each memoryPerRequest, whose connection takes about a twentieth of that.
+	// A node has one request under way for each memoryPerRequest, whose connection takes about a tenth of that.
 	// With the most, all days of three years take one round trip.
-	memoryPerRequest, maxRequests = 1 << 20, 1100
+	memoryPerRequest, maxRequests = 512 << 10, 1100
 )
 
 // A Bucket is a storage node's way to the archive.

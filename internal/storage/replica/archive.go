@@ -30,6 +30,9 @@ func (r *Replica) ReadyStore() (*store.Store, error) {
 // Archived returns what the store reads from the archive.
 func (r *Replica) Archived() store.Archived { return r.session.Load().store.Load().Archived() }
 
+// StubScanBytes is that of the store.
+func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().StubScanBytes() }
+
 // Leads implements archive.Replica.
 func (r *Replica) Leads() bool { return r.session.Load().view.Load().leader == r.self }
 

@@ -8,11 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
@@ -249,5 +252,22 @@ func TestStubsAreNeverPacked(t *testing.T) {
 	l := newLayout(&c, conditions{room: 1 << 40, mayDivide: true})
 	if jobs := slices.Collect(l.rewrites(rearrangements)); len(jobs) > 0 {
 		t.Errorf("the layout wants %v", jobs)
+	}
+}
+
+// BenchmarkOpenWithStubs opens a store of ten archived years.
+func BenchmarkOpenWithStubs(b *testing.B) {
+	dir, archive := b.TempDir(), newTestArchive(1<<30)
+	check(b, Format(vfs.Default, dir, testID))
+	s := must(Open(dir, testID, Options{}))
+	for d := range int64(3650) {
+		m := model{}
+		m.add(numbered(0), evenly(epoch+d*day, minute, 10, 1))
+		published := archive.backUp(m, epoch+d*day, 1)
+		must(apply(s, command.Attachment{Day: published.Start, Source: published.Source, Series: published.series}.Encode()))
+	}
+	flush(b, s)
+	for check(b, s.Close()); b.Loop(); {
+		check(b, must(Open(dir, testID, Options{})).Close())
 	}
 }

@@ -37,6 +37,12 @@ func stubOf(inputs []*segmentFile) (joined stub) {
 // openArchive returns a reader for a job, or for a scan that has no batch. It holds what a local one reads ahead.
 func (s *Store) openArchive() remote.Reader { return s.opts.Archive.Sequence(s.life, readAheadBytes) }
 
+// StubScanBytes returns what a scan of all time holds beyond ScanBytes, since stubs are not held to maxSegments.
+func (s *Store) StubScanBytes() int64 {
+	const readerBytes = 256
+	return int64(max(len(s.view.Load().Segments)-maxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
+}
+
 // stubMerges makes one stub of the several that attaching a day may leave.
 func (l *layout) stubMerges(yield func(job) bool) bool {
 	bySource := make(map[string][]*segmentFile)

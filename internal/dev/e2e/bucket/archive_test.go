@@ -154,3 +154,19 @@ func TestACopyOfAFolderReleasesNothingOfItsOriginal(t *testing.T) {
 	original.Up()
 	original.RequireHolds(0, saved)
 }
+
+func TestBothHalvesOfASplitShardKeepTheirParentsFiles(t *testing.T) {
+	r, first, saved := newArchive(t, "--spares", "3")
+	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
+		if pass(); readsDayFile(request) {
+			t.Errorf("growing reads %s", request.URL.Path)
+		}
+	})
+	r.run("grow", "--shards", "3").Succeeded()
+	r.stopIntercepting()
+	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(first), "--end", moment(today()), "--yes").Succeeded()
+	saved = saved.Only(func(p e2e.Point) bool { return !strings.HasPrefix(p.Name, "m1") })
+	r.backUp("--keep", "0s").Succeeded()
+	r.RequireEveryPairHolds(0, saved)
+	r.requireRestores(saved, 1)
+}

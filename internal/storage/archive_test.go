@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// waiting is a scan whose first chunk never comes.
+type waiting struct{ batch *remote.Batch }
+
+func (w waiting) Next() (_ stream.Record, err error) {
+	if _, _ = w.batch.Read(remote.Block{Size: 1}); w.batch.IsWanting() {
+		err = w.batch.Fetch()
+	}
+	return stream.AppendProgress(nil, nil), err
+}
+
+func (waiting) Close() {}
+
+func TestScansThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const archivedEnd = 1000
+		n := newNode(0)
+		hang := func(ctx context.Context, _ string, _ []byte, _ int64) error { <-ctx.Done(); return ctx.Err() }
+		n.cfg.Archive = remote.NewClient(hang, n.cfg.Ledger, 64)
+		n.cfg.Scan = func(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+			if req.End == archivedEnd {
+				return waiting{req.Archive}, nil
+			}
+			return n.scan(ctx, req, filter)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		for range 30 {
+			readers.Go(func() { n.read(ctx, t, 0, archivedEnd, frameBytes) })
+		}
+		time.Sleep(time.Second)
+		if took := n.timeSmallQueries(t); took > recordTime || n.cfg.Archive.Requests.Load() != 30 {
+			t.Errorf("beside %d requests, a small query takes %v", n.cfg.Archive.Requests.Load(), took)
+		}
+		cancel()
+		if readers.Wait(); n.cfg.Ledger.Reserved() != 0 {
+			t.Errorf("%d bytes are still reserved", n.cfg.Ledger.Reserved())
+		}
+	})
+}
