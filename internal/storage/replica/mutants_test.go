@@ -251,7 +251,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"raft/replication.go", "return n.commit < p.wanted", "return false",
 			"case Follower, PreCandidate:", "case Follower:"},
 		"a damaged copy replaces a sound store": {"TestARefillKeepsTheLastSoundCopy", "refill/refill.go",
-			"Sound: r.cfg.Store.Load().Stats().Series > 0 || r.cfg.CannotMend,", ""},
+			"Sound: r.cfg.Store.Load().Stats().Series > 0,", ""},
 		"a peer that is ahead is not trusted": {"TestDamageIsMendedWhileReplacementsKeepArriving", "mend/source.go",
 			"	reply, err := peer.Ask", "req.Damage.AnyEdit = false\nreply, err := peer.Ask"},
 		"a peer that is behind is not asked": {"TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers", "mend/source.go",

@@ -84,7 +84,7 @@ func New(ctx context.Context, cfg Config) *Heir {
 	h.ctx, h.end = context.WithCancelCause(ctx)
 	h.refiller = refill.New(refill.Config{
 		Store: cfg.Store, Peers: h.parents, Ledger: cfg.Ledger, Log: cfg.Log, BatchBytes: cfg.BatchBytes, Fetched: cfg.Fetched,
-		Random: cfg.Random, CannotMend: true,
+		Random:     cfg.Random,
 		Guard:      func(attempt func(context.Context) error) error { return attempt(h.ctx) },
 		IsUrgent:   func() bool { return false },
 		HasLost:    func() bool { return false },

@@ -42,8 +42,6 @@ type Config struct {
 	Fetched    *atomic.Int64
 	Random     func() uint64
 
-	// CannotMend makes even an empty store take only a copy without damage.
-	CannotMend bool
 	// Guard runs an attempt with one peer, and may cancel it.
 	Guard func(attempt func(context.Context) error) error
 	// IsUrgent reports whether the shard waits for the copy. Any goroutine may call it.
@@ -144,7 +142,7 @@ func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
 	}
 	from := &download{ctx: ctx, peers: r.cfg.Peers, source: source, isUrgent: r.cfg.IsUrgent, onFetch: r.noteFetch, request: request{
 		ID: r.cfg.Random(), Needed: needed, Bytes: r.cfg.BatchBytes,
-		Sound: r.cfg.Store.Load().Stats().Series > 0 || r.cfg.CannotMend, Suspect: r.damaged[source].Size > 0, Damaged: r.damaged[source],
+		Sound: r.cfg.Store.Load().Stats().Series > 0, Suspect: r.damaged[source].Size > 0, Damaged: r.damaged[source],
 	}}
 	r.damaged[source] = tree.Extent{}
 	from.window = newWindow(r.cfg.BatchBytes)

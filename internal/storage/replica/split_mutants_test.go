@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"path"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+// TestSplitsCatchMutants takes out each rule of splitting a shard.
+func TestSplitsCatchMutants(t *testing.T) {
+	// Each is a test, after its package if that is another, a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"heirs hold nothing durably": {"TestGrowing", "heir/heir.go", "if req.Durably {", "if false {"},
+		"a stale reader is answered": {"TestGrowing", "scan.go", "req.Modulus, held); err != nil {", "req.Modulus, held); err != nil && false {"},
+		"a stale writer is served":   {"TestGrowing", "write.go", "s.store.Load().Residue()); refused {", "s.store.Load().Residue()); refused && false {"},
+		"a parent keeps both halves": {"TestGrowing", "../store/command/cut.go", "return !d.Kept.Holds(", "return false && !d.Kept.Holds("},
+
+		"rounds go on until the cut": {"TestASplitUnderWritesHoldsNoneUpForLong", "round.go", " || s.cutter.isPausing", ""},
+		"no heir goes first":         {"TestASplitUnderWritesHoldsNoneUpForLong", "leadership/preferred.go", "return FirstChoice(shard)", "return 0"},
+		"a crash undoes half a birth": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",
+			"isCut := own.Residue() == residue", "isCut := false"},
+		"a log begins before its store is durable": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",
+			"isSure}, own.Flush(h.ctx)", "isSure}, nil"},
+		"an heir that lags holds": {"TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap", "cutter.go", "Through: log.Last.Index", "Through: 0"},
+		"a damaged heir holds": {"TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap", "heir/heir.go",
+			"applied < req.Through || own.Stats().DamagedFiles > 0", "applied < req.Through"},
+		"a cut is made without the map": {"TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap", "cutter.go",
+			"c.placers.Do(ctx, placer.Request{Shard: c.shard})", "(placer.Reply{}), error(nil)"},
+		"an entry comes before the cut": {"TestAnElectionInThePauseCallsTheCutOff", "cutter.go",
+			"status.Last != cut.Birth.After", "status.Last.Index == 0"},
+		"one voter tells of a cut":            {"TestACutOfWhichOneVoterKnowsIsNotRecorded", "bequest.go", " || v.confirmed < cut.Birth.Roster.Index", ""},
+		"an open scan ends as if whole":       {"TestACutFailsTheScansThatExpectTheWholeShard", "scan.go", "cmp.Or(s.checkCut(), err)", "cmp.Or(err)"},
+		"a series that has just moved is bad": {"TestANewSeriesThatACutOvertakesIsNotRefused", "write.go", "; isLate {", "; isLate && false {"},
+		"no heir is sure":                     {"TestTwoHeirsBeginWithoutOneThatDiesAtTheCut", "raft/birth.go", "if isSure {", "if false {"},
+		"any process of an heir is sure": {"TestAnHeirsOldDiskIsNotTakenForANewReplica", "heir/heir.go",
+			" && cut.Incarnations[self.Replica] == h.cfg.Incarnation", ""},
+		"a replaced heir empties its disk": {"TestHeirsThatAreReplacedBehindTheLeadersBackKeepTheirCopies", "inherit.go",
+			"if s.store.Load().Applied() == 0 ||", "if true ||"},
+		"no log is kept for heirs": {"TestTheLogIsKeptForAnHeirThatRestarts", "bequest.go", "= req.Durable, b.loop.now", "= req.Applied, b.loop.now"},
+		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return l.History ==", "return true || l.History =="},
+		"a child forgets losses": {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go",
+			"s.History.named(id)", "History{ID: id, Founding: s.History.Founding}"},
+		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go", "c.propose(source.CutCommand(due, nil))", ""},
+		"a parent without its cut answers": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go",
+			"held.Modulus < due.Modulus {", "false {"},
+
+		"an heir takes its parent's word": {"./heir/TestAnHeirGivesUpItsCopyOnlyIfTheMapAgrees", "heir/heir.go",
+			", !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self):", ":"},
+		"a cut that was given up is recorded": {"../placer/TestACutCountsOnlyInItsParentsHistory", "../placer/cut.go", "!parent.IsCurrent(c.In) || ", ""},
+		"fewer shards supersede more":         {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", "l.Revision+revisionsPerCut", "l.Revision"},
+		"a late record undoes a reseed":       {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", " || row.Reseed.History.ID != 0", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pkg, test := path.Split(m[0])
+			planted := mutant.New(t, m[1], m[2:]...).In(pkg + ".")
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Parallel()
+			t.Logf("%.300s", planted.Failures(t, test, "_test.go", "-failfast")[0])
+		})
+	}
+}
