@@ -358,6 +358,11 @@ func (h *healing) checkPair(i, j int, a, b *reading, began time.Time) {
 	isOfShard := func(p point) bool {
 		return p.with(0).Key.Shard(cmp.Or(a.modulus, h.topology.FirstShards())) == a.standing.Shard
 	}
+	for p := range united {
+		if !isOfShard(p) {
+			h.t.Errorf("broken promise: %s or %s shows %v, which is another shard's", letter(i), letter(j), p)
+		}
+	}
 	if err := h.judgeSome(isOfShard, united, began); err != nil {
 		h.t.Errorf("broken promise: through %s and %s at %s, %v", letter(i), letter(j), began.Format("04:05.000000"), err)
 	}

@@ -20,7 +20,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"no heir goes first":         {"TestASplitUnderWritesHoldsNoneUpForLong", "leadership/preferred.go", "return FirstChoice(shard)", "return 0"},
 		"a crash undoes half a birth": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",
 			"isCut := own.Residue() == residue", "isCut := false"},
-		"a log begins before its store is durable": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",
+		"a log begins before its store is durable": {"TestAnHeirsLogWaitsForItsStore", "heir/heir.go",
 			"isSure}, own.Flush(h.ctx)", "isSure}, nil"},
 		"an heir that lags holds": {"TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap", "cutter.go", "Through: log.Last.Index", "Through: 0"},
 		"a damaged heir holds": {"TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap", "heir/heir.go",

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -150,7 +153,15 @@ func TestAPowerCutAtAnySyncOfASplitLosesNothing(t *testing.T) {
 			letCut := f.arm()
 			f.saveMore()
 			for _, i := range f.heirs {
-				f.machines[i].faults.doomed.Store(1 + syncs)
+				var done atomic.Int32
+				faults := f.machines[i].faults
+				f.machines[i].intercept(func(op errorfs.Op) error {
+					isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+					if isSync && (strings.Contains(op.Path, "/store") || strings.Contains(op.Path, "/log")) && done.Add(1) == 1+syncs {
+						faults.doomed.Store(1)
+					}
+					return nil
+				})
 			}
 			letCut()
 			time.Sleep(3 * time.Second)
@@ -161,9 +172,24 @@ func TestAPowerCutAtAnySyncOfASplitLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAnHeirsLogWaitsForItsStore(t *testing.T) {
+	inFamily(t, func(f *family) {
+		leader := f.awaitPause(f.arm())
+		f.awaitMoment("cut", func() bool { return f.isCut(leader) })
+		for _, i := range f.heirs {
+			f.machines[i].stickStore()
+		}
+		time.Sleep(time.Second)
+		f.crash(f.heirs...)
+		f.start(f.heirs...)
+		f.expectHalves()
+	})
+}
+
 func TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap(t *testing.T) {
 	for name, trouble := range map[string]func(*family) (end func()){
 		"an heir lags": func(f *family) func() {
+			defer f.saveMore()
 			return f.impose(true, func(r route) bool {
 				return r.to == f.machines[f.heirs[2]].node && r.method == "reply to "+heir.FollowCall
 			})
@@ -181,7 +207,6 @@ func TestNoCutIsMadeWithoutThreeSoundHeirsAndTheMap(t *testing.T) {
 			inFamily(t, func(f *family) {
 				letCut := f.arm()
 				end := trouble(f)
-				f.saveMore()
 				letCut()
 				if time.Sleep(10 * time.Second); f.isCut(A) || f.saveMore() > time.Second {
 					f.t.Fatal("the shard is cut, or holds up its writes")
@@ -244,7 +269,13 @@ func TestANewSeriesThatACutOvertakesIsNotRefused(t *testing.T) {
 		letCut, p := f.arm(), point{"e", daysAgo(0)}
 		f.saveMore()
 		leader, _, _ := f.leader()
-		f.live(leader).session.Load().queue.turns.give(writer{server: "a distant one"}) // for which the next edit waits
+		turns := &f.live(leader).session.Load().queue.turns
+		f.impose(false, func(r route) bool {
+			if r.method == "reply to "+wire.Write && f.shards() == 1 { // it asks for the key, and the call with that then waits
+				turns.give(writer{server: "a distant one"})
+			}
+			return false
+		})
 		time.AfterFunc(100*time.Millisecond, letCut)
 		_, err := f.writers[0].Replace(f.t.Context(), []write.Series{p.with(2)})
 		f.must(err)
