@@ -30,7 +30,7 @@ func (m *Map) recordCut(c Cut) {
 		return
 	}
 	row.Row = raft.Row{Founding: c.Birth.History.Founding, Reseed: c.Birth, Mark: c.Birth.Roster}
-	row.Revision, row.Lineage = row.Revision+1, row.Lineage.With(parent.Lineage)
+	row.Revision, row.Lineage, row.Incarnations = row.Revision+1, row.Lineage.With(parent.Lineage), c.Incarnations
 	m.setRow(c.Child, row)
 	if _, isSeated := m.Layout.Seats[c.Child]; isSeated {
 		return

@@ -40,6 +40,8 @@ type Row struct {
 	// Revision rises whenever a reseed that is under way must not be recorded any more.
 	Revision uint64  `json:",omitzero"`
 	Lineage  Lineage `json:",omitzero"`
+	// Incarnations are those of the Cut that began the shard, if one did.
+	Incarnations [topology.Replicas]uint64 `json:",omitzero"`
 }
 
 // A Lineage holds a shard's times for package lineage, in milliseconds. Each is 0 for never, and only rises.

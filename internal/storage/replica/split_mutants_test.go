@@ -34,7 +34,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"a series that has just moved is bad": {"TestANewSeriesThatACutOvertakesIsNotRefused", "write.go", "; isLate {", "; isLate && false {"},
 		"no heir is sure":                     {"TestTwoHeirsBeginWithoutOneThatDiesAtTheCut", "raft/birth.go", "if isSure {", "if false {"},
 		"any process of an heir is sure": {"TestAnHeirsOldDiskIsNotTakenForANewReplica", "heir/heir.go",
-			" && cut.Incarnations[self.Replica] == h.cfg.Incarnation", ""},
+			"reply.Row.Incarnations[self.Replica] == h.cfg.Incarnation", "true"},
 		"a replaced heir empties its disk": {"TestHeirsThatAreReplacedBehindTheLeadersBackKeepTheirCopies", "inherit.go",
 			"if s.store.Load().Applied() == 0 ||", "if true ||"},
 		"no log is kept for heirs": {"TestTheLogIsKeptForAnHeirThatRestarts", "bequest.go", "= req.Durable, b.loop.now", "= req.Applied, b.loop.now"},

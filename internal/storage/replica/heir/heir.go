@@ -235,7 +235,7 @@ func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
 			return nil, err
 		}
 	}
-	isSure := cut != nil && cut.Birth == birth && cut.Incarnations[self.Replica] == h.cfg.Incarnation
+	isSure := reply.Row.Incarnations[self.Replica] == h.cfg.Incarnation
 	return &Inheritance{birth, from, isSure}, own.Flush(h.ctx)
 }
 
