@@ -1,4 +1,4 @@
-// Package heal gives a shard a spare in place of a replica that stays away, or that an operator drains.
+// Package heal gives a shard a spare in place of a replica that stays away, is drained, or has landed in a peer's rack.
 //
 // It only chooses learners. Each shard's leader then changes its roster when the learner has caught up, and the node
 // that has left empties its disk on the word of the three voters. So no decision here can lose a write.
@@ -98,7 +98,8 @@ func (s Scene) Plan() Plan {
 		}
 		// One that has been copying this seat cannot empty its disk until the seat is filled.
 		spare := Successor(t, leaver, s.holding(leaver.Seat(), spares), incoming)
-		if spare = cmp.Or(spare, Successor(t, leaver, s.holding(topology.NoSeat, spares), incoming)); spare != nil {
+		spare = cmp.Or(spare, Successor(t, leaver, s.holding(topology.NoSeat, spares), incoming))
+		if spare != nil && s.shouldReplace(spare, leaver) {
 			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica, Source: source.Name}
 			spares = slices.DeleteFunc(spares, spare.Is)
 			incoming[spare.Host()]++
@@ -139,19 +140,35 @@ func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
 	case out != raft.None && out != l.Seat:
 		return s.Seen[s.Topology.Replicas(shard)[out].Name].SilentFor < s.healAfter()
 	default:
-		return out == l.Seat || s.isDrained(leaver)
+		return s.shouldReplace(learner, leaver)
 	}
+}
+
+func (s Scene) shouldReplace(spare, leaver *topology.Node) bool {
+	return s.Map.Out(leaver.Shard) == leaver.Replica || s.isDrained(leaver) || s.isMisplaced(leaver) && spare.Rack != "" && !s.hasPeerIn(spare.Rack, leaver)
+}
+
+// isMisplaced reports whether a move has put a replica into a peer's rack, for want of a better spare.
+func (s Scene) isMisplaced(n *topology.Node) bool {
+	filed := s.Topology.File().Node(n.Name)
+	return (filed == nil || filed.Seat() != n.Seat()) && n.Rack != "" && s.hasPeerIn(n.Rack, n)
+}
+
+func (s Scene) hasPeerIn(rack string, n *topology.Node) bool {
+	return slices.ContainsFunc(peersOf(s.Topology, n), func(peer *topology.Node) bool { return peer.Rack == rack })
 }
 
 // leavers returns the replicas that are to be replaced, the most urgent first.
 func (s Scene) leavers() []*topology.Node {
-	var away, drained []*topology.Node
+	var away, drained, misplaced []*topology.Node
 	for shard := range s.Topology.Shards {
 		replicas, out := s.Topology.Replicas(shard), s.Map.Out(shard)
 		if out != raft.None {
 			away = append(away, replicas[out])
 		} else if i := slices.IndexFunc(replicas[:], s.isDrained); i >= 0 {
 			drained = append(drained, replicas[i])
+		} else if i := slices.IndexFunc(replicas[:], s.isMisplaced); i >= 0 && !s.isHeld(replicas[i]) {
+			misplaced = append(misplaced, replicas[i])
 		}
 	}
 	silent := s.silentMachines(away)
@@ -166,7 +183,7 @@ func (s Scene) leavers() []*topology.Node {
 		return !s.isDrained(n) && (isStorm || s.isHeld(n) || s.Seen[n.Name].SilentFor < patience)
 	})
 	slices.SortStableFunc(away, func(a, b *topology.Node) int { return cmp.Compare(s.Seen[b.Name].SilentFor, s.Seen[a.Name].SilentFor) })
-	return append(away, drained...)
+	return slices.Concat(away, drained, misplaced)
 }
 
 // silentMachines returns the rack of each machine that has a silent node among some, and that nobody has accounted for.

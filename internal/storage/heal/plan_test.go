@@ -49,6 +49,17 @@ func (f *fleet) learn(spare, replica string) {
 	f.Topology, f.Seen[spare] = f.file.With(f.Map.Layout), Sighting{Holds: new(n.Seat())}
 }
 
+// seat has a spare hold the seat of a replica that is dead.
+func (f *fleet) seat(spare, replica string) {
+	n := f.file.Node(replica)
+	var names [topology.Replicas]string
+	for seat, first := range f.file.Replicas(n.Shard) {
+		names[seat] = first.Name
+	}
+	names[n.Replica], f.Seen[replica] = spare, Sighting{SilentFor: DefaultAfter}
+	f.Map.Relayout(func(l *topology.Layout) { l.Seats[n.Shard] = names })
+}
+
 func (f *fleet) give(order Order) error {
 	defer func() { f.Topology = f.file.With(f.Map.Layout) }()
 	return order(f.Topology, f.Map)
@@ -132,8 +143,15 @@ func TestPlans(t *testing.T) {
 			}
 			f.lose(due, "storage-0-b", "storage-1-b", "storage-2-b")
 		}, "spare-1 for storage-0-b, spare-4 for storage-1-b"},
-		"a copy goes on":      {func(f *fleet) { f.lose(due, "storage-3-b"); f.learn("spare-1", "storage-3-b") }, ""},
-		"the replica is back": {func(f *fleet) { f.learn("spare-1", "storage-3-b") }, "cancel 3"},
+		"a replica leaves a peer's rack": {func(f *fleet) { f.seat("spare-0", "storage-3-b") }, "spare-1 for spare-0"},
+		"and its copy goes on":           {func(f *fleet) { f.seat("spare-0", "storage-3-b"); f.learn("spare-1", "storage-3-b") }, ""},
+		"but not for another peer's": {func(f *fleet) {
+			f.seat("spare-0", "storage-3-b")
+			f.Seen["spare-1"], f.Seen["spare-4"] = Sighting{SilentFor: 1}, Sighting{SilentFor: 1}
+		}, ""},
+		"nor if the file has put it there": {func(f *fleet) { f.file.Node("storage-3-b").Rack = "0" }, ""},
+		"a copy goes on":                   {func(f *fleet) { f.lose(due, "storage-3-b"); f.learn("spare-1", "storage-3-b") }, ""},
+		"the replica is back":              {func(f *fleet) { f.learn("spare-1", "storage-3-b") }, "cancel 3"},
 		"the learner is gone": {func(f *fleet) {
 			f.lose(due, "storage-3-b")
 			f.learn("spare-1", "storage-3-b")
