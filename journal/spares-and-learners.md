@@ -55,3 +55,16 @@ a seventh machine was added, and one of the six fell silent. With no file edited
 - Three first nodes of a shard on disks from before version 5 wait only 2 s for the map, since their cluster may have none.
 
 [Copies that yield](copies-that-yield.md) has the figures on shaped links.
+
+## One run of everything
+
+Nine machines in namespaces had nine shards of 50 MB, nine spares and links of 80 Mbit/s. Writes, deletions and checked exports ran throughout. No answer was wrong, and all 2,087,000 confirmed samples were there at the end.
+
+| Step | Outcome |
+|---|---|
+| A machine dies | Three copies at 88 to 93% of a link. The writes' 99th percentile goes from 49 to 62 ms, and the longest write takes 0.6 s. |
+| A second dies, and a night runs beside its copies | The night takes 18.7 s, as without them. The 99th percentile goes from 149 to 165 ms. |
+| Both return, one on disks from the start | Their nodes become spares. |
+| A rack is cut off for 18 s | No copy. **But one shard stopped:** a spare had put two of its replicas there, and the spares of its own rack had since come back unused. Such a replica now moves back by itself. |
+| Two machines are cut off; one is added, and one drained and removed; the root restarts with its first file; four of six placers die | No needless copy, no other restart, and no refused write. |
+| The power fails, and a machine stays dead | The status names one command, which frees all four shards. |
