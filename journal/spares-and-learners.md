@@ -68,3 +68,5 @@ Nine machines in namespaces had nine shards of 50 MB, nine spares and links of 8
 | A rack is cut off for 18 s | No copy. **But one shard stopped:** a spare had put two of its replicas there, and the spares of its own rack had since come back unused. Such a replica now moves back by itself. |
 | Two machines are cut off; one is added, and one drained and removed; the root restarts with its first file; four of six placers die | No needless copy, no other restart, and no refused write. |
 | The power fails, and a machine stays dead | The status names one command, which frees all four shards. |
+
+In a second run with that rule, on a badly overloaded host, the rack's loss stopped nothing. Copies had only 34 to 65% of links of 240 Mbit/s there. As the rack returned, its last silent machine was due at once; two copies began, and were cancelled a second later.
