@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/quiet"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -113,6 +114,9 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	p.rest.After = req.After.Clone()
 	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
+	if link, ok := p.out.(*transport.Outbound); ok && err == nil && !p.started {
+		link.ExpectEnd()
+	}
 	p.Flush() // what came before a failure is right, and need not be read again
 	p.copier.drain()
 	return cmp.Or(err, p.awaitSent())

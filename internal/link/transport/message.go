@@ -92,8 +92,10 @@ type message struct {
 
 func (m *message) finish() {
 	m.memory.Release()
-	if m.frame != nil {
+	if m.credit != nil {
 		m.credit.Sent(m.frame)
+	}
+	if m.frame != nil {
 		m.frame.Release()
 	}
 }

@@ -33,6 +33,7 @@ type Outbound struct {
 	cancel    context.CancelCauseFunc
 	frames    uint32
 	packs     bool
+	isEnding  bool
 	waitsFor  atomic.Value // a string
 	work      atomic.Uint32
 	sparse    atomic.Uint32 // seconds
@@ -58,9 +59,15 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 			h.kind, h.b = kindPacked, uint32(size) // a witness seldom waits for the archive, which is its only input
 		}
 	}
-	out.link.outbox.put(message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit})
+	m := message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit}
+	if !out.isEnding || !out.link.outbox.putWithNext(m) {
+		out.link.outbox.put(m)
+	}
 	out.frames++
 }
+
+// ExpectEnd says that the handler returns after one more frame at most. That may then leave in one write with the end.
+func (out *Outbound) ExpectEnd() { out.isEnding = true }
 
 // Need tells the receiver that the next frame cannot be smaller than bytes.
 func (out *Outbound) Need(bytes int) { out.link.send(kindNeed, out.id, int(out.frames), bytes) }

@@ -82,6 +82,20 @@ func (o *outbox) putWithin(m message, delay time.Duration) {
 	}
 }
 
+// putWithNext queues a small frame to leave with the next message, and counts it as sent. Nothing
+// pays for it meanwhile, so it refuses unless the connection is free, and the frame fits its next batch.
+func (o *outbox) putWithNext(m message) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed || cap(m.payload) > smallPayload || len(o.writing)+len(o.bulk) > 0 || len(o.urgent) >= batchBytes/smallPayload {
+		return false
+	}
+	m.credit.Sent(m.frame)
+	m.credit = nil
+	o.urgent = append(o.urgent, m)
+	return true
+}
+
 // withdraw drops an exchange's request or frames, and reports whether any were still queued.
 // One that is being written is charged to the ledger until that ends.
 func (o *outbox) withdraw(id uint64) (dropped bool) {
