@@ -73,6 +73,15 @@ func fitRuntime(b budget) *heapLimit {
 	return h
 }
 
+// newBallast returns memory that nothing touches. The collector counts it as live, and so runs after that much garbage,
+// and not after every 4 MiB, which are fifty small queries. Only roots have one, since thousands of the others may share a machine.
+func newBallast(self *topology.Node) []byte {
+	if self.Role != topology.Root {
+		return nil
+	}
+	return make([]byte, min(self.Memory/(256<<20), 8)*(4<<20))
+}
+
 // displace gives bytes to the kernel, or takes them back if they are negative.
 func (h *heapLimit) displace(bytes int64) {
 	h.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -94,6 +95,7 @@ type node struct {
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
 	heap := fitRuntime(divide(cfg.Self))
+	defer runtime.KeepAlive(newBallast(cfg.Self))
 	var credentials *auth.Folder
 	if cfg.Credentials != "" {
 		var err error

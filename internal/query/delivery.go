@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -68,6 +69,7 @@ func (r *Result) deliver(req job, memory *flow.Reservation, window int) *deliver
 	ctx, cancel := context.WithCancel(r.ctx)
 	d.cancel = cancel
 	go func() {
+		stack.Grow()
 		defer close(d.finished)
 		err := fault.Contain(func() error { return d.run(ctx, r, req) })
 		d.mu.Lock()
