@@ -1,6 +1,7 @@
 package respond
 
 import (
+	"bufio"
 	"io"
 	"net/http"
 	"strconv"
@@ -13,15 +14,21 @@ import (
 )
 
 const (
-	// minCompressed is about one packet, which compression cannot make fewer.
-	minCompressed = 1400
-	// gzipBytes covers the tables and the window of a gzip.Writer at its best speed.
+	// minCompressed is less than a new connection sends at once. To compress that would save no round trip.
+	minCompressed = 8 << 10
+	// gzipBytes covers the tables and the window of a gzip.Writer at its best speed, and its buffer.
 	gzipBytes = 1 << 20
 )
 
+// A gzipWriter has a buffer below it, since deflate writes a few hundred bytes at a time.
+type gzipWriter struct {
+	*gzip.Writer
+	buffer *bufio.Writer
+}
+
 var gzipWriters = sync.Pool{New: func() any {
 	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
-	return w
+	return &gzipWriter{w, bufio.NewWriterSize(nil, 32<<10)}
 }}
 
 // A Compressor sends a response of status 200 with gzip, if its client accepts that, its first Write is large
@@ -32,7 +39,7 @@ type Compressor struct {
 	accepted bool
 
 	body   io.Writer // nil before the first Write
-	gzip   *gzip.Writer
+	gzip   *gzipWriter
 	memory *flow.Reservation
 }
 
@@ -73,8 +80,9 @@ func (c *Compressor) begin(size int) {
 		return
 	}
 	c.response.Header().Set("Content-Encoding", "gzip")
-	c.gzip = gzipWriters.Get().(*gzip.Writer)
-	c.gzip.Reset(c.Writer)
+	c.gzip = gzipWriters.Get().(*gzipWriter)
+	c.gzip.buffer.Reset(c.Writer)
+	c.gzip.Reset(c.gzip.buffer)
 	c.body = c.gzip
 }
 
@@ -84,9 +92,9 @@ func (c *Compressor) End(last []byte, failed bool) {
 	_, _ = c.Write(last)
 	switch {
 	case c.gzip != nil && failed:
-		_ = c.gzip.Flush()
+		_, _ = c.gzip.Flush(), c.gzip.buffer.Flush()
 	case c.gzip != nil:
-		_ = c.gzip.Close()
+		_, _ = c.gzip.Close(), c.gzip.buffer.Flush()
 	}
 	if failed {
 		c.Abort()
@@ -96,7 +104,7 @@ func (c *Compressor) End(last []byte, failed bool) {
 // Release gives c's memory back.
 func (c *Compressor) Release() {
 	if c.gzip != nil {
-		c.gzip.Reset(nil)
+		c.gzip.buffer.Reset(nil)
 		gzipWriters.Put(c.gzip)
 		c.gzip = nil
 	}
