@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -111,7 +110,6 @@ var errStopped = errors.New("the reader has stopped")
 func pull[T any](produce func(emit func(T) error) error) (next func() (T, error), stop func()) {
 	var failure error
 	resume, stop := iter.Pull(func(yield func(T) bool) {
-		stack.Grow()
 		failure = produce(func(v T) error {
 			if !yield(v) {
 				return errStopped

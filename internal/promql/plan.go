@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -257,6 +258,7 @@ func (ev *evaluation) note(note error) { ev.plan.note(note) }
 // For a request with a Stage, tree must return the merge of the streams that answer it.
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 	return records(func(send func(stream.Record) error) error {
+		stack.GrowDeep()
 		ev := &evaluation{Env: env, plan: p, tree: p.absent.notedIn(tree), template: templateOf(req)}
 		switch err := p.verifyOrigins(ev); {
 		case err != nil:

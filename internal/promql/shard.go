@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/stack"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -86,6 +87,7 @@ func (sh *shard) lastUnneeded() int64 {
 }
 
 func (sh *shard) run(send func(stream.Record) error) error {
+	stack.Grow()
 	switch {
 	case sh.keepsLabels() && sh.env.ReadsAhead && sh.canBatch():
 		newJob := func(b *jobBuffers) job {

@@ -73,7 +73,7 @@ type slider struct {
 	kernel kernel
 	// interrupted is the error of env.Working that cut a kernel short.
 	interrupted error
-	ranges      [rangesPerCall]indexRange
+	ranges      []indexRange
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total     *runningTotal
 	landmarks landmarks
@@ -276,7 +276,9 @@ func (s *slider) findRanges(times []int64, known int64, perStep, limit int) (_ [
 	if s.followsCalendar() {
 		limit = 1 // there is no stride to the next
 	}
-	ranges := s.ranges[:min(limit, rangesPerCall)]
+	limit = min(limit, rangesPerCall)
+	s.ranges = slices.Grow(s.ranges, limit)
+	ranges := s.ranges[:limit]
 	lo, moved := 0, 0
 	hi, _ := slices.BinarySearch(times, end)
 	for i := 0; i < len(ranges); i++ {

@@ -2,6 +2,7 @@
 package cache
 
 import (
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -22,21 +23,32 @@ type Cache[K comparable, V any] struct {
 
 // contents are all that one loan pays for.
 type contents[K comparable, V any] struct {
-	byKey sync.Map
-	queue []*entry[K, V]
-	bytes int64
-	loan  *flow.Loan
+	buckets []atomic.Pointer[entry[K, V]] // a sync.Map misses the processor's cache twice as often
+	queue   []*entry[K, V]
+	bytes   int64
+	loan    *flow.Loan
 }
 
 type entry[K comparable, V any] struct {
+	next   atomic.Pointer[entry[K, V]] // an older one in its bucket
 	key    K
 	value  V
 	bytes  int64
 	isUsed atomic.Bool
 }
 
-// entryBytes covers an entry with a small key and value, and its places in the map and the queue.
-const entryBytes = 256
+const (
+	// entryBytes covers an entry with a small key and value, and its places in a bucket and the queue.
+	entryBytes = 256
+	// usualBytes is the size of the values of which a full cache has one in each bucket.
+	usualBytes = 4 << 10
+)
+
+var seed = maphash.MakeSeed()
+
+func (c *contents[K, V]) bucket(key K) *atomic.Pointer[entry[K, V]] {
+	return &c.buckets[maphash.Comparable(seed, key)%uint64(len(c.buckets))]
+}
 
 // New returns a cache of at most one part in share of the ledger, or nil without a ledger.
 func New[K comparable, V any](ledger *flow.Ledger, share int64) *Cache[K, V] {
@@ -55,11 +67,13 @@ func (c *Cache[K, V]) Get(key K) (value V, found bool) {
 	if held == nil {
 		return value, false
 	}
-	stored, found := held.byKey.Load(key)
-	if !found {
+	e := held.bucket(key).Load()
+	for e != nil && e.key != key {
+		e = e.next.Load()
+	}
+	if e == nil {
 		return value, false
 	}
-	e := stored.(*entry[K, V])
 	if !e.isUsed.Load() { // a store each time would take the line from other cores
 		e.isUsed.Store(true)
 	}
@@ -75,7 +89,7 @@ func (c *Cache[K, V]) Put(key K, value V, bytes int) {
 	defer c.mu.Unlock()
 	e, held := &entry[K, V]{key: key, value: value, bytes: int64(bytes + entryBytes)}, c.contents.Load()
 	if held == nil {
-		held = new(contents[K, V])
+		held = &contents[K, V]{buckets: make([]atomic.Pointer[entry[K, V]], 1+c.limit/usualBytes)}
 		c.contents.Store(held)
 		held.loan = c.ledger.NewLoan(func() { c.contents.CompareAndSwap(held, nil) })
 	}
@@ -84,7 +98,10 @@ func (c *Cache[K, V]) Put(key K, value V, bytes int) {
 	}
 	if held.loan.Grow(e.bytes) {
 		held.bytes, held.queue = held.bytes+e.bytes, append(held.queue, e)
-		held.byKey.Store(key, e) // an old value stays in the queue, and is paid for, until its turn
+		bucket := held.bucket(key)
+		e.next.Store(bucket.Load())
+		bucket.Store(e)
+		unlink(&e.next, func(old *entry[K, V]) bool { return old.key == key }) // which stays in the queue, and is paid for, until its turn
 	}
 }
 
@@ -96,9 +113,19 @@ func (c *contents[K, V]) evict() {
 		c.queue = append(c.queue, e)
 		return
 	}
-	c.byKey.CompareAndDelete(e.key, e)
+	unlink(c.bucket(e.key), func(other *entry[K, V]) bool { return other == e })
 	c.bytes -= e.bytes
 	c.loan.Grow(-e.bytes)
+}
+
+// unlink takes the first entry that picks accepts out of a chain. A Get that has reached it still goes on from there.
+func unlink[K comparable, V any](link *atomic.Pointer[entry[K, V]], picks func(*entry[K, V]) bool) {
+	for e := link.Load(); e != nil; link, e = &e.next, e.next.Load() {
+		if picks(e) {
+			link.Store(e.next.Load())
+			return
+		}
+	}
 }
 
 // Clear drops all values.
