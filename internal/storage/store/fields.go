@@ -21,7 +21,7 @@ type fieldList struct {
 
 type field struct {
 	start, end     uint32 // in text
-	piece.Evidence        // from one selected series that has the field
+	piece.Evidence        // from the selected series that have the field
 }
 
 const fieldBytes = int(unsafe.Sizeof(field{}))

@@ -147,7 +147,7 @@ func (p *labelPass) advance() error {
 		}
 		p.listing.Fields(r.Key(), func(key series.Key) bool {
 			if f := p.note(key); f != nil {
-				f.Evidence, p.hasLearnt = p.scan.evidence, true
+				f.Evidence, p.hasLearnt = p.scan.evidence.Join(f.Evidence, p.span), true
 			}
 			return true
 		})

@@ -189,3 +189,21 @@ func TestEvidenceKnowsOfADeletionOutsideItsRange(t *testing.T) {
 		l.list()
 	}
 }
+
+func TestEvidenceFromSeveralSegmentsAddsUp(t *testing.T) {
+	t.Parallel()
+	const hour = 60 * minute
+	l := newLister(t, 0)
+	for _, at := range []int64{epoch - hour, epoch + hour} {
+		saveMinute(t, l.store, l.model, 0, 100, at)
+		flush(t, l.store)
+	}
+	for i, start := range []int64{epoch - 3*hour, epoch, epoch - 2*hour} {
+		l.req.Start, l.req.End = start, start+2*hour
+		if tries := l.list(); i == 2 && tries > 10 {
+			t.Errorf("a range that was seen before tried %d values", tries)
+		}
+	}
+	l.req.Start, l.req.End = epoch-hour+1, epoch+hour-1
+	l.list()
+}

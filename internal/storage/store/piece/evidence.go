@@ -1,8 +1,12 @@
 package piece
 
-import "kestrelgrid.example/sluice/internal/model/chunk"
+import (
+	"math"
 
-// Evidence is what is known of some consecutive samples within one chunk.Window: the times of the first and
+	"kestrelgrid.example/sluice/internal/model/chunk"
+)
+
+// Evidence is what is known of some samples: the times of the first and
 // the last, and that no two neighbours lie further apart than a gap. The zero value knows of no sample.
 type Evidence struct {
 	first         int64
@@ -15,12 +19,24 @@ func evidenceOf(first, last, gap int64) Evidence {
 
 // Shows reports whether one of the samples must lie in a range.
 func (e Evidence) Shows(r Range) bool {
-	last := e.first + int64(e.duration)
+	last := e.last()
 	if e.gap == 0 || r.Start > r.End || r.End < e.first || r.Start > last {
 		return false
 	}
 	return r.Start <= e.first || r.End >= last || r.End-r.Start+1 >= int64(e.gap)
 }
+
+// Join returns evidence of the samples of both, unless that would have a gap longer than a range which e shows. Then it returns e.
+func (e Evidence) Join(other Evidence, r Range) Evidence {
+	first, last := min(e.first, other.first), max(e.last(), other.last())
+	gap := max(int64(max(e.gap, other.gap)), max(e.first, other.first)-min(e.last(), other.last()))
+	if other.gap == 0 || gap > r.End-r.Start+1 || last-first > math.MaxUint32 {
+		return e
+	}
+	return evidenceOf(first, last, gap)
+}
+
+func (e Evidence) last() int64 { return e.first + int64(e.duration) }
 
 // A SpacedLayer may know the gaps in a fragment without its chunk.
 type SpacedLayer interface {
