@@ -130,13 +130,14 @@ func (r *runningTotal) sumKernel() kernel {
 			ranges, out = ranges[1:], out[1:]
 		}
 		var starts [len(sums.Rounded)]int
-		for ; len(ranges) >= len(starts); ranges, out = ranges[len(starts):], out[len(starts):] {
-			n := run.Len()
+		for len(ranges) > 1 {
+			n, count := run.Len(), min(len(starts), len(ranges))
 			for i := range starts {
-				starts[i], n = int(ranges[i].lo), min(n, int(ranges[i].hi-ranges[i].lo))
+				samples := ranges[min(i, count-1)]
+				starts[i], n = int(samples.lo), min(n, int(samples.hi-samples.lo))
 			}
 			loops.SumSideBySide(&sums, run.Values, starts, n)
-			for i, rest := range starts {
+			for i, rest := range starts[:count] {
 				if n > 0 && isFinite(sums.Rounded[i]) && isFinite(sums.Lost[i]) {
 					r.count, r.value, r.compensation, rest = float64(n), sums.Rounded[i], sums.Lost[i], rest+n
 				}
@@ -144,6 +145,7 @@ func (r *runningTotal) sumKernel() kernel {
 					out[i] = r.finish()
 				}
 			}
+			ranges, out = ranges[count:], out[count:]
 		}
 		r.kernel(run, ranges, 0, out)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/reuse"
@@ -43,12 +44,14 @@ type reader struct {
 	matched []*tombstone
 
 	// The union has the layers of the current series in one window.
-	union   *piece.Union
-	window  *window
-	layers  []piece.Layer
-	masks   []*piece.Mask // the first masked are in use
-	masked  int
-	scratch *piece.MaskScratch // made with the first mask
+	union  *piece.Union
+	window int // its index, or -1
+	// emptyFrom is a time from which the series has nothing more in that window.
+	emptyFrom int64
+	layers    []piece.Layer
+	masks     []*piece.Mask // the first masked are in use
+	masked    int
+	scratch   *piece.MaskScratch // made with the first mask
 }
 
 // A focusedSeries is what a reader was last turned to.
@@ -79,7 +82,8 @@ var idleUnions reuse.Pool[piece.Union]
 
 func newReader(segments []*segmentFile, tombstones *tombstoneFinder, readAhead int64) *reader {
 	r := &reader{
-		windows: newWindows(segments), tombstones: tombstones, span: allTimes, numbers: noNumbers, union: idleUnions.Take(),
+		windows: newWindows(segments), window: -1,
+		tombstones: tombstones, span: allTimes, numbers: noNumbers, union: idleUnions.Take(),
 		cursors: segment.NewPool(max(cursorBytes-len(segments)*segment.IdleCursorBytes, cursorBytes/4)),
 	}
 	share := readAhead / int64(max(len(segments), 2))
@@ -164,17 +168,18 @@ func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 		}
 		m.mu.RUnlock()
 	}
-	r.window = nil
+	r.window, r.emptyFrom = -1, math.MaxInt64
 	r.enter(span.Start)
 }
 
 // enter gives the union the layers of the window that t lies in, and returns its end.
 func (r *reader) enter(t int64) (end int64) {
-	w, s := r.windows.at(t), &r.series
-	if w == r.window {
+	index := r.windows.find(t, r.window)
+	w, s := &r.windows[index], &r.series
+	if index == r.window {
 		return w.end
 	}
-	r.window, r.layers, r.masked = w, r.layers[:0], 0
+	r.window, r.emptyFrom, r.layers, r.masked = index, math.MaxInt64, r.layers[:0], 0
 	for _, i := range w.segments {
 		f := r.segments[i]
 		if !f.mayHold(s.number) || !f.Times.Overlaps(s.span) || r.skipsDeleted && r.isDeletedFrom(f) {
@@ -209,6 +214,9 @@ func (r *reader) isDeletedFrom(f *segmentReader) bool {
 
 // Piece returns the current series' first piece from start to end.
 func (r *reader) Piece(start, end int64, form piece.Form) (piece.Piece, error) {
+	if start >= r.emptyFrom && r.windows[r.window].end < end {
+		start = max(start, r.windows[r.window].end+1)
+	}
 	for {
 		limit := min(r.enter(start), end)
 		p, err := r.union.Piece(start, limit, form)
@@ -216,7 +224,9 @@ func (r *reader) Piece(start, end int64, form piece.Form) (piece.Piece, error) {
 			return p, err
 		}
 		if p.Count > 0 {
-			p.Last = false
+			if p.Last {
+				r.emptyFrom, p.Last = p.MaxTime+1, false
+			}
 			return p, nil
 		}
 		start = limit + 1

@@ -19,36 +19,38 @@ type window struct {
 // windows cover all time, in order.
 type windows []window
 
-// segmentsPerWindow is how many segments start in a window before the next day begins another.
-const segmentsPerWindow = 6
-
+// newWindows begins one on each day on which a segment does.
 func newWindows(segments []*segmentFile) (all windows) {
 	byStart := make([]int32, len(segments))
 	for i := range byStart {
 		byStart[i] = int32(i)
 	}
 	firstDay := func(i int32) int64 { return chunk.WindowStart(segments[i].Times.Start) }
-	slices.SortFunc(byStart, func(a, b int32) int { return cmp.Compare(firstDay(a), firstDay(b)) })
+	slices.SortFunc(byStart, func(a, b int32) int { return cmp.Compare(segments[a].Times.Start, segments[b].Times.Start) })
 
+	all = make(windows, 0, len(segments)+1)
 	var members []int32
 	closeAt := func(end int64) {
-		all = append(all, window{end, slices.Sorted(slices.Values(members))})
+		slices.Sort(members)
+		all = append(all, window{end, slices.Clone(members)})
 		members = slices.DeleteFunc(members, func(i int32) bool { return segments[i].Times.End <= end })
 	}
-	started := 0
 	for n, i := range byStart {
-		if started >= segmentsPerWindow && firstDay(i) > firstDay(byStart[n-1]) {
+		if n > 0 && firstDay(i) > firstDay(byStart[n-1]) {
 			closeAt(firstDay(i) - 1)
-			started = 0
 		}
 		members = append(members, i)
-		started++
 	}
 	closeAt(math.MaxInt64)
 	return all
 }
 
-// at returns the window of a time.
-func (w windows) at(t int64) *window {
-	return &w[sort.Search(len(w)-1, func(i int) bool { return w[i].end >= t })]
+// find returns the index of a time's window. That is most likely the one at hand, or the next.
+func (w windows) find(t int64, atHand int) int {
+	for i := max(atHand, 0); i < min(atHand+2, len(w)); i++ {
+		if t <= w[i].end && (i == 0 || w[i-1].end < t) {
+			return i
+		}
+	}
+	return sort.Search(len(w)-1, func(i int) bool { return w[i].end >= t })
 }
