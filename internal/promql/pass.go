@@ -83,6 +83,7 @@ func (s *stage) hasLongText() bool {
 // passes returns the scan of req's series for regroup. opened, if set, answers req for the first pass.
 func (sh *shard) passes(req stream.Request, opened records) scan {
 	return func(t *table) columns {
+		t.limit = sh.env.TableBytes * int64(max(len(req.Shards), 1)) // it stands for a table of each
 		raw := sh.readPass(req, opened, t)
 		opened = nil
 		values := func(emit func(column) error) error {

@@ -22,7 +22,7 @@ type scan func(*table) columns
 // the cursor is still all the state that a stream has.
 func regroup(env *Env, l *layout, s span, input scan) records {
 	return func(send func(stream.Record) error) error {
-		t := &table{env: env, layout: l, codec: codec{grid: l.Grid, span: s}, memory: env.hold("one group")}
+		t := &table{env: env, layout: l, codec: codec{grid: l.Grid, span: s}, memory: env.hold("one group"), limit: env.TableBytes}
 		defer t.memory.release()
 		t.least, t.greatest = l.positions(s)
 		for {
@@ -71,6 +71,7 @@ type table struct {
 	layout *layout
 	codec  codec
 	memory *holding
+	limit  int64
 
 	// The stream ends with greatest, and the pass runs from least to just before border. Nil is no limit.
 	least, greatest, border []byte
@@ -167,7 +168,7 @@ func (t *table) add(c column) error {
 // fit lowers the border until the table has its memory. A table of one cell may pass its limit.
 func (t *table) fit() error {
 	for len(t.cells) > 1 {
-		if t.bytes <= t.env.TableBytes {
+		if t.bytes <= t.limit {
 			err := t.memory.tryResize(t.bytes)
 			if err == nil {
 				return nil
@@ -226,9 +227,8 @@ func (t *table) refuse() error {
 	if t.crowded != nil {
 		return t.crowded
 	}
-	limit := t.env.TableBytes
-	return tooLarge(limit+1, limit, "the query's groups would take more than %d passes through a table of %d bytes",
-		t.env.MaxPasses, limit)
+	return tooLarge(t.limit+1, t.limit, "the query's groups would take more than %d passes through a table of %d bytes",
+		t.env.MaxPasses, t.limit)
 }
 
 // inOrder is regroup for columns that come in the order of their positions already.

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -63,7 +64,7 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 
 // merge builds the tree below this server, and asks every child at once.
 func (r *run) merge(req stream.Request) stream.Source {
-	if r.req.resamples && req.Stage != nil {
+	if req.Stage != nil && (r.req.resamples || r.readsSideBySide(req)) {
 		return promql.OpenShard(r.env, req, r.merge)
 	}
 	groups := slices.Collect(groups(r.req.topology, r.req.Tier, req.Shards))
@@ -82,6 +83,13 @@ func (r *run) merge(req stream.Request) stream.Source {
 		}
 	}
 	return merge.New(sources...)
+}
+
+// readsSideBySide reports whether a leaf computes a stage from the merge of its shards. Otherwise it goes
+// through one shard after the other, and only that one's replicas are at work for as long as it takes.
+func (r *run) readsSideBySide(req stream.Request) bool {
+	const longRange = 2 * calendar.Day
+	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && req.End-req.Start >= longRange
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
