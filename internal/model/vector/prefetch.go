@@ -11,6 +11,9 @@ func Prefetch(b []byte) { prefetch(b[:min(len(b), maxPrefetch)]) }
 // PrefetchAt is Prefetch for the first cache line of a value.
 func PrefetchAt[T any](p *T) { prefetch((*[1]byte)(unsafe.Pointer(p))[:]) }
 
+// PrefetchAll is Prefetch for all of a value.
+func PrefetchAll[T any](p *T) { Prefetch(unsafe.Slice(FirstByte(p), unsafe.Sizeof(*p))) }
+
 // FirstByte returns where a value begins, for Touch.
 func FirstByte[T any](p *T) *byte { return (*byte)(unsafe.Pointer(p)) }
 

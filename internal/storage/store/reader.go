@@ -87,8 +87,10 @@ func newReader(segments []*segmentFile, tombstones *tombstoneFinder, readAhead i
 		cursors: segment.NewPool(max(cursorBytes-len(segments)*segment.IdleCursorBytes, cursorBytes/4)),
 	}
 	share := readAhead / int64(max(len(segments), 2))
-	for _, f := range segments {
-		r.segments = append(r.segments, &segmentReader{segmentFile: f, pool: r.cursors, readAhead: share})
+	together := make([]segmentReader, len(segments))
+	for i, f := range segments {
+		together[i] = segmentReader{segmentFile: f, pool: r.cursors, readAhead: share}
+		r.segments = append(r.segments, &together[i])
 		r.numbers = r.numbers.hull(f.numbers())
 	}
 	return r
@@ -179,6 +181,7 @@ func (r *reader) enter(t int64) (end int64) {
 	if index == r.window {
 		return w.end
 	}
+	r.warmAfter(index)
 	r.window, r.emptyFrom, r.layers, r.masked = index, math.MaxInt64, r.layers[:0], 0
 	for _, i := range w.segments {
 		f := r.segments[i]

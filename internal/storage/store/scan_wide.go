@@ -27,3 +27,27 @@ func (r *reader) widen(req *stream.Request) {
 		f.readAhead += max(lent-pages, 0) / int64(len(r.segments))
 	}
 }
+
+// warmAfter prepares the windows after one. Between two series, the cursors of many days drop out of the processor's cache.
+func (r *reader) warmAfter(index int) {
+	const batch = segment.WarmCursors
+	if len(r.windows) <= batch {
+		return
+	}
+	var room [batch]*segment.Cursor
+	cursorsOf := func(count int) []*segment.Cursor {
+		cursors := room[:0]
+		for _, w := range r.windows[index+1 : min(index+1+count, len(r.windows))] {
+			if c := r.segments[w.segments[0]].cursor; c != nil {
+				cursors = append(cursors, c)
+			}
+		}
+		return cursors
+	}
+	if index%batch == 0 {
+		segment.Warm(cursorsOf(batch))
+	}
+	for _, next := range cursorsOf(1) {
+		next.WarmChunk()
+	}
+}

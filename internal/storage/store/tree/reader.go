@@ -78,6 +78,14 @@ func (r *Reader) Announce(p *Prefetcher, b Block) {
 // Expect says that all bytes from start up to end will be read. There, r reads as many at once as it can hold.
 func (r *Reader) Expect(start, end int64) { r.expected = span{start, end} }
 
+// Unread returns what r has read ahead of the last block.
+func (r *Reader) Unread() []byte {
+	if at := r.end - r.offset; r.buf != nil && 0 <= at && at < int64(len(r.buf.Bytes)) {
+		return r.buf.Bytes[at:]
+	}
+	return nil
+}
+
 func (r *Reader) isBulk() bool { return r.run >= bulkBytes && r.ahead == r.maxAhead && r.bulk != nil }
 
 func (r *Reader) slow() *int { return cmp.Or(r.shared, &r.slowReads) }
