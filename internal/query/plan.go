@@ -8,7 +8,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -88,8 +87,7 @@ func (r *run) merge(req stream.Request) stream.Source {
 // readsSideBySide reports whether a leaf computes a stage from the merge of its shards. Otherwise it goes
 // through one shard after the other, and only that one's replicas are at work for as long as it takes.
 func (r *run) readsSideBySide(req stream.Request) bool {
-	const longRange = 2 * calendar.Day
-	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && req.End-req.Start >= longRange
+	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && isLong(req)
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
