@@ -300,7 +300,11 @@ func (s *scan) hasSamples(row table.Row) (found bool, err error) {
 }
 
 func (s *scan) readPiece(row table.Row) (found bool, err error) {
-	if !s.focused {
+	hasTurned, err := s.walk.prefetchFirst()
+	if err != nil {
+		return false, err
+	}
+	if !s.focused || hasTurned {
 		s.reader.focus(row.Key, row.Number, s.span)
 		s.focused = true
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // wideReadAheadBytes lets a cursor read 16 KiB of chunks at once, which are a day of about ten series.
@@ -50,4 +52,31 @@ func (r *reader) warmAfter(index int) {
 	for _, next := range cursorsOf(1) {
 		next.WarmChunk()
 	}
+}
+
+// coldAfterWindows is how many of its windows tell whether a wide scan's first series comes from the disk.
+const coldAfterWindows = 3
+
+// prefetchFirst asks for all the rest of that series at once, if so. Later series have the walk's batches.
+// It reports whether it has turned the reader away from the series.
+func (w *walk) prefetchFirst() (bool, error) {
+	r := w.reader
+	if w.passed > 0 || w.hasJudgedFirst || r.window < coldAfterWindows {
+		return false, nil
+	}
+	if w.hasJudgedFirst = true; !r.cold() {
+		return false, nil
+	}
+	defer r.rewind()
+	for _, f := range r.segments {
+		root := tree.Prefetcher{File: f.disk}
+		root.Add(f.Directory.Block)
+		root.Flush()
+	}
+	w.coldBatches = maxColdBatches
+	first := []table.Row{w.row}
+	if err := w.prefetchPages(first); err != nil {
+		return true, err
+	}
+	return true, w.prefetchChunks(first)
 }

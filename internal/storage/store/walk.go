@@ -32,7 +32,8 @@ type walk struct {
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
 	// isRowUnused has the next batch begin with the table's current row.
-	isRowUnused bool
+	isRowUnused    bool
+	hasJudgedFirst bool // see prefetchFirst
 }
 
 // A rowBatch is some series, with their keys.
@@ -158,13 +159,16 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.segments))); err != nil {
 		return err
 	}
-	err := w.ask(r.segments, third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
-		return c.PrefetchPage(p, r.span.Start)
-	})
+	err := w.prefetchPages(third.rows)
 	if err != nil || len(third.rows) < batchSeries/2 { // a short batch is the last, or has series far apart
 		return err
 	}
 	return w.prefetchDirectories()
+}
+
+func (w *walk) prefetchPages(rows []table.Row) error {
+	r := w.reader
+	return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchPage(p, r.span.Start) })
 }
 
 func (w *walk) prefetchDirectories() error {
