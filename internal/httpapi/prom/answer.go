@@ -49,6 +49,10 @@ type answer struct {
 	count     int
 	truncated bool
 
+	// These are set by recall.
+	recalled respond.Body
+	keep     func(respond.Body)
+
 	// An instant vector that has a ranking waits here until it is whole.
 	unsorted []element
 	sorting  *flow.Reservation
@@ -235,5 +239,14 @@ func (a *answer) finish(status int, o outcome) {
 		return
 	}
 	a.endRun()
-	a.out.End(append(append(a.text, "]},"...), ending[1:]...), failed)
+	switch rest := append(append(a.text, "]},"...), ending[1:]...); {
+	case a.recalled.Bytes != nil:
+		a.out.Send(a.recalled)
+	case a.keep != nil && !begun:
+		body := a.out.Encode(rest)
+		a.keep(body)
+		a.out.Send(body)
+	default:
+		a.out.End(rest, failed)
+	}
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kestrelgrid.example/sluice/internal/base/cache"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/results"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -46,6 +48,7 @@ type coordinatorFunc func(ctx context.Context, kind wire.Kind, source write.Sour
 type server struct {
 	open     backend.Opener
 	results  *results.Cache
+	answers  *keptAnswers
 	save     coordinatorFunc
 	delete   func(context.Context, wire.Deletion) error
 	topology *topology.Holder
@@ -61,6 +64,7 @@ func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
 		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics), results: results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics),
+		answers: cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +

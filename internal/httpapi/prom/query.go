@@ -77,7 +77,9 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	}
 	defer source.Close()
 	defer answer.out.Interrupt(source.Context())()
-	form.Release()
+	if form.Release(); answer.recall(source, s.answers) {
+		return nil
+	}
 	if err = answer.copy(source); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -2,6 +2,7 @@ package respond
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"net/http"
 	"strconv"
@@ -72,18 +73,24 @@ func (c *Compressor) Write(p []byte) (int, error) {
 
 func (c *Compressor) begin(size int) {
 	c.body = c.Writer
+	if c.startGzip(c.Writer, size) {
+		c.response.Header().Set("Content-Encoding", "gzip")
+		c.body = c.gzip
+	}
+}
+
+func (c *Compressor) startGzip(to io.Writer, size int) (isStarted bool) {
 	if !c.accepted || size < minCompressed {
-		return
+		return false
 	}
 	var err error
 	if c.memory, err = c.ledger.Reserve(flow.Elastic, gzipBytes); err != nil {
-		return
+		return false
 	}
-	c.response.Header().Set("Content-Encoding", "gzip")
 	c.gzip = gzipWriters.Get().(*gzipWriter)
-	c.gzip.buffer.Reset(c.Writer)
+	c.gzip.buffer.Reset(to)
 	c.gzip.Reset(c.gzip.buffer)
-	c.body = c.gzip
+	return true
 }
 
 // End sends the last of the response. If that reports a failure, it then aborts the response, and does not return.
@@ -109,4 +116,33 @@ func (c *Compressor) Release() {
 		c.gzip = nil
 	}
 	c.memory.Release()
+}
+
+// A Body is a whole response, as it is sent.
+type Body struct {
+	Bytes     []byte
+	isGzipped bool
+}
+
+// AcceptsGzip reports whether the client does.
+func (c *Compressor) AcceptsGzip() bool { return c.accepted }
+
+// Encode returns a copy of a whole response in the form that End would send. c must not have begun.
+func (c *Compressor) Encode(whole []byte) Body {
+	var encoded bytes.Buffer
+	if !c.startGzip(&encoded, len(whole)) {
+		return Body{Bytes: bytes.Clone(whole)}
+	}
+	defer c.Release()
+	_, _ = c.gzip.Write(whole) // a buffer cannot fail
+	_, _ = c.gzip.Close(), c.gzip.buffer.Flush()
+	return Body{encoded.Bytes(), true}
+}
+
+// Send is End for a Body, in place of any Write.
+func (c *Compressor) Send(body Body) {
+	if body.isGzipped {
+		c.response.Header().Set("Content-Encoding", "gzip")
+	}
+	_, _ = c.Writer.Write(body.Bytes) // it fails only if the client is gone
 }

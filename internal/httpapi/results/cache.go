@@ -13,6 +13,7 @@ package results
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,12 +38,14 @@ type Cache struct {
 	topology *topology.Holder
 	ledger   *flow.Ledger
 	entries  *cache.Cache[key, *entry]
+	serials  atomic.Uint64
 	lookups  *prometheus.CounterVec
 }
 
 // An entry is a result. It never changes.
 type entry struct {
 	steps
+	serial  uint64
 	input   input
 	records []stream.Record // Pieces, which may go on after the last of the steps
 	bytes   int64

@@ -2,6 +2,7 @@ package results
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -248,6 +249,7 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 	ledger := cache.ledger
 	var req stream.Request
 	var length, age int64
+	byID := make(map[ID]string)
 	for i := range modelQueries {
 		if i == 0 || r.IntN(12) == 0 { // a dashboard mostly keeps its settings
 			req = stream.Request{Query: expression, Step: pick(r, hour, 3*hour, 3*hour, day, 0), Zone: pick(r, "", "", "", "Europe/Oslo")}
@@ -272,6 +274,10 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 		who := query.Client{Plan: must(promql.Compile(req))}
 		result := must(cache.Open(t.Context(), req, who, compile))
 		got, err := describe(result.Records(), who.Plan)
+		if id, isRemembered := result.ID(); isRemembered {
+			byID[id] = cmp.Or(byID[id], got)
+			got = byID[id]
+		}
 		if result.Close(); got != want && !isRaced && (err == nil || !c.failsMidway) {
 			t.Fatalf("WRONG ANSWER to query %d, %+v: %v", i, req, err)
 		}

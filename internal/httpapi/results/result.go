@@ -82,6 +82,20 @@ func (r *Result) openRest() (err error) {
 	return err
 }
 
+// An ID is the same for results only if they have the same records and notes.
+type ID struct {
+	serial uint64
+	steps
+}
+
+// ID returns that of a result whose steps are all remembered.
+func (r *Result) ID() (_ ID, isRemembered bool) {
+	if r.rest != nil {
+		return ID{}, false
+	}
+	return ID{r.replay.serial, r.replay.wanted}, true
+}
+
 // Context ends when the query is cancelled.
 func (r *Result) Context() context.Context {
 	if r.rest == nil {
@@ -122,7 +136,7 @@ func (r *Result) keep() {
 		}
 	}
 	kept := d.entry
-	kept.sparse = plan.SparseInterval()
+	kept.sparse, kept.serial = plan.SparseInterval(), r.cache.serials.Add(1)
 	r.cache.entries.Put(d.key, &kept, int(kept.bytes)+len(d.key.query)+entryBytes)
 }
 

@@ -58,5 +58,6 @@ func TestARememberedResultFollowsItsSamples(t *testing.T) {
 			}
 			return nil
 		})
+		require(step.total) // as it was sent the last time
 	}
 }
