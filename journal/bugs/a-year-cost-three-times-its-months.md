@@ -9,7 +9,7 @@
 **Cause.** A scan takes each series through every day's segment. Its 1 MiB for cursors held the pages of about 150 segments, so for the others each series read the page again, and often the directory.
 Its 384 KiB for reading ahead gave each of 365 cursors less than one chunk.
 
-**Fix.** A scan of many segments borrows Elastic memory: first a page for each cursor, then 16 KiB of chunks each. That is 9 MiB for a year. It takes at most half of what is free, and gives all back when it is parked.
+**Fix.** A scan of many segments borrows Elastic memory: first a page for each cursor, then 16 KiB of chunks each. That is 10 MiB for a year. It takes at most half of what is free, and gives all back when it is parked.
 The year then took 2.4 s.
 
 | Other ways | Why not |

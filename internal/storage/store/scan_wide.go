@@ -15,7 +15,7 @@ const wideReadAheadBytes = 22 << 10
 func (r *reader) widen(req *stream.Request) {
 	var pages, ahead int64
 	for _, f := range r.segments {
-		pages += int64(f.CursorBytes() + segment.IdleCursorBytes)
+		pages += int64(2*f.CursorBytes() + segment.IdleCursorBytes) // used buffers may be twice as large
 		if req.Content == stream.Samples && f.isLocal() {
 			ahead += max(wideReadAheadBytes-f.readAhead, 0)
 		}

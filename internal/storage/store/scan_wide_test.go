@@ -35,7 +35,7 @@ func testAYearReadsNoMoreThanItsMonths(t *testing.T) {
 	if year := pagesRead(0, days, 1<<30); year > months {
 		t.Errorf("the year took %d pages, and its months %d", year, months)
 	}
-	if year := pagesRead(0, days, 3<<19); year > months+days*count {
+	if year := pagesRead(0, days, 3<<20); year > months+days*count {
 		t.Errorf("with room only for its cursors, the year's %d chunks took %d pages", days*count, year)
 	}
 }
