@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -25,13 +26,22 @@ type input struct {
 
 var errUnconfirmed = errors.New("two replicas differ")
 
+// versionOf returns the request for the versions behind a tally. It spares the replicas the selectors.
+func versionOf(t *topology.Topology, tally stream.Request) stream.Request {
+	tally.Shards, tally.ShardCount = query.ShardsOf(t, tally), t.Shards
+	tally.Selectors, tally.EveryShard, tally.Version = nil, true, true
+	return tally
+}
+
 // inputOf returns the present input of some reads.
 func (c *Cache) inputOf(ctx context.Context, reads []stream.Request, isTallied bool, who query.Client) (in input, err error) {
 	who.Purpose, who.Plan = "tally", nil
 	in = input{isTallied: isTallied, cutoff: series.MinTime}
 	for i := 0; i < len(reads); i++ {
 		read := backend.TallyOf(reads[i])
-		read.Version = !isTallied
+		if !isTallied {
+			read = versionOf(c.topology.Snapshot(), read)
+		}
 		if read.Start = max(read.Start, in.cutoff); read.Start > read.End {
 			continue
 		}

@@ -2,6 +2,7 @@ package results
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,8 +82,14 @@ func (q question) during(s steps) (_ question, err error) {
 
 // reads returns the requests for the samples behind some steps.
 func (q question) reads(s steps) (_ []stream.Request, err error) {
-	if q, err = q.during(s); err != nil {
-		return nil, err
+	if isOwn := s.first == q.req.Start && q.req.End <= s.last && s.last < q.req.End+max(q.req.Step, 1); !isOwn {
+		if q, err = q.during(s); err != nil {
+			return nil, err
+		}
 	}
-	return q.who.Plan.Reads(q.req), nil
+	reads := q.who.Plan.Reads(q.req)
+	for i := range reads {
+		reads[i].Selectors = slices.Clone(reads[i].Selectors) // which the plan narrows when it runs
+	}
+	return reads, nil
 }
