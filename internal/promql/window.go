@@ -84,6 +84,7 @@ type slider struct {
 	open   bool
 	step   int           // the first one that is not decided
 	held   chunk.Samples // the samples that it and later steps need
+	room   chunk.Samples // is empty, and has the memory in which those lie
 	column column        // has no values until the block has a point
 	pace   pace          // of the series, if the window has a look-back
 }
@@ -118,7 +119,7 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		if err := s.reserve(s.held.Len() + run.Len()); err != nil {
 			return err
 		}
-		s.held.Times, s.held.Values = append(s.held.Times, run.Times...), append(s.held.Values, run.Values...)
+		s.hold(run)
 		run = s.held
 	}
 	rest, err := s.slide(run, known)
@@ -144,11 +145,23 @@ func (s *slider) keep(rest chunk.Samples) {
 		s.total.add(rest.Values)
 		rest = chunk.Samples{}
 	case s.held.Len() > 0 && rest.Len() > freeSamples:
-		// rest is the end of s.held. To copy it after each run would take quadratic time, so append moves it when it must.
-		s.held = rest
+		s.held = rest // which is its end
 		return
 	}
-	s.held.Times, s.held.Values = append(s.held.Times[:0], rest.Times...), append(s.held.Values[:0], rest.Values...)
+	s.held = s.room
+	s.hold(rest)
+}
+
+// hold appends to s.held. That moves to the front of its room only when it must, or a long range would take quadratic time.
+func (s *slider) hold(run chunk.Samples) {
+	if held, need := s.held, s.held.Len()+run.Len(); need > cap(held.Times) {
+		if cap(s.room.Times) < need*5/4 {
+			s.room = chunk.Samples{Times: make([]int64, 0, need*3/2), Values: make([]float64, 0, need*3/2)}
+		}
+		s.held = s.room
+		s.hold(held)
+	}
+	s.held.Times, s.held.Values = append(s.held.Times, run.Times...), append(s.held.Values, run.Values...)
 }
 
 func withoutStale(run chunk.Samples) chunk.Samples {
