@@ -95,7 +95,8 @@ func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
 	if role != dataRole {
 		limits.Max /= secondShare
 	}
-	if r.req.Tier == 1 && role <= witnessRole && req.Content <= stream.Digests && req.Tally == nil && isLong(req) {
+	hasPieces := req.Tally == nil && (req.Content == stream.Samples || req.Content == stream.Digests)
+	if r.req.Tier == 1 && r.inputs <= fewShards && (role == dataRole || role == witnessRole) && hasPieces && isLong(req) {
 		limits.First = longWindow
 	}
 	switch {

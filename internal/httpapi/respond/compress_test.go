@@ -14,7 +14,7 @@ import (
 func TestAnEncodedBodyIsSentAsEndWould(t *testing.T) {
 	ledger := flow.NewLedger(64 << 20)
 	for _, accepted := range []string{"", "gzip"} {
-		for _, text := range [][]byte{[]byte("short"), bytes.Repeat([]byte("long"), 1000)} {
+		for _, text := range [][]byte{[]byte("short"), bytes.Repeat([]byte("long"), 5000)} {
 			request := httptest.NewRequest(http.MethodGet, "/", nil)
 			request.Header.Set("Accept-Encoding", accepted)
 			got, want := httptest.NewRecorder(), httptest.NewRecorder()
