@@ -6,7 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/mutant"
 )
 
-// TestTheArchivesModelCatchesMutants shows that the model would notice a stub that loses or revives a sample.
+// TestTheArchivesModelCatchesMutants shows that the tests would notice a stub that loses or revives a sample.
 //
 //	go test ./internal/storage/store -run ArchivesModelCatchesMutants -v -mutants
 func TestTheArchivesModelCatchesMutants(t *testing.T) {
@@ -15,6 +15,8 @@ func TestTheArchivesModelCatchesMutants(t *testing.T) {
 		"any backup of a series will do":     {"archive.go", "own != archived", "own.Count == 0"},
 		"a backup with other values will do": {"archive.go", "own != archived", "own.Count != archived.Count"},
 		"a purge keeps a row that it cuts":   {"stub.go", "own == p.Summary", "own.MinTime == p.MinTime"},
+		"deleted rows are joined":            {"stub_merge.go", "l.removals.hide(f) || ", ""},
+		"replaced rows are joined":           {"stub_merge.go", "len(l.overriders(f)) > 0 || ", ""},
 		"a day that is in use is attached":   {"attach.go", "case own.Count > 0:", "case own.Count < 0:"},
 		"an attachment outlasts a write":     {"verdict/attachment.go", "c.day == at.day", "c.day == at.day+1"},
 	} {
@@ -24,7 +26,11 @@ func TestTheArchivesModelCatchesMutants(t *testing.T) {
 				t.Skip("it applies; -mutants runs it")
 			}
 			t.Parallel()
-			t.Logf("%.300s", planted.Failures(t, "TestModelWithAnArchive", "_test.go", "-failfast")[0])
+			test := "TestModelWithAnArchive"
+			if m[0] == "stub_merge.go" { // the model seldom gets there
+				test = "TestADayThatIsAttachedInPartsBecomesOneStub"
+			}
+			t.Logf("%.300s", planted.Failures(t, test, "_test.go", "-failfast")[0])
 		})
 	}
 }

@@ -242,6 +242,29 @@ func TestADayIsFetchedBack(t *testing.T) {
 	}
 }
 
+func TestADayThatIsAttachedInPartsBecomesOneStub(t *testing.T) {
+	for name, change := range archivedChanges {
+		synctest.Test(t, func(t *testing.T) {
+			a := newArchivedStore(t, 10*stubFanIn, 1, 1<<30)
+			published := a.backUp(a.model, epoch, 1)
+			a.Store = newStore(t, Options{Archive: a.Client})
+			a.jobs.update(func() { a.jobs.draining++ }) // so that the merge meets the change
+			for i, some := range slices.Collect(slices.Chunk(published.series, 10)) {
+				must(apply(a.Store, command.Attachment{Day: epoch, Source: published.Source, Series: some}.Encode()))
+				if i == 0 {
+					change(a)
+				}
+				flush(t, a.Store)
+			}
+			a.jobs.update(func() { a.jobs.draining, a.jobs.turns = 0, []queue{rearrangements, segmentPurges} })
+			flush(t, a.Store)
+			if holds(t, a.Store, a.model); len(where(a.view.Load().Segments, (*segmentFile).isStub)) != 1 {
+				t.Errorf("after %s, the store has %d segments", name, len(a.view.Load().Segments))
+			}
+		})
+	}
+}
+
 func TestStubsAreNeverPacked(t *testing.T) {
 	var c contents
 	for d := range int64(3 * maxSegments) {

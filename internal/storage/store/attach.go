@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -96,8 +95,7 @@ func (s *Store) checkAttachable(one *piece.RemoteSeries) error {
 // An attachedStub has the rows of one command. It lies in memory until that command's memtable is sealed.
 type attachedStub struct {
 	*segmentFile
-	index       uint64
-	first, last series.Key
+	index uint64
 }
 
 // maxAttached is how many of them bring a seal forward, since each costs a scan of its day a look.
@@ -145,8 +143,8 @@ func (s *Store) attach(ctx context.Context, index uint64, a command.Attachment) 
 	w.active.stubBytes += 2 * f.Size // as a file in memory grows
 	w.active.replayCost += runCost * f.Fragments
 	s.machine.changes.note(index, f.Times)
-	attached := &attachedStub{f, index, a.Series[0].Key, a.Series[len(a.Series)-1].Key}
-	s.publish(func(v *view) { v.attached = append(slices.Clip(v.attached), attached) })
+	f.keys = &keyRange{a.Series[0].Key, a.Series[len(a.Series)-1].Key}
+	s.publish(func(v *view) { v.attached = append(slices.Clip(v.attached), &attachedStub{f, index}) })
 	return nil
 }
 
@@ -186,31 +184,25 @@ func (v *view) gatherSegments() {
 
 // sealAttached writes the stubs of the commands through an index to the disk. It returns what it has written even if it fails.
 func (s *Store) sealAttached(through uint64) (sealed []*segmentFile, _ error) {
-	var runs [][]*attachedStub // each of one memtable and one source, in the order of keys
+	var runs [][]*segmentFile // each of one memtable and one source, in the order of keys
 	for _, f := range where(s.view.Load().attached, func(f *attachedStub) bool { return f.index <= through }) {
-		i := slices.IndexFunc(runs, func(run []*attachedStub) bool {
+		i := slices.IndexFunc(runs, func(run []*segmentFile) bool {
 			last := run[len(run)-1]
-			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && bytes.Compare(last.last, f.first) < 0
+			return last.Deleted == f.Deleted && last.Stub.Source == f.Stub.Source && joinedKeys(last, f.segmentFile) != nil
 		})
 		if i < 0 {
 			i, runs = len(runs), append(runs, nil)
 		}
-		runs[i] = append(runs[i], f)
+		runs[i] = append(runs[i], f.segmentFile)
 	}
 	for _, run := range runs {
-		written, err := s.writeSegments(nil, func(w *segmentWriter) error {
-			out, err := w.writerAt(run[0].Times.Start, 0)
-			for i := 0; i < len(run) && err == nil; i++ {
-				err = out.AddPages(run[i].open())
-			}
-			return err
-		})
+		written, err := s.writeSegments(nil, func(w *segmentWriter) error { return w.join(run) })
 		if err != nil {
 			return sealed, err
 		}
 		f := written[0]
 		f.Stub, f.Deleted, f.Replaced, f.Since = stub{Source: run[0].Stub.Source}.of(f), run[0].Deleted, run[0].Replaced, through
-		sealed = append(sealed, f)
+		f.keys, sealed = joinedKeys(run...), append(sealed, f)
 	}
 	return sealed, nil
 }

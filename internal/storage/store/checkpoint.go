@@ -92,6 +92,7 @@ type segmentFile struct {
 	Provisional uint64 `json:",omitzero"`
 	overrides
 	Stub stub `json:",omitzero"`
+	keys *keyRange
 
 	// These are set in a part of an excerpt that stands in for its origin, which no contents hold.
 	excerpt *excerpt

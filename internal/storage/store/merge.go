@@ -35,9 +35,12 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 		}
 		rest = append(rest, f)
 	}
-	var stub stub
+	stub, keys := stubOf(inputs), l.joinable(j)
 	outputs, err := s.writeSegments(j.cuts, func(w *segmentWriter) error {
 		w.pause = pause
+		if keys != nil {
+			return w.join(inputs)
+		}
 		if rest != nil {
 			w.from, w.through = inputs[0].Moved.End().Key, rest[0].Moved.End()
 		}
@@ -55,7 +58,7 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
-			out.Stub = stub.of(out)
+			out.Stub, out.keys = stub.of(out), keys
 			out.Since = c.State.Index               // and not durable: an edit during the merge may have missed all inputs
 			out.Provisional = inputs[0].Provisional // only a purge takes one that still is
 		}

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"maps"
-	"slices"
-
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -41,23 +38,6 @@ func (s *Store) openArchive() remote.Reader { return s.opts.Archive.Sequence(s.l
 func (s *Store) StubScanBytes() int64 {
 	const readerBytes = 256
 	return int64(max(len(s.view.Load().Segments)-maxSegments, 0)) * (segment.IdleCursorBytes + readerBytes)
-}
-
-// stubMerges makes one stub of the several that attaching a day may leave.
-func (l *layout) stubMerges(yield func(job) bool) bool {
-	bySource := make(map[string][]*segmentFile)
-	for _, f := range l.Segments {
-		if f.isStub() && f.available() && f.Provisional <= l.State.Index && l.finished[chunk.WindowStart(f.Times.Start)] {
-			bySource[f.Stub.Source] = append(bySource[f.Stub.Source], f)
-		}
-	}
-	maps.DeleteFunc(bySource, func(_ string, stubs []*segmentFile) bool { return len(stubs) < 2 })
-	for _, source := range slices.Sorted(maps.Keys(bySource)) {
-		if !l.offer(yield, lastMerge, bySource[source]) {
-			return false
-		}
-	}
-	return true
 }
 
 // keptRows finds the rows of some stubs that a copy of them can keep.

@@ -1,0 +1,61 @@
+# Stubs for archived days
+
+Three years of Kestrel's readings take 13.5 PB on three replicas' disks. Once backups hold each day as files in a bucket, the disks need not hold the old ones too.
+The question was what stays local, and how three replicas let go of a day without losing a write.
+
+## What stays local
+
+| Option | Outcome |
+|---|---|
+| Nothing: query the bucket's indexes, as Thanos does | Not built. Selectors, lists, tallies and the witness would all need the bucket, and edits a second mechanism. |
+| **The pages: a segment whose rows point into the day files** | Chosen. A full shard's day of 1,875,000 series leaves 60.6 MB, or 32 bytes a row, of 4.2 GB. Tombstones, replacements, scrubs and refills apply unchanged. |
+
+Each page lists the names of its own files. A list in the manifest would be written again at every commit, and one list for each stub would be a block whose loss costs the whole day.
+The manifest has one name for a stub: the backup's list of that day. That is all that `--keep` must hear.
+
+## How a day leaves
+
+The first design had three entries in the log: close the day, publish it, drop it. On a prototype, a late write or a replacement between the first and the last vanished, and a deletion was undone.
+
+So archiving is a merge, which each replica does when it likes. It was planned to compare one hash of the whole day. But some sample is always late, so a day would seldom agree.
+The merge compares each series instead, and keeps the chunks of those that differ. That makes any backup of any age safe to archive from, which is how the model test and the simulation use it.
+It also gave two features for nothing: a merge with an empty index fetches a day back, and a purge that cuts a chunk keeps the rest of it locally.
+
+Summaries add up. So when the next backup has a late sample, the stub moves to the new file without fetching the old chunk.
+
+A node counts a list as held, then reads the catalog's head again, and only then writes a stub. A backup publishes first, and then asks every replica. One of the two must see the other.
+A missing file is never treated as damage: a wrong prefix would then look like loss on all three replicas, and an override would give the stubs up.
+
+## Reading
+
+The figures are for 1,000 generated series over 365 days, 351 of them archived, on four shards. A proxy adds 30 to 100 ms to each request to MinIO. The floor for any read is one slow request, 0.1 s.
+
+| Attempt | Result |
+|---|---|
+| The disk's prefetching, on the prototype | 25 s for one series' year. With a cache of 64 MiB, a substation fetched 37 times its bytes. |
+| **A scout:** the same scan runs ahead, and notes each chunk that it misses | 0.12 to 0.24 s for one series. No second piece of code has to know which chunks a digest, a cut or a late sample needs. |
+| The batch belongs to the stream, not the scan | A scan that is parked after every record fetches nothing twice. One that waits can give its 2 MiB back, so thirty hung scans delay no local one. |
+| Only reporting the waits as work | Not enough. Most waits end before a probe, and the rate falls with each batch: 12 to 14 spares in one scan on nodes of 64 MiB. Each frame now says that it is from the archive, and there were none. |
+| On 64 MiB, a third of 30% of the ledger and 64 requests | A substation's year took 54 s, on a busy machine. With two thirds of 40%, 128 requests and no spares it took 15 s, and the peak rose from 38 to 44 MiB. Those three were not timed apart. |
+| Signing ranged reads without the rest of AWS's library | The nodes' CPU for a meter's year fell from 3.9 to 2.4 s, and its time from 0.75 to 0.66 s, on a quiet machine. The store and the proxy take most of the remaining CPU. |
+
+Gaps are read over, the smallest first, but never for more bytes than are wanted. A scattered 2% of a day therefore costs a request for each series.
+
+## A dead bucket
+
+At first a query took 25 s to fail, and 75 s in a crowd: each replica waited for its timeout, and the leaf asked again until `shard_wait` was over. Such queries hold the root's places, which local ones need.
+A node now remembers an outage and gives a request 0.4 s meanwhile, and the leaf asks each replica once.
+
+A leader whose store is silent for two seconds hands over, which would not help here. So a comparison only lists the chunks that it needs, and the leader fetches them outside that watch, and compares again.
+
+## Attaching
+
+A new cluster's stubs add samples, so they must go through the log, and applying must not read the bucket.
+
+| Option | Outcome |
+|---|---|
+| A kind of write item that points into a file | Not built. Verdicts recheck values, and such an item has none. |
+| Each entry commits a file of its own | Not built. Live writes would wait for three syncs, and the files would be ahead of the durable index. |
+| **The entry has the rows, and becomes a stub in memory until the next seal** | Chosen. Readers see one more segment. The leader takes only series that have nothing in that day, and any write to the day makes its verdict stale. |
+
+Eight full days came as about 190 files, since each seal cuts every day under way. They are now joined page by page while the attach goes on.
