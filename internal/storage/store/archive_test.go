@@ -123,6 +123,16 @@ func TestACutAndRetentionFetchNothing(t *testing.T) {
 	}
 }
 
+func TestAHiddenDayIsHeldUntilItIsPurged(t *testing.T) {
+	a := newArchivedStore(t, 5, 2, 1<<30)
+	must(apply(a.Store, CutoffCommand(epoch+day)))
+	if flush(t, a.Store); len(a.Archived().Sources) != 2 {
+		t.Errorf("the cutoff may go back, but the store holds only %v", a.Archived().Sources)
+	}
+	must(apply(a.Store, CutoffCommand(epoch)))
+	holds(t, a.Store, a.model)
+}
+
 func TestABadArchiveFailsReadsAndIsNoDamage(t *testing.T) {
 	for symptom, spoil := range map[string]func(*archivedStore){
 		"the bucket is down": func(a *archivedStore) { a.isDown.Store(true) },
