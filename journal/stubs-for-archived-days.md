@@ -58,4 +58,6 @@ A new cluster's stubs add samples, so they must go through the log, and applying
 | Each entry commits a file of its own | Not built. Live writes would wait for three syncs, and the files would be ahead of the durable index. |
 | **The entry has the rows, and becomes a stub in memory until the next seal** | Chosen. Readers see one more segment. The leader takes only series that have nothing in that day, and any write to the day makes its verdict stale. |
 
-Eight full days came as about 190 files, since each seal cuts every day under way. They are now joined page by page while the attach goes on.
+Eight full days came as about 190 files, since each seal cuts every day under way. They are now joined page by page while the attach goes on, which left about 20.
+Either way eight days of 1,875,000 series took 48 s on an overloaded machine, with one sample for each series and day, since only the index is read. A follower spent 2.4 µs on each row, and the leader 4.4, new keys included.
+Archiving the same days cost each replica 2.9 µs a row. A store with 3,650 stubs opens in 0.23 s.
