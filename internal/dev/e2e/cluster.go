@@ -30,7 +30,7 @@ type Cluster struct {
 	URL string
 	// HTTP trusts the cluster's certificates, if it has any.
 	HTTP *http.Client
-	// Environment is what Up adds to that of the nodes.
+	// Environment is what Up and Start add to that of the nodes.
 	Environment []string
 
 	t     testing.TB
@@ -176,7 +176,9 @@ func (c *Cluster) end(name string, sig syscall.Signal) {
 // Start starts a stopped node. It then listens, but may not be ready.
 func (c *Cluster) Start(name string) {
 	c.t.Helper()
-	Run(c.t, "start", "--dir", c.Dir, name).Succeeded()
+	start := Command(c.t, "start", "--dir", c.Dir, name)
+	start.Env = append(start.Environ(), c.Environment...)
+	Finish(c.t, start).Succeeded()
 }
 
 // Restart crashes a node, starts it, and waits until it is ready.

@@ -17,7 +17,7 @@ const (
 	// MaxPoolTasks limits a Pool's Tasks. Each has two requests open through a root.
 	MaxPoolTasks = 1024
 	// savingCores is what a task that writes to the cluster keeps busy on its worker. Others count as
-	// an export's do: twice as many made a backup a fifth faster, and the slowest writes a third slower.
+	// an export's do: with twice as many, writes waited longer than beside the night.
 	savingCores = 1
 	// abortWithin is how long a loser's upload is worth waiting for. A lifecycle rule removes it otherwise.
 	abortWithin = 5 * time.Second
