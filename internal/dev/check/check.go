@@ -20,6 +20,7 @@ import (
 	"time"
 	_ "time/tzdata" // for calendar steps
 
+	"golang.org/x/sync/errgroup"
 	"kestrelgrid.example/sluice/internal/dev/check/lab"
 	"kestrelgrid.example/sluice/internal/dev/check/record"
 	"kestrelgrid.example/sluice/internal/dev/check/wrongclock"
@@ -40,7 +41,8 @@ type Config struct {
 	FreeWithin time.Duration // after a cancellation
 	Samples    int           // that the run may write
 
-	Shards                int
+	Shards                int    // with which the cluster began
+	Splits                int    // each of the first so many rounds adds a shard
 	ShardBy               string // with it, Synthetic only says how many stand-ins the run writes
 	Synthetic             lab.Synthetic
 	Memory, StorageMemory int64 // of a cluster that the run starts
@@ -73,6 +75,7 @@ type checker struct {
 	plan           plan
 	record         *record.Record
 	editors        []*editor
+	revoked        []string // tokens
 	began          time.Time
 	ending         atomic.Bool // the round's faults are over, and slow readers hurry
 	tolerable      atomic.Bool // the current faults are such that the tree must route around them
@@ -80,8 +83,8 @@ type checker struct {
 
 // Run checks a cluster. An error means that the run could not go on; the report covers it up to there.
 func Run(ctx context.Context, cfg Config) (Report, error) {
-	if cfg.Shards < 1 || cfg.Samples < 1000 || cfg.Samples > maxSamples || cfg.Duration <= 0 || cfg.Round <= 0 {
-		return Report{}, fmt.Errorf("a run needs a shard, 1000 to %d samples, and a duration and a round above zero", maxSamples)
+	if cfg.Shards < 1 || cfg.Splits < 0 || cfg.Samples < 1000 || cfg.Samples > maxSamples || cfg.Duration <= 0 || cfg.Round <= 0 {
+		return Report{}, fmt.Errorf("a run needs a shard, 0 or more splits, 1000 to %d samples, and a duration and a round above zero", maxSamples)
 	}
 	client, err := newHTTPClient(cfg.CAFile)
 	if err != nil {
@@ -144,6 +147,7 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 	}
 	cfg := c.labConfig("nodes")
 	cfg.Retention, cfg.WrongClockProgram, cfg.ShardBy = retention(), wrongClockProgram, c.cfg.ShardBy
+	cfg.Splits = c.cfg.Splits
 	if c.bucket != nil {
 		unreliable := startUnreliableStore(c.bucket.store, c.tally)
 		defer unreliable.Close()
@@ -203,6 +207,12 @@ func (c *checker) rounds(ctx context.Context) error {
 	c.began = time.Now()
 	for round := 0; round < 2 || time.Since(c.began) < c.cfg.Duration; round++ {
 		storm := lab.Storm{Length: c.cfg.Round, Beyond: round%2 == 1, Fence: round%2 == 1 && c.cfg.Round >= 30*time.Second}
+		if c.lab != nil && round < c.cfg.Splits {
+			if err := c.lab.AddSpares(ctx); err != nil {
+				return err
+			}
+			storm.GrowTo = c.cfg.Shards + round + 1
+		}
 		c.history.Info("round", "number", round, "storm", storm)
 		if err := c.round(ctx, fork(r), clients, storm); err != nil {
 			return err
@@ -235,12 +245,7 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 			}
 		})
 	}
-	var err error
-	if c.lab != nil {
-		err = c.lab.Harm(ctx, fork(r), storm)
-	} else {
-		lab.Sleep(ctx, storm.Length)
-	}
+	err := c.weather(ctx, r, storm)
 	endPauses()
 	if err != nil {
 		stop()
@@ -277,6 +282,25 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	}
 	c.checkFreeing(ctx, fork(r))
 	return c.backUp(ctx, r)
+}
+
+// weather returns when a storm is over, and what an operator does meanwhile.
+func (c *checker) weather(ctx context.Context, r *rand.Rand, storm lab.Storm) error {
+	group, ctx := errgroup.WithContext(ctx)
+	start := func(do func(context.Context, *rand.Rand, lab.Storm) error) {
+		own := fork(r)
+		group.Go(func() error { return do(ctx, own, storm) })
+	}
+	if c.lab != nil {
+		start(c.lab.Harm)
+	} else if c.cfg.Token != "" {
+		start(c.revokeToken)
+	}
+	if storm.GrowTo > 0 {
+		start(c.grow)
+	}
+	lab.Sleep(ctx, storm.Length)
+	return group.Wait()
 }
 
 // A client does one thing that users do.

@@ -32,7 +32,7 @@ func TestShortRun(t *testing.T) {
 		Program: e2e.Program(t), Dir: filepath.Join(t.TempDir(), "run"), Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Duration: 20 * time.Second, Round: 10 * time.Second, Patience: e2e.Patience, FreeWithin: e2e.Patience, // speed is not judged here
 		Samples: 200_000, Shards: 2, Synthetic: lab.Synthetic{Series: 10_000, Seed: 1}, Memory: 128 << 20, StorageMemory: 128 << 20,
-		WrongClocks: true,
+		WrongClocks: true, Splits: 1,
 	})
 	if report.Tally != nil {
 		if err := report.Print(t.Output()); err != nil {
@@ -47,6 +47,9 @@ func TestShortRun(t *testing.T) {
 	}
 	if report.Faults() == 0 {
 		t.Error("the run had no faults")
+	}
+	if report.Tally.Verdict(record.Grown).Checks == 0 {
+		t.Error("the run had no split")
 	}
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -25,6 +26,15 @@ func (c *checker) command(ctx context.Context, args ...string) *exec.Cmd {
 		cmd.Env = append(cmd.Env, c.bucket.environment()...)
 	}
 	return cmd
+}
+
+// operate runs a command that has no trailer, on all roots.
+func (c *checker) operate(ctx context.Context, r *rand.Rand, args ...string) outcome {
+	output, err := c.command(ctx, slices.Concat(args, serverFlags(r, c.roots))...).CombinedOutput()
+	if c.history.Info("command", "args", args, "error", err, "output", string(output)); err != nil {
+		err = fmt.Errorf("sluice %q: %w: %s", args, err, output[max(0, len(output)-1000):])
+	}
+	return outcomeOf(err)
 }
 
 // printedTrailer runs a command that prints a trailer, and returns its totals.
@@ -231,7 +241,7 @@ func (c *checker) partialBulkExport(ctx context.Context, r *rand.Rand) {
 	for _, gap := range o.trailer.Missing {
 		c.countGap(gap)
 		rest := q
-		rest.Shard, rest.From = &gap.Shard, gap.Position
+		rest.Shard, rest.ShardCount, rest.From = &gap.Shard, cmp.Or(gap.ShardCount, c.cfg.Shards), gap.Position
 		fetched := c.runExport(ctx, r, append(rest.Flags(), "--format=none"), discard)
 		if fetched.trailer == nil {
 			return

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// An edited series has a slot every two hours, so it spans several days.
-	editedSlots = 36
+	// An edited series has a slot every two hours, so it spans several days, as a query must whose result is to be remembered.
+	editedSlots = 40
 	// A request in doubt allows one more value for ever, so an editor soon moves on to a new series.
 	maxDoubts, maxRequests = 2, 40
 )
@@ -61,6 +62,14 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 	if r.IntN(4) == 0 {
 		first, end = 0, editedSlots
 	}
+	if r.IntN(3) == 0 { // the second answer may be remembered, and the third must not be
+		root, from := pick(r, e.roots), r.IntN(editedSlots-3)
+		until := from + r.IntN(4)
+		for range 2 {
+			e.refresh(ctx, root, s, from, until)
+		}
+		defer e.refresh(ctx, root, s, from, until)
+	}
 	e.change(ctx, r, s, first, end)
 	if e.withdrawer != nil {
 		e.withdrawer.deliverLate(ctx, r)
@@ -72,10 +81,40 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 	short, cancel := context.WithTimeout(ctx, 2*time.Second) // so that edits go on while reads wait
 	defer cancel()
 	q := e.query(wire.Is("id", s.Labels.Get("id")))
-	if r.IntN(3) == 0 { // a step on each slot, whose look-back reaches no other
-		q = wire.Query{PromQL: q.Match[0].String(), Start: s.Times[0], End: s.Times[editedSlots-1], Step: 2 * hour}
+	if r.IntN(3) == 0 {
+		q = e.points(s)
 	}
 	e.read(short, pick(r, e.servers), q, s)
+}
+
+// refresh asks as a dashboard does: for all of a series' points, and whether it is among a label's values in some slots.
+func (e *editor) refresh(ctx context.Context, server string, s *record.Edited, first, end int) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	name, id := "an editor's dashboard on "+server, s.Labels.Get("id")
+	shown, o := e.postRangeQuery(ctx, server, e.points(s))
+	if o.trailer != nil {
+		var points []wire.Sample
+		for _, line := range shown {
+			points = append(points, line.Samples...)
+		}
+		s.Judge(name, points)
+	}
+	var ids []string
+	q := e.query()
+	q.Start, q.End = s.Times[first]-hour, s.Times[end]-1
+	err := e.postListing(ctx, server+"/api/v1/label/id/values", q, &ids)
+	if err == nil {
+		s.JudgeListed(name, first, end, slices.Contains(ids, id))
+		e.tally.Count("editors' dashboards", 1)
+	}
+	e.history.Info("editor's dashboard", "server", server, "series", s.Labels, "outcome", o.String(), "ids", ids, "error", err)
+}
+
+// points returns a query with a step on each slot, whose look-back reaches no other.
+func (e *editor) points(s *record.Edited) wire.Query {
+	selector := e.query(wire.Is("id", s.Labels.Get("id"))).Match[0]
+	return wire.Query{PromQL: selector.String(), Start: s.Times[0], End: s.Times[editedSlots-1], Step: 2 * hour}
 }
 
 // change makes one request for the slots from first up to end, and does not repeat it.

@@ -26,6 +26,14 @@ type outcome struct {
 	position wire.Position
 }
 
+// outcomeOf returns that of a request which has no trailer to give.
+func outcomeOf(err error) outcome {
+	if err != nil {
+		return outcome{err: err}
+	}
+	return outcome{trailer: &wire.Trailer{Status: "complete"}}
+}
+
 func (o outcome) kind() string {
 	switch {
 	case o.trailer != nil:

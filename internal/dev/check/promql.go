@@ -61,7 +61,7 @@ func (c *checker) postRangeQuery(ctx context.Context, server string, q wire.Quer
 	case err != nil:
 		return nil, outcome{failure: failure, err: err}
 	case failure == nil && response.StatusCode == http.StatusOK:
-		return series, outcome{trailer: &wire.Trailer{Status: "complete"}}
+		return series, outcomeOf(nil)
 	case failure != nil && response.StatusCode == http.StatusTooManyRequests:
 		failure.Code = "memory_budget"
 		return nil, outcome{failure: failure}

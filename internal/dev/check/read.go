@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/check/record"
@@ -96,7 +97,8 @@ func (c *checker) exportWhole(ctx context.Context, r *rand.Rand, purpose string,
 		for _, gap := range o.trailer.Missing {
 			c.countGap(gap)
 			rest := q
-			if rest.Partial, rest.ShardWait, rest.Shard = false, 0, &gap.Shard; gap.After != nil {
+			rest.Shard, rest.ShardCount = &gap.Shard, gap.ShardCount
+			if rest.Partial, rest.ShardWait = false, 0; gap.After != nil {
 				rest.From = gap.Position
 			}
 			c.exportWhole(ctx, r, "gap", rest, 0)
@@ -187,15 +189,14 @@ func (c *checker) readBack(ctx context.Context, r *rand.Rand, s *record.Series, 
 
 // readAll requires that everything can be read, and learns the shards of new series.
 func (c *checker) readAll(ctx context.Context, r *rand.Rand) error {
-	queries := []wire.Query{c.written()}
-	for shard := range c.cfg.Shards {
-		q, g := c.written(), c.generated()
-		q.Shard, g.Shard, g.End = &shard, &shard, g.Start
-		q.Step, q.Agg = century, "count"
-		completeLastStep(&q)
-		queries = append(queries, q, g)
+	counts, generated := c.written(), c.generated()
+	counts.Step, counts.Agg, generated.End = century, "count", generated.Start
+	completeLastStep(&counts)
+	queries, err := c.eachShard(ctx, counts, generated)
+	if err != nil {
+		return err
 	}
-	for _, q := range queries {
+	for _, q := range slices.Insert(queries, 0, c.written()) {
 		err := c.persist(ctx, "reading everything", func(ctx context.Context) outcome {
 			return c.export(ctx, "final", pick(r, c.roots), q, 0)
 		})

@@ -15,7 +15,8 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
 )
 
-// backUp makes a further backup of the edited series and of any others. The earlier ones hold much that has been deleted or replaced since.
+// backUp makes a further backup of the cluster, and exports the edited series and any others.
+// The earlier ones hold much that has been deleted or replaced since.
 func (c *checker) backUp(ctx context.Context, r *rand.Rand, others ...wire.Selector) error {
 	// A random name, so that the order of names is not that of times.
 	flags := []string{"--all-time", "--out", filepath.Join(c.cfg.Dir, "backups", fmt.Sprintf("%016x.native", r.Uint64()))}
@@ -25,11 +26,17 @@ func (c *checker) backUp(ctx context.Context, r *rand.Rand, others ...wire.Selec
 	for _, selector := range others {
 		flags = append(flags, "--match="+selector.String())
 	}
-	return c.persist(ctx, "a backup", func(ctx context.Context) outcome { return c.runExport(ctx, r, flags, discard) })
+	return errors.Join(
+		c.persist(ctx, "an export of all time", func(ctx context.Context) outcome { return c.runExport(ctx, r, flags, discard) }),
+		c.persist(ctx, "a backup", func(ctx context.Context) outcome { return c.operate(ctx, r, "backup", "--to", c.backupFolder()) }))
 }
 
-// checkRestore imports all backups into a new cluster with more shards, which must then agree with the record.
-func (c *checker) checkRestore(ctx context.Context) (err error) {
+func (c *checker) backupFolder() string {
+	return filepath.Join(c.cfg.Dir, "backup")
+}
+
+// checkRestore restores the last backup, and then all the exports.
+func (c *checker) checkRestore(ctx context.Context) error {
 	backups, err := filepath.Glob(filepath.Join(c.cfg.Dir, "backups", "*.native"))
 	if err != nil {
 		return err
@@ -38,7 +45,15 @@ func (c *checker) checkRestore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	cfg := c.labConfig("restored")
+	c.tally.Count("backups restored", len(backups))
+	return errors.Join(
+		c.restoreInto(ctx, "restored", "restore", "--from", c.backupFolder()),
+		c.restoreInto(ctx, "imported", slices.Concat([]string{"import"}, flags, backups)...))
+}
+
+// restoreInto runs a command on a new cluster of another shape, which must then agree with the record.
+func (c *checker) restoreInto(ctx context.Context, folder string, command ...string) (err error) {
+	cfg := c.labConfig(folder)
 	cfg.Shards++
 	if c.lab, err = lab.Start(ctx, cfg); err != nil {
 		return err
@@ -46,16 +61,13 @@ func (c *checker) checkRestore(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, c.lab.Close()) }()
 	r, before := rand.New(rand.NewPCG(c.cfg.Seed, 1)), Report{Tally: c.tally}.Violations()
 	c.roots = c.lab.Servers("root")
-	output, err := c.command(ctx, slices.Concat([]string{"import"}, serverFlags(r, c.roots), flags, backups)...).CombinedOutput()
-	c.history.Info("restore", "backups", len(backups), "output", string(output))
-	if err == nil {
+	if err = c.operate(ctx, r, command...).err; err == nil {
 		whole := c.persist(ctx, "reading what was restored", func(ctx context.Context) outcome {
 			return c.export(ctx, "restored", c.roots[0], c.written(), 0)
 		})
 		err = errors.Join(whole, c.readEdited(ctx, r))
 	}
-	c.tally.Count("backups restored", len(backups))
-	c.tally.Require(record.Restored, err == nil && Report{Tally: c.tally}.Violations() == before, "the restored cluster differs: %v: %s", err, output)
+	c.tally.Require(record.Restored, err == nil && Report{Tally: c.tally}.Violations() == before, "the %s cluster differs: %v", folder, err)
 	return nil
 }
 

@@ -25,9 +25,11 @@ func retention() time.Duration { return time.Since(time.UnixMilli(cutoff)) }
 
 // awaitCutoffs returns when every shard answers an export from a time with a status: 400 before its cutoff, or 200.
 func (c *checker) awaitCutoffs(ctx context.Context, start int64, want int) {
-	for shard := range c.cfg.Shards {
-		q, status := c.written(), 0
-		q.Start, q.End, q.Shard = start, start, &shard
+	whole := c.written()
+	whole.Start, whole.End = start, start
+	queries, _ := c.eachShard(ctx, whole) // the tally has its failure
+	for _, q := range queries {
+		status := 0
 		for began := time.Now(); status != want && ctx.Err() == nil && time.Since(began) < c.cfg.Patience; {
 			if response, err := c.postQuery(ctx, c.roots[0]+"/api/v1/export", q); err == nil {
 				status = response.StatusCode
@@ -35,7 +37,7 @@ func (c *checker) awaitCutoffs(ctx context.Context, start int64, want int) {
 			}
 			lab.Sleep(ctx, 20*time.Millisecond)
 		}
-		c.tally.Require(record.Expires, status == want, "shard %d answers an export from %d with %d, not %d", shard, start, status, want)
+		c.tally.Require(record.Expires, status == want, "shard %d answers an export from %d with %d, not %d", *q.Shard, start, status, want)
 	}
 }
 

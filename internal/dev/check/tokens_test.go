@@ -36,3 +36,13 @@ func TestUnguardedRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestMisjudgedToken(t *testing.T) {
+	for status, violations := range map[int]int64{http.StatusOK: 0, http.StatusUnauthorized: 1} {
+		c := checkerOf(laxServer(""))
+		c.requireNone(t.Context(), "named", status)
+		if v := c.tally.Verdict(record.Revoked); v.Checks != 1 || v.Violations != violations {
+			t.Errorf("for a server that refuses all tokens and may not answer %d, the verdict is %+v", status, v)
+		}
+	}
+}

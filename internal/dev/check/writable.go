@@ -52,7 +52,7 @@ func (c *checker) requireWrites(ctx context.Context) {
 
 // writeEverywhere sends a new sample for so many series that every shard has some. No query selects them.
 func (c *checker) writeEverywhere(ctx context.Context, server string) receipt {
-	batch, sample := make([]wire.Series, 20*c.cfg.Shards), wire.Sample{Time: time.Now().UnixMilli()}
+	batch, sample := make([]wire.Series, 20*(c.cfg.Shards+c.cfg.Splits)), wire.Sample{Time: time.Now().UnixMilli()}
 	for i := range batch {
 		labels := wire.FromMap(map[string]string{"run": c.run + "-everywhere", "number": fmt.Sprint(i)})
 		batch[i] = wire.Series{Labels: labels, Samples: []wire.Sample{sample}}

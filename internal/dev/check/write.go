@@ -226,7 +226,11 @@ func (c *checker) postWrite(ctx context.Context, url string, header http.Header,
 }
 
 func (c *checker) post(ctx context.Context, url string, header http.Header, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	return c.request(ctx, http.MethodPost, url, header, body)
+}
+
+func (c *checker) request(ctx context.Context, method, url string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ import (
 // Config describes a cluster.
 type Config struct {
 	Program, Dir          string
-	Shards                int
+	Shards, Splits        int // spares are laid out for so many splits
 	Memory, StorageMemory int64
 	Synthetic             Synthetic
 	Retention             time.Duration
@@ -60,7 +60,8 @@ type entry struct {
 // A Lab is a running cluster.
 type Lab struct {
 	cfg        Config
-	nodes      []*node
+	nodes      []*node // each shard's replicas come together
+	spares     []*node // that have yet to be started
 	paths      map[[2]*node]*path
 	relays     sync.WaitGroup
 	stopRelays context.CancelFunc
@@ -99,6 +100,11 @@ func (l *Lab) layOut(ctx context.Context) error {
 	}
 	for i := range 3 * l.cfg.Shards {
 		add(entry{Name: fmt.Sprintf("storage-%d-%c", i/3, 'a'+i%3), Role: "storage", Shard: i / 3, Replica: i % 3, Memory: l.cfg.StorageMemory})
+	}
+	running := len(l.nodes)
+	defer func() { l.nodes, l.spares = slices.Clip(l.nodes[:running]), l.nodes[running:] }()
+	for i := range 3 * l.cfg.Splits {
+		add(entry{Name: fmt.Sprint("spare-", i), Role: "storage", Shard: -1, Memory: l.cfg.StorageMemory})
 	}
 	for i, from := range l.nodes {
 		from.host = net.IPv4(127, 1, byte(i/250), byte(1+i%250)).String()

@@ -75,6 +75,7 @@ type Storm struct {
 	Length time.Duration
 	Beyond bool // faults may take a quorum or a whole tier; no disk is lost for good but one a shard
 	Fence  bool // one shard loses a replica for long enough to fence it
+	GrowTo int  // if not 0, the spares that were last added get a shard meanwhile, which makes so many
 }
 
 // Harm causes faults, one at a time in each shard and among the query servers. It returns when all nodes are ready again.
@@ -97,14 +98,18 @@ func (l *Lab) Harm(ctx context.Context, seeds *rand.Rand, storm Storm) error {
 		})
 	}
 	lane(l.having("root", "mid", "leaf"), nil, append(queryFaults(storm.Beyond), l.settingFaults()...))
-	for shard := range l.cfg.Shards {
+	for shard, replicas := range slices.Collect(slices.Chunk(l.having("storage"), 3)) {
+		if shard == storm.GrowTo-1 { // they may have no data yet to damage
+			lane(replicas, nil, append(nodeFaults(), kind{"wipe", 1, strike.wipe}))
+			continue
+		}
 		var first []kind
 		if storm.Fence && shard == fenced {
 			first = []kind{{"fence, and wipe a peer", 1, strike.fence}}
 		} else if !storm.Beyond && shard == fenced { // so that even a short run has them
 			first = shuffled(seeds, l.settingFaults())
 		}
-		lane(l.having("storage")[3*shard:][:3], first, append(storageFaults(storm.Beyond), l.settingFaults()...))
+		lane(replicas, first, append(storageFaults(storm.Beyond), l.settingFaults()...))
 	}
 	if err := lanes.Wait(); err != nil || !storm.Beyond {
 		return err

@@ -24,7 +24,6 @@ type Audit struct {
 // Whether a sample may be absent is known only from the trailer, so this much is kept of each series until then.
 type coverage struct {
 	series      *Series
-	shard       int
 	lastShown   int64
 	firstMissed int64
 	missed      int
@@ -136,12 +135,13 @@ func (a *Audit) judgeSeries(s *Series, shown []wire.Sample, until int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if only := a.query.Shard; only != nil {
-		if s.shard == unknownShard && len(shown) > 0 {
-			s.shard = *only
+		count := a.query.ShardCount
+		if s.shardOf(count) == unknownShard && len(shown) > 0 {
+			s.shards[count] = *only
 		}
-		if s.shard != *only {
+		if shard := s.shardOf(count); shard != *only {
 			if len(shown) > 0 {
-				a.broken(Once, s.Labels, "is in shard %d and in shard %d", s.shard, *only)
+				a.broken(Once, s.Labels, "is in shard %d and in shard %d", shard, *only)
 			}
 			return
 		}
@@ -154,7 +154,7 @@ func (a *Audit) judgeSeries(s *Series, shown []wire.Sample, until int64) {
 	if passed == math.MaxInt64 {
 		return
 	}
-	c := coverage{series: s, shard: s.shard, lastShown: math.MinInt64}
+	c := coverage{series: s, lastShown: math.MinInt64}
 	if len(shown) > 0 {
 		c.lastShown = shown[len(shown)-1].Time
 	}
@@ -227,12 +227,15 @@ func (a *Audit) judgeCoverage(gaps []wire.Gap) {
 	for _, c := range a.coverage {
 		labels, excused := c.series.Labels, false
 		for _, gap := range gaps {
-			if c.shard != gap.Shard && c.shard != unknownShard {
+			c.series.mu.Lock()
+			shard := c.series.shardOf(gap.ShardCount)
+			c.series.mu.Unlock()
+			if shard != gap.Shard && shard != unknownShard {
 				continue
 			}
 			whole := gap.Passed(labels)
 			excused = excused || c.firstMissed > whole
-			if c.shard == gap.Shard && c.lastShown > whole {
+			if shard == gap.Shard && c.lastShown > whole {
 				a.broken(Gaps, labels, "has %d, inside the gap of shard %d, so fetching the gap would double it", c.lastShown, gap.Shard)
 			}
 		}
@@ -251,6 +254,6 @@ func (a *Audit) judgeCoverage(gaps []wire.Gap) {
 			claims = slices.Clone(c.series.slot(i))
 		}
 		c.series.mu.Unlock()
-		a.broken(broken, labels, "of shard %d lacks %d samples, the first at %d, where the record has %+v", c.shard, c.missed, c.firstMissed, claims)
+		a.broken(broken, labels, "lacks %d samples, the first at %d, where the record has %+v", c.missed, c.firstMissed, claims)
 	}
 }

@@ -86,6 +86,23 @@ func (s *scene) lose(shard int, after int64) {
 	}
 }
 
+// split moves b to shard 2 of 3.
+func (s *scene) split() {
+	all := s.lines
+	for series, shard := range []int{0, 2, 1} {
+		s.query.Shard, s.query.ShardCount, s.lines = &shard, 3, all[series:][:1]
+		s.play()
+	}
+	s.query.Shard, s.lines = nil, all
+}
+
+// loseOf is lose for a gap that states a count of shards.
+func (s *scene) loseOf(count, shard int) {
+	s.lose(shard, 10)
+	name := s.trailer
+	s.trailer = func(t *wire.Trailer) { name(t); t.Missing[0].ShardCount = count }
+}
+
 // points asks for an aggregate of a's samples in the windows from 10 and 30.
 func (s *scene) points(agg string, values ...float64) {
 	s.query.Start, s.query.End, s.query.Step, s.query.Agg, s.query.Through = 10, 35, 20, agg, named("a")
@@ -141,6 +158,9 @@ func TestPlantedFaults(t *testing.T) {
 		{"wrong count", func(s *scene) { s.trailer = func(t *wire.Trailer) { t.Samples++ } }, record.Trailed},
 		{"unnamed gap", func(s *scene) { s.lose(0, 10); s.trailer = func(*wire.Trailer) {} }, record.Kept},
 		{"gap of the wrong shard", func(s *scene) { s.lose(1, 10); s.lines = s.lines[:2] }, record.Gaps},
+		{"gap of half a shard", func(s *scene) { s.split(); s.loseOf(3, 2) }, ""},
+		{"gap of a shard before its split", func(s *scene) { s.split(); s.loseOf(0, 0) }, ""},
+		{"gap of the other half", func(s *scene) { s.split(); s.loseOf(3, 0) }, record.Gaps},
 		{"gap named too late", func(s *scene) { s.lose(0, 20) }, record.Gaps},
 		{"gap named too early", func(s *scene) { s.lose(0, 9) }, record.Gaps},
 		{"gap without opting in", func(s *scene) { s.lose(0, 10); s.query.Partial = false }, record.Gaps},

@@ -100,3 +100,15 @@ func (e *Edited) Judge(name string, shown []wire.Sample) {
 		e.tally.Broken(Genuine, "%s: %s has a sample at %d", name, e.Labels, shown[0].Time)
 	}
 }
+
+// JudgeListed takes whether a list has had the series, for a range that holds just the slots from first up to end.
+func (e *Edited) JudgeListed(name string, first, end int, isListed bool) {
+	may, must := false, false
+	for i := first; i < end; i++ {
+		possible := e.slots[i].possible()
+		may = may || slices.ContainsFunc(possible, func(v float64) bool { return v != Absent })
+		must = must || !slices.Contains(possible, Absent)
+	}
+	e.tally.Require(Revised, isListed && may || !isListed && !must,
+		"%s: for slots %d to %d, %s is listed: %t, but the record has %+v", name, first, end-1, e.Labels, isListed, e.slots[first:end])
+}

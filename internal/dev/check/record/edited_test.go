@@ -53,3 +53,28 @@ func TestEditsAreJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestListsOfEditedSeriesAreJudged(t *testing.T) {
+	for name, test := range map[string]struct {
+		first, end        int // slot 0 has a sample, slot 1 may have one, and slot 2 has none
+		isListed, isWrong bool
+	}{
+		"saved":                   {0, 3, true, false},
+		"saved, and left out":     {0, 3, false, true},
+		"in doubt":                {1, 3, true, false},
+		"in doubt, and left out":  {1, 3, false, false},
+		"deleted":                 {2, 3, false, false},
+		"deleted, and remembered": {2, 3, true, true},
+		"between two samples":     {1, 1, true, true},
+	} {
+		tally := record.NewTally(slog.New(slog.DiscardHandler))
+		e := record.NewEdited(tally, nil, []int64{0, 10, 20})
+		e.Write(0, 3, 1, 3)
+		e.Doubt(1, 2, record.Absent)
+		e.Edit(2, 3, record.Absent)
+		e.JudgeListed(name, test.first, test.end, test.isListed)
+		if v := tally.Verdict(record.Revised); (v.Violations > 0) != test.isWrong {
+			t.Errorf("%s: the verdict is %+v", name, v)
+		}
+	}
+}

@@ -42,12 +42,12 @@ type Series struct {
 
 	mu     sync.Mutex
 	claims []claim
-	shard  int // learnt from exports of single shards
+	shards map[int]int // by the count of shards, as a wire.Gap states it; learnt from exports of single shards
 }
 
 // NewSeries lays out a series. The rivals of a slot must differ.
 func NewSeries(labels wire.Labels, times []int64, rivals int, bits func(slot, rival int) uint64) *Series {
-	s := &Series{Labels: labels, Times: times, Rivals: rivals, claims: make([]claim, len(times)*rivals), shard: unknownShard}
+	s := &Series{Labels: labels, Times: times, Rivals: rivals, claims: make([]claim, len(times)*rivals), shards: map[int]int{}}
 	for i := range s.claims {
 		s.claims[i].bits = bits(i/rivals, i%rivals)
 	}
@@ -56,12 +56,19 @@ func NewSeries(labels wire.Labels, times []int64, rivals int, bits func(slot, ri
 
 // Given returns a series that the cluster has had from the start.
 func Given(given wire.Series) *Series {
-	s := &Series{Labels: given.Labels, Rivals: 1, shard: unknownShard}
+	s := &Series{Labels: given.Labels, Rivals: 1, shards: map[int]int{}}
 	s.Times, s.claims = make([]int64, len(given.Samples)), make([]claim, len(given.Samples))
 	for i, sample := range given.Samples {
 		s.Times[i], s.claims[i] = sample.Time, claim{bits: sample.Bits, sent: 1, answered: 1, saved: 1}
 	}
 	return s
+}
+
+func (s *Series) shardOf(count int) int {
+	if shard, isKnown := s.shards[count]; isKnown {
+		return shard
+	}
+	return unknownShard
 }
 
 func (s *Series) slot(i int) []claim { return s.claims[i*s.Rivals : (i+1)*s.Rivals] }

@@ -45,6 +45,8 @@ const (
 	Withdrawn  Promise = "a withdrawn request is refused, whenever and wherever it arrives"
 	Readable   Promise = "a bucket keeps its manifest, and *.parquet is its files or meets a guard"
 	Unready    Promise = "a replica that knows of damage is not ready"
+	Grown      Promise = "a split finishes through faults and interruptions"
+	Revoked    Promise = "every server takes a new token, and none takes a revoked one"
 )
 
 // Promises lists them all.
@@ -53,6 +55,7 @@ func Promises() []Promise {
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Evaluated, Trailed,
 		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
 		Revised, Rewritable, Mended, Guarded, Published, Writable, Restored, Sole, Withdrawn, Readable, Unready,
+		Grown, Revoked,
 	}
 }
 

@@ -47,7 +47,8 @@ func (p Position) Passed(labels Labels) int64 {
 
 // A Gap names a shard that is missing after a position.
 type Gap struct {
-	Shard int `json:"shard"`
+	Shard      int `json:"shard"`
+	ShardCount int `json:"shard_count,omitempty"` // 0 is that with which the cluster began
 	Position
 }
 

@@ -58,6 +58,7 @@ type Query struct {
 	Partial    bool
 	ShardWait  time.Duration
 	Shard      *int // nil for all
+	ShardCount int  // by which Shard is numbered, as in a Gap
 	From       Position
 	Through    Labels
 }
@@ -113,6 +114,7 @@ func (q Query) Form() url.Values {
 	}
 	if q.Shard != nil {
 		form.Set("shards", strconv.Itoa(*q.Shard))
+		form.Set("shard_count", strconv.Itoa(q.ShardCount))
 	}
 	if q.From.After != nil {
 		form.Set("after", q.From.After.String())
