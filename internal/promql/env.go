@@ -110,12 +110,13 @@ var errStopped = errors.New("the reader has stopped")
 func pull[T any](produce func(emit func(T) error) error) (next func() (T, error), stop func()) {
 	var failure error
 	resume, stop := iter.Pull(func(yield func(T) bool) {
-		failure = produce(func(v T) error {
+		emit := func(v T) error {
 			if !yield(v) {
 				return errStopped
 			}
 			return nil
-		})
+		}
+		failure = fault.Contain(func() error { return produce(emit) }) // iter.Pull would pass a panic on without its stack
 	})
 	return func() (T, error) {
 		v, ok := resume()
