@@ -21,6 +21,7 @@ import (
 	_ "time/tzdata" // for calendar steps
 
 	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/sluice/internal/dev/check/lab"
 	"kestrelgrid.example/sluice/internal/dev/check/record"
 	"kestrelgrid.example/sluice/internal/dev/check/wrongclock"
