@@ -10,7 +10,7 @@ Two patches inferred a second founding: from a later term at an earlier index, a
 | Begin with a reseed, so that the first history is random | Every check of histories would apply unchanged. But each new shard would freeze and restart before its first write, and a rebuilt map still could not tell another founding from a reseed that it has forgotten. |
 | **The first roster that names nodes draws the id** | Chosen. The log already agrees on that entry, new and upgraded shards both write it, and the map hears of rosters. |
 
-A disk takes its founding when it commits a roster or joins a reseed, and never from a greeting in history 0. The store names it too, since a log can be lost alone. The layout keeps it for each shard that has moved, and so gives it to a rebuilt map.
+A disk takes its founding when it commits a roster, joins a reseed or is about to be filled by a copy, and never from a greeting in history 0. The store names it too, since a log can be lost alone. The layout keeps it for each shard that has moved, and so gives it to a rebuilt map.
 
 | Who meets another founding | What happens |
 |---|---|

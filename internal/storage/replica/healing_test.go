@@ -153,7 +153,9 @@ func TestTheOnlySpareLeavesADrainForASeatThatIsOut(t *testing.T) {
 		c.kill(A)
 		c.await("cancelled", func() bool { return c.layouts[0].Snapshot().Learner(0) == nil })
 		lift()
-		c.awaitHolders(G, B, C)
+		if c.awaitHolders(G, B, C); c.hasSetAside(G) {
+			c.t.Error("G has kept a mere copy")
+		}
 	})
 }
 
