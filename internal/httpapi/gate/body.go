@@ -12,7 +12,7 @@ import (
 
 // While the server is crowded, a request's body must come at minBodyRate. The client
 // may fall behind that rate by bodyAllowance. Only time that the server spends
-// waiting for the client counts, and the time in the backlog.
+// waiting for the client counts, and any in the backlog in which the client could have sent.
 const (
 	minBodyRate   = 64 << 10 // bytes a second
 	bodyAllowance = time.Second
@@ -28,6 +28,9 @@ func (c *conn) watchBody(r *http.Request) *http.Request {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if r.TLS != nil || r.Header.Get("Expect") != "" { // it had to wait for the server
+		c.backlog = 0
+	}
 	c.owesBody, c.allowance = true, max(grace, bodyAllowance-c.backlog)
 	c.backlog = 0
 	watched := *r // net/http looks at the type of the original's body
@@ -60,11 +63,14 @@ func (c *conn) readBody(p []byte) (int, error) {
 		_ = c.applyDeadline() // which includes the allowance
 		c.mu.Unlock()
 		n, err := c.TCPConn.Read(p)
+		waited, earned := time.Since(began), time.Duration(n)*time.Second/minBodyRate
+		if waited > earned && (n > 0 || socket.Pending(c)) { // a busy server may be slow to look at what has come
+			waited = max(0, waited-socket.SinceReceived(c))
+		}
 		crowded := c.gate.crowded()
 
 		c.mu.Lock()
-		earned := time.Duration(n) * time.Second / minBodyRate
-		c.allowance = max(0, min(bodyAllowance, c.allowance+earned-time.Since(began)))
+		c.allowance = max(0, min(bodyAllowance, c.allowance+earned-waited))
 		if c.owesBody && c.allowance == 0 && crowded && !socket.Pending(c) {
 			c.dropped = true
 		}
