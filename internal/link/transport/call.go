@@ -37,8 +37,9 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	if len(request) > MaxCallBytes {
 		return nil, tooLarge("a "+method+" request", request)
 	}
-	l := n.linkTo(to, true)
-	defer n.release(l)
+	period, isWrite := WriteOf(ctx)
+	l := n.linkFor(to, route{to.Name, true}, isWrite)
+	defer n.releaseAfter(2*period, l)
 	id, c, began := l.newID(), make(pendingCall, 1), time.Now()
 	l.add(id, c)
 	defer l.remove(id)

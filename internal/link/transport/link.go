@@ -48,7 +48,7 @@ type link struct {
 	// These belong to the network's lock.
 	forget  func() // removes the link from its network
 	callers int    // calls under way from this side
-	rented  bool   // by either side
+	rented  bool   // by the listening side
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	received  atomic.Uint64 // bytes received

@@ -108,21 +108,24 @@ func (n *Network) Move(peer *topology.Node, address string) {
 // linkTo returns the link for a route, which may still be connecting. The user
 // of a link for calls gives it back with release.
 func (n *Network) linkTo(peer *topology.Node, calls bool) *link {
+	return n.linkFor(peer, route{peer.Name, calls}, false)
+}
+
+func (n *Network) linkFor(peer *topology.Node, r route, isWrite bool) *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := route{peer.Name, calls}
 	l := n.dialled[r]
 	if l == nil {
-		l = n.connect(peer, r)
+		l = n.connect(peer, r, isWrite)
 	}
-	if calls {
+	if r.calls {
 		l.callers++
 	}
 	return l
 }
 
 // connect makes a new link. It needs n.mu.
-func (n *Network) connect(peer *topology.Node, r route) (l *link) {
+func (n *Network) connect(peer *topology.Node, r route, isWrite bool) (l *link) {
 	l = newLink(n, peer, rand.Text(), func() {
 		if n.dialled[r] == l {
 			delete(n.dialled, r)
@@ -133,11 +136,9 @@ func (n *Network) connect(peer *topology.Node, r route) (l *link) {
 		l.cancel(errClosed)
 		return l
 	}
-	if !n.closeIdle() && r.calls {
-		if err := l.rent(); err != nil {
-			l.cancel(err)
-			return l
-		}
+	if err := l.findRoom(isWrite); err != nil {
+		l.cancel(err)
+		return l
 	}
 	n.dialled[r] = l
 	go l.connect()

@@ -1,17 +1,21 @@
 package transport
 
 import (
+	"time"
+
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// Writes make a link from every query server to every storage node. So a node keeps
-// only as many as fit a share of its memory, in each direction. A further link for
-// calls is rented from the ledger, and closed after its last call. Links for streams
-// are few, and are covered by their streams' floors.
+// Writes make a link from every query server to every leader. So a node keeps only as many as fit a share of its memory,
+// in each direction. A further link for calls is rented from the ledger, and closed after its last call. But a busy server
+// writes to each shard once a period, and a handshake costs as much as ten calls, so its rented links wait for the next.
+// Links for streams are few, and are covered by their streams' floors.
 const (
 	linkBytes = 40 << 10 // with TLS and two goroutines
 	linkShare = 16
+	// writeShares bounds all dialled links, in shares, while any rented one waits.
+	writeShares = 3
 )
 
 func (n *Network) keptLinks() int {
@@ -20,6 +24,18 @@ func (n *Network) keptLinks() int {
 
 // MayKeep reports whether so many dialled links fit the node's share.
 func (n *Network) MayKeep(links int) bool { return links <= n.keptLinks() }
+
+// findRoom is for a link that is about to be dialled. It needs the network's lock.
+func (l *link) findRoom(isWrite bool) error {
+	n := l.network
+	if shares := len(n.dialled) / n.keptLinks(); isWrite && 0 < shares && shares < writeShares && l.rent() == nil {
+		return nil
+	}
+	if n.closeIdle() || !l.calls {
+		return nil
+	}
+	return l.rent()
+}
 
 // closeIdle makes room to keep a dialled link, if it can. It picks at random, since
 // writes go round the shards, and the oldest link is the one needed next. It needs n.mu.
@@ -44,7 +60,6 @@ func (l *link) closeIfIdle() {
 // rent pays for a link that is not yet in use.
 func (l *link) rent() (err error) {
 	l.memory, err = l.network.cfg.Ledger.Reserve(flow.Calls, linkBytes)
-	l.rented = true
 	return err
 }
 
@@ -62,7 +77,22 @@ func (n *Network) release(l *link) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l.callers--
-	if l.rented {
+	if l.rented || l.memory != nil {
 		l.closeIfIdle()
 	}
+}
+
+// releaseAfter is release, but a link that only this side rents first waits so long for another call.
+func (n *Network) releaseAfter(wait time.Duration, l *link) {
+	if wait > 0 && l.memory != nil && n.mayWait(l) {
+		time.AfterFunc(wait, func() { n.release(l) })
+	} else {
+		n.release(l)
+	}
+}
+
+func (n *Network) mayWait(l *link) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !l.rented && len(n.dialled) <= writeShares*n.keptLinks()
 }

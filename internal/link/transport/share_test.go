@@ -6,8 +6,10 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -106,4 +108,34 @@ func TestLinksBeyondTheShareAreRentedAndThenClosed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRentedLinksStayOpenFromOneWriteToTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period = 100 * time.Millisecond
+		answer := make(chan struct{})
+		close(answer)
+		topo, networks := manyNetworks(t, answer)
+		root, dials := networks["root-0"], 0
+		root.cfg.Ledger = flow.NewLedger(flow.Capacity(topology.MinMemory))
+		dial := root.cfg.Dial
+		root.cfg.Dial = func(ctx context.Context, to *topology.Node) (net.Conn, error) {
+			dials++
+			return dial(ctx, to)
+		}
+		for range 3 {
+			dials = 0
+			for _, node := range topo.Nodes[1:] { // thrice the share
+				if _, err := root.Call(ForWrite(t.Context(), period), node, "wait", nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(period)
+		}
+		time.Sleep(period)
+		synctest.Wait()
+		if reserved := root.cfg.Ledger.Reserved(); dials > 0 || reserved > 0 {
+			t.Errorf("a period still dials %d leaders, and %d bytes stay reserved after the last", dials, reserved)
+		}
+	})
 }
