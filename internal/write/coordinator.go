@@ -94,6 +94,7 @@ func New(cfg Config) *Coordinator {
 		pacer:      newPacer(t.Shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
+	c.callTime.Store(int64(c.pacer.period())) // the first calls wait for a handshake with each shard
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.table.Store(new(table)) // most mids and leaves never need another
 	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
@@ -180,18 +181,7 @@ func (c *Coordinator) start(ctx context.Context, r *request, kind wire.Kind, mem
 
 	c.intake.Lock()
 	defer c.intake.Unlock()
-	for shard, size := range s.sizes {
-		if err := t.queue(kind, shard).checkBacklog(); err != nil && size > 0 {
-			return err
-		}
-	}
-	var from uint32
-	for shard, size := range s.sizes {
-		if size > 0 {
-			t.queue(kind, shard).push(span{r, from, from + size})
-			from += size
-		}
-	}
+	entrant{r, t, kind, s.sizes}.enter()
 	return nil
 }
 

@@ -23,6 +23,7 @@ type queue struct {
 	running int // workers
 	pacing  bool
 	share   share
+	line    []entrant // oldest first
 	// overloadedAt is when it last refused a request while its share was used up.
 	overloadedAt time.Time
 
@@ -74,7 +75,8 @@ func (q *queue) wantsWorker() bool {
 	if q.isLate {
 		return q.running < maxLateWorkers
 	}
-	return q.bytes >= q.running*q.server.callBytes/4 && q.running < maxWorkers && q.kind == wire.Samples
+	large := q.server.callBytes / 4 // until such calls have been quick, the link may be too narrow for two
+	return q.share.bytes >= large && q.bytes >= q.running*large && q.running < maxWorkers && q.kind == wire.Samples
 }
 
 // shed fails the waiting requests that arrived before a time, and drops those that are over.
@@ -82,6 +84,12 @@ func (q *queue) wantsWorker() bool {
 func (q *queue) shed(before time.Time, err error) (wasWanted bool) {
 	q.server.intake.Lock()
 	defer q.server.intake.Unlock()
+	defer q.advanceLine()
+	for _, e := range q.line {
+		if e.request.arrived.Before(before) {
+			e.request.fail(err)
+		}
+	}
 	wasWanted = len(q.waiting) > 0
 	q.waiting = slices.DeleteFunc(q.waiting, func(s span) bool {
 		if s.request.arrived.Before(before) {
@@ -116,6 +124,7 @@ func (q *queue) next() *call {
 		return nil
 	}
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
+	q.advanceLine()
 	c.isFull = len(q.waiting) > 0
 	return c
 }

@@ -39,6 +39,8 @@ type shard struct {
 	number int
 	// needsAttempts says that it has withdrawn something, and so has asked for wire.WriteRequest.NamesAttempts.
 	needsAttempts atomic.Bool
+	// isContacted says that some call has looked for its leader.
+	isContacted atomic.Bool
 	// isOld is for wire.CallWrite.
 	isOld [topology.Replicas]atomic.Bool
 
@@ -67,8 +69,16 @@ func (r route) sameWay(other route) bool {
 	return r.replica == other.replica && r.isRelayed() == other.isRelayed()
 }
 
+func (c *Coordinator) noteCallTime(took time.Duration) {
+	c.callTime.Add((int64(min(took, maxCallTime)) - c.callTime.Load()) / callTimeWeight)
+}
+
 // usualTime returns a time within which nearly all calls have lately been saved.
 func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.callTime.Load()) }
+
+func (c *Coordinator) overdue() time.Duration {
+	return min(max(c.usualTime(), minOverdue), time.Duration(c.callTime.Load())+maxDelay)
+}
 
 // maxSilence returns how long a replica may give no sign of life. When this server's own link is full,
 // every connection stalls now and then, and a call that is sent again only adds to the load.
@@ -76,6 +86,9 @@ func (c *Coordinator) maxSilence() time.Duration { return max(relayAfter, c.usua
 
 // findRoute returns the shard's route, and searches for one if none is known.
 func (c *call) findRoute(ctx context.Context) (route, error) {
+	if !c.shard.isContacted.Swap(true) {
+		c.firstContact(ctx)
+	}
 	for ctx.Err() == nil {
 		c.shard.mu.Lock()
 		known := c.shard.route
@@ -88,6 +101,34 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 	return route{}, ctx.Err()
 }
 
+// firstContact asks only the replica that usually leads, and then the one that it names. A server's first request needs
+// every shard, and dialling all replicas would take seconds of its cores, just when its senders connect too.
+func (c *call) firstContact(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	go func() { // the handshakes share the cores, so each that ends shows how long the others may take
+		defer cancel()
+		for timing.Sleep(ctx, minOverdue) {
+			if time.Since(began) >= c.server.overdue() {
+				return
+			}
+		}
+	}()
+	replica := topology.FirstChoice(c.shard.number)
+	for range 2 {
+		reply, err := c.locate(ctx, replica)
+		if err != nil {
+			return
+		}
+		c.server.noteCallTime(time.Since(began))
+		if c.adopt(replica, reply, noRoute()) || reply.Leader == wire.NoLeader {
+			return
+		}
+		replica = reply.Leader
+	}
+}
+
 // send makes one attempt. A leader that is frozen or cut off gives no error for seconds,
 // so send gives up on it as soon as there is a better route.
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
@@ -96,7 +137,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	overdue := min(max(c.server.usualTime(), minOverdue), time.Duration(c.server.callTime.Load())+maxDelay)
+	overdue := c.server.overdue()
 	if to.isRelayed() { // the leader may well be gone, and the follower only slow to notice
 		overdue = minOverdue
 	}
@@ -113,7 +154,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
 	if err == nil && reply.Outcome == wire.Saved && c.comparison() != wire.ForATurn {
-		c.server.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.server.callTime.Load()) / callTimeWeight)
+		c.server.noteCallTime(time.Since(began))
 	}
 
 	c.shard.mu.Lock()
@@ -160,7 +201,6 @@ func (c *call) search(ctx context.Context, old route) {
 
 // probe asks one replica again and again, until that gives a better route than old or ctx ends.
 func (c *call) probe(ctx context.Context, replica int, old route) {
-	request := wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate}.Append(nil)
 	// A shard with no route saves nothing, so its first probes leave at once and follow each other closely.
 	// Where all calls are slow, most are overdue, and their probes must take little of the link.
 	pause := minPause
@@ -168,8 +208,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 		if old.isKnown() {
 			pause = max(maxPause, time.Duration(c.server.callTime.Load())/2)
 		}
-		c.noteProbe(replica)
-		reply, err := c.ask(ctx, replica, request)
+		reply, err := c.locate(ctx, replica)
 		if err == nil && c.adopt(replica, reply, old) {
 			return
 		}
@@ -191,13 +230,15 @@ func (c *call) awaitProbe(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-func (c *call) noteProbe(replica int) {
+// locate asks a replica who leads.
+func (c *call) locate(ctx context.Context, replica int) (wire.WriteReply, error) {
 	c.server.probes.Inc()
 	c.shard.mu.Lock()
-	defer c.shard.mu.Unlock()
 	if a := &c.answers[replica]; a.silentSince.IsZero() {
 		a.silentSince = time.Now()
 	}
+	c.shard.mu.Unlock()
+	return c.ask(ctx, replica, wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate}.Append(nil))
 }
 
 // adopt makes a replica the shard's route, if its answer to a probe shows that to be better than old.

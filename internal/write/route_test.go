@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -133,5 +135,25 @@ func TestABacklogOnANarrowLinkGoesInCallsThatDoNotTimeOut(t *testing.T) {
 			backlog.Go(func() { f.mustSave(scrape(0, meters, 100+minute, 1)...) })
 		}
 		backlog.Wait()
+	})
+}
+
+func TestAServerFirstAsksOnlyTheLikelyLeaders(t *testing.T) {
+	withCluster(t, 6, func(f *fakeCluster) {
+		f.change(4, func(s *fakeShard) { s.leader = 0 })
+		f.mustSave(scrape(0, 100, 1, 1)...)
+		if probes := testutil.ToFloat64(f.probes); probes != 7 {
+			t.Errorf("%v replicas were asked, though only one of six leaders has moved", probes)
+		}
+	})
+}
+
+func TestALikelyLeaderThatIsSilentDelaysTheFirstWriteOnlyUntilItIsOverdue(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.change(0, func(s *fakeShard) { s.cutOff[0], s.leader = true, 1 })
+		began := time.Now()
+		if f.mustSave(one(keyOf(1), 1, 1)); time.Since(began) > minOverdue+2*commitTime {
+			t.Errorf("the write took %v", time.Since(began))
+		}
 	})
 }

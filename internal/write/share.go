@@ -9,7 +9,7 @@ import (
 
 // A call takes all that has gathered during the last, so on a narrow link calls would grow until they timed out. And what
 // the leader cannot compare in a turn is sent in vain. So a call holds no more than has lately fit a turn.
-// A queue that is many turns behind refuses new requests.
+// A late queue that is many turns behind refuses new requests.
 const (
 	turnTime = wire.TurnTime
 	// maxBacklog is how much work may wait in a queue, if requests have been waiting there for patience.
@@ -115,7 +115,7 @@ func (q *queue) isBehind(wait time.Duration) bool {
 func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
 
 func (q *queue) overloaded() error {
-	if !q.isLate {
+	if !q.isLate && q.share.isUsedUp {
 		return q.failure("it is overloaded: writes arrive faster than the link to it carries them")
 	}
 	return q.failure("it is overloaded: writes arrive faster than it can save them")

@@ -28,6 +28,7 @@ func (c *Coordinator) newShardQueues(s *shard, residue series.Residue) *shardQue
 	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
 		all.byKind[kind] = newQueue(c, kind, all)
 	}
+	all.byKind[wire.Samples].share.bytes = minCallBytes // its calls read no file
 	all.late = newQueue(c, wire.Samples, all)
 	all.late.isLate = true
 	return all

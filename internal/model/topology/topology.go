@@ -187,3 +187,6 @@ func (t *Topology) AllShards() []int {
 	}
 	return shards
 }
+
+// FirstChoice returns the replica that leads a shard, unless its machine would then lead too many.
+func FirstChoice(shard int) int { return shard % Replicas }

@@ -96,12 +96,12 @@ func seatHeirs(child int, heirs []*topology.Node, credit map[string]int) (names 
 	for _, n := range heirs {
 		seat := n.Replica
 		if n.IsSpare() {
-			for seat = leadership.FirstChoice(child); names[seat] != ""; {
+			for seat = topology.FirstChoice(child); names[seat] != ""; {
 				seat = (seat + 1) % topology.Replicas
 			}
 		}
 		names[seat] = n.Name
-		credit[n.Host()] += leadership.Earnings(seat == leadership.FirstChoice(child))
+		credit[n.Host()] += leadership.Earnings(seat == topology.FirstChoice(child))
 	}
 	return names
 }

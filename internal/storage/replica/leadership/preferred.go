@@ -7,20 +7,17 @@ import (
 
 // Preferred returns the replica that should lead a shard, so that each machine leads about a third of the shards
 // that it has a replica of. Every node works out the same from the topology file. With one shard there is no preference.
-// A shard that was split off has its FirstChoice, and its seats were given out accordingly.
+// A shard that was split off has its topology.FirstChoice, and its seats were given out accordingly.
 func Preferred(t *topology.Topology, shard int) int {
 	switch {
 	case shard >= t.FirstShards():
-		return FirstChoice(shard)
+		return topology.FirstChoice(shard)
 	case t.FirstShards() == 1:
 		return raft.None
 	default:
 		return preferInTurn(t.File(), shard, map[string]int{})
 	}
 }
-
-// FirstChoice returns the replica that leads a shard if no other's machine has more credit.
-func FirstChoice(shard int) int { return shard % raft.Size }
 
 // Earnings returns the credit that a replica brings its machine.
 func Earnings(leads bool) int {
@@ -34,7 +31,7 @@ func Earnings(leads bool) int {
 func preferInTurn(file *topology.Topology, last int, credit map[string]int) (best int) {
 	for shard := range last + 1 {
 		replicas := file.Replicas(shard)
-		best = FirstChoice(shard)
+		best = topology.FirstChoice(shard)
 		for _, replica := range raft.Peers(best) {
 			if credit[replicas[replica].Host()] > credit[replicas[best].Host()] {
 				best = replica
@@ -53,7 +50,7 @@ func Credit(t *topology.Topology) map[string]int {
 	preferInTurn(t.File(), t.FirstShards()-1, credit)
 	for _, n := range t.Nodes {
 		if n.Shard >= t.FirstShards() {
-			credit[n.Host()] += Earnings(n.Replica == FirstChoice(n.Shard))
+			credit[n.Host()] += Earnings(n.Replica == topology.FirstChoice(n.Shard))
 		}
 	}
 	return credit
