@@ -31,9 +31,6 @@ func Read(src []byte) (x uint64, size int) {
 // Size returns the size of the varint that begins in a word's lowest byte, or more than WordBytes.
 func Size(word uint64) int { return bits.TrailingZeros64(^word&highBits)/8 + 1 }
 
-// Ends has a bit for each of a word's bytes, which is set if a varint would end there.
-func Ends(word uint64) uint64 { return (^word & highBits) * 0x0002040810204081 >> 56 }
-
 // FromWord returns the varint that begins in a word's lowest byte, unless its size is more than WordBytes.
 func FromWord(word uint64) (x uint64, size int) {
 	ends := ^word & highBits

@@ -2,7 +2,6 @@ package command
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -130,36 +129,26 @@ func (r *Reader) Read(items []Item) ([]Item, error) {
 	return items[:n], r.body.err()
 }
 
-// readSamples is read for as long as the items are single samples of known series, whose varints are short.
-// It finds all their ends at once, so the next item waits for one load and not for three.
+// readSamples is read for as long as the items are single samples of known series, with varints that fit a word.
 func (r *Reader) readSamples(items []Item) (n int) {
-	const word, longest = varint.WordBytes, 2*varint.WordBytes + value.MaxBytes
-	le, src, number, time := binary.LittleEndian, r.body.Rest, r.number, r.time
-	at := 0
-	for ; n < len(items) && at+longest <= len(src); n++ {
-		front := (*[longest]byte)(src[at:])
-		first := le.Uint64(front[:])
-		ends := varint.Ends(first) | varint.Ends(le.Uint64(front[word:]))<<word | 7<<(2*word)
-		timeAt := bits.TrailingZeros64(ends) + 1
-		hasTime := first & otherTime
-		ends &= ends - hasTime
-		valueAt, end := bits.TrailingZeros64(ends)+1, bits.TrailingZeros64(ends&(ends-1))+1
-		if first&3 > otherTime || timeAt > word || valueAt > timeAt+word {
+	const longest = 2*varint.WordBytes + value.MaxBytes
+	src, number, time := r.body.Rest, r.number, r.time
+	for ; n < len(items) && len(src) >= longest; n++ {
+		head, headSize := varint.FromWord(binary.LittleEndian.Uint64(src))
+		difference, timeSize := varint.FromWord(binary.LittleEndian.Uint64(src[headSize:]))
+		if head&1 == sameTime {
+			difference, timeSize = 0, 0
+		}
+		rest := src[headSize+timeSize:]
+		size := value.Size(rest)
+		if head&3 > otherTime || max(headSize, timeSize) > varint.WordBytes || size == 0 {
 			break
 		}
-		if value.IsRaw(front[valueAt]) {
-			end = valueAt + value.MaxBytes
-		} else if end > min(2*word, valueAt+value.MaxBytes) {
-			break
-		}
-		head, _ := varint.FromWord(first)
-		difference, _ := varint.FromWord(le.Uint64(front[timeAt:]))
-		number, time = number+uint64(varint.Unzigzag(head>>2)), time+varint.Unzigzag(difference&-hasTime)
+		number, time = number+uint64(varint.Unzigzag(head>>2)), time+varint.Unzigzag(difference)
 		item := &items[n]
-		item.Number, item.Time, item.Value = number, time, src[at+valueAt:at+end]
-		at += end
+		item.Number, item.Time, item.Value, src = number, time, rest[:size], rest[size:]
 	}
-	r.body.Rest, r.number, r.time = src[at:], number, time
+	r.body.Rest, r.number, r.time = src, number, time
 	return n
 }
 

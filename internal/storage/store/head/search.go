@@ -94,6 +94,7 @@ func (h *Head) warmTails(numbers []uint64, whole bool) {
 		refs[i] = h.tails.get(number)
 	}
 	for len(refs) > 0 {
+		refs = slices.DeleteFunc(refs, func(ref uint32) bool { return ref == 0 })
 		for i, ref := range refs {
 			starts[i] = vector.FirstByte(h.lines.at(ref))
 		}
@@ -103,7 +104,6 @@ func (h *Head) warmTails(numbers []uint64, whole bool) {
 		for i, ref := range refs {
 			refs[i] = h.lines.at(ref).previous
 		}
-		refs = slices.DeleteFunc(refs, func(ref uint32) bool { return ref == 0 })
 	}
 }
 

@@ -30,30 +30,6 @@ func (p Places) Scale() chunk.Scale {
 
 // Scale returns v with the fewest places that hold it.
 func Scale(v float64) Scaled {
-	// Below 2^50, rounding cannot miss the digits. So the most places hold v if any do, and no branch depends on how many.
-	scaled := math.RoundToEven(v * 1e6)
-	if !(math.Abs(scaled) < 1<<50) {
-		return scaleByTrial(v)
-	}
-	digits, places := int64(scaled), int64(raw-1)
-	if math.Float64bits(float64(digits)/1e6) != math.Float64bits(v) {
-		return Scaled{int64(math.Float64bits(v)), raw}
-	}
-	digits, places = dropZeros(digits, places, 1000, 3)
-	digits, places = dropZeros(digits, places, 100, 2)
-	digits, places = dropZeros(digits, places, 10, 1)
-	return Scaled{digits, Places(places)}
-}
-
-func dropZeros(digits, places, power, zeros int64) (int64, int64) {
-	fewer, fewerPlaces := digits/power, places-zeros
-	if fewer*power == digits {
-		digits, places = fewer, fewerPlaces
-	}
-	return digits, places
-}
-
-func scaleByTrial(v float64) Scaled {
 	for places, power := range &powers {
 		scaled := math.RoundToEven(v * power)
 		if !(math.Abs(scaled) <= maxDigits) {
@@ -73,7 +49,7 @@ func ReadScaled(src []byte) Scaled {
 	switch {
 	case len(src) <= varint.WordBytes && cap(src) >= varint.WordBytes:
 		word, _ = varint.FromWord(binary.LittleEndian.Uint64(src[:varint.WordBytes]))
-	case IsRaw(src[0]):
+	case src[0]&7 == raw:
 		return Scaled{int64(binary.LittleEndian.Uint64(src[1:])), raw}
 	default:
 		word, _ = binary.Uvarint(src)

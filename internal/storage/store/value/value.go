@@ -27,12 +27,9 @@ func Append(dst []byte, v float64) []byte {
 	return varint.Append(dst, varint.Zigzag(s.Integer)<<3|uint64(s.Places))
 }
 
-// IsRaw reports whether the encoding with this first byte takes MaxBytes. Any other is a uvarint.
-func IsRaw(first byte) bool { return first&7 == raw }
-
 // Size returns the size of the encoding at the front of src, or 0 if it is malformed.
 func Size(src []byte) int {
-	if len(src) > 0 && IsRaw(src[0]) {
+	if len(src) > 0 && src[0]&7 == raw {
 		if len(src) < MaxBytes {
 			return 0
 		}

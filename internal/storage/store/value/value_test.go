@@ -12,12 +12,6 @@ func FuzzRoundTrip(f *testing.F) {
 		f.Add(math.Float64bits(v))
 	}
 	f.Fuzz(func(t *testing.T, bits uint64) {
-		decimal := float64(int64(bits)>>(bits%64)) / powers[bits%raw]
-		for _, v := range []float64{math.Float64frombits(bits), decimal} {
-			if Scale(v) != scaleByTrial(v) {
-				t.Fatalf("%v becomes %v, but %v has the fewest places", v, Scale(v), scaleByTrial(v))
-			}
-		}
 		encoded := Append(nil, math.Float64frombits(bits))
 		v, size := Read(encoded)
 		if math.Float64bits(v) != bits || size != len(encoded) || Size(encoded) != size || Size(encoded[:size-1]) != 0 {
