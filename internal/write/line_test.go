@@ -72,7 +72,7 @@ func TestRequestsForOneShardDoNotKeepOutOneForBoth(t *testing.T) {
 		f.narrowLinks()
 		var isDone atomic.Bool
 		var senders sync.WaitGroup
-		for sender := range 40 {
+		for sender := range 64 {
 			var samples []Series
 			for _, s := range scrape(0, lineMeters, 0, 1) {
 				if s.Key.Shard(2) == sender%2 {
@@ -94,6 +94,7 @@ func TestRequestsForOneShardDoNotKeepOutOneForBoth(t *testing.T) {
 
 func TestTheLineOfAShardWithoutALeaderFailsWithItsQueueAndHoldsUpNoOtherShard(t *testing.T) {
 	withCluster(t, 2, func(f *fakeCluster) {
+		f.limitCalls(1 << 20)
 		f.change(0, func(s *fakeShard) { s.leader = wire.NoLeader })
 		began := time.Now()
 		wait := f.burst(250, func(_ int64, err error) {

@@ -65,7 +65,7 @@ func TestASenderIsNotBlamedForTheTimeThatItsBytesLayUnread(t *testing.T) {
 		}
 		c.mu.Lock() // the read has begun, and then gets no core
 		time.AfterFunc(bodyAllowance+2*grace, c.mu.Unlock)
-		if _, err := io.ReadFull(c, make([]byte, len(part))); err != nil {
+		if _, err := c.readBody(make([]byte, len(part))); err != nil {
 			t.Fatalf("reading %q: %v", part, err)
 		}
 	}
