@@ -17,7 +17,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"a parent keeps both halves": {"TestGrowing", "../store/command/cut.go", "return !d.Kept.Holds(", "return false && !d.Kept.Holds("},
 
 		"rounds go on until the cut": {"TestASplitUnderWritesHoldsNoneUpForLong", "round.go", " || s.cutter.isPausing", ""},
-		"no heir goes first":         {"TestASplitUnderWritesHoldsNoneUpForLong", "leadership/preferred.go", "return FirstChoice(shard)", "return 0"},
+		"no heir goes first":         {"TestASplitUnderWritesHoldsNoneUpForLong", "leadership/preferred.go", "return topology.FirstChoice(shard)", "return 0"},
 		"a crash undoes half a birth": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",
 			"isCut := own.Residue() == residue", "isCut := false"},
 		"a log begins before its store is durable": {"TestAnHeirsLogWaitsForItsStore", "heir/heir.go",
