@@ -118,7 +118,7 @@ func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 // unusable returns all nodes but the spares that answer. The map may know of a spare that this server does not.
 func (cfg Config) unusable(ctx context.Context) []*topology.Node {
 	t := cfg.Topology.Snapshot()
-	holds := cfg.Spreader.ExchangeAll(ctx, t.Spares())
+	holds := cfg.Spreader.RollCall(ctx, t.Spares())
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return holds[n.Name] != nil })
 }
 

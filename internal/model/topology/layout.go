@@ -44,6 +44,8 @@ type Layout struct {
 	// Added holds the spares that have joined, and Removed names the nodes that have left.
 	Added   []*Node  `json:",omitempty"`
 	Removed []string `json:",omitempty"`
+	// AddedSum is a hash of Added, which is only ever appended to.
+	AddedSum uint64 `json:",omitzero"`
 	// Seats names the nodes of the shards that have moved, and Learners those that are being filled.
 	Seats    map[int][Replicas]string `json:",omitempty"`
 	Learners map[int]Learner          `json:",omitempty"`
@@ -91,6 +93,28 @@ func (l Layout) Clone() Layout {
 	maps.Copy(c.Seats, l.Seats)
 	maps.Copy(c.Learners, l.Learners)
 	return c
+}
+
+// Abridged returns what to send of l to a node whose own layout has an AddedSum.
+// Once a cluster has doubled, Added is most of a layout.
+func (l Layout) Abridged(addedSum uint64) *Layout {
+	if addedSum != 0 && addedSum == l.AddedSum {
+		l.Added = nil
+	}
+	return &l
+}
+
+// CompletedBy undoes Abridged. It fails for nil, and if the receiver's layout has got other nodes meanwhile.
+func (l *Layout) CompletedBy(own Layout) (_ Layout, ok bool) {
+	if l == nil {
+		return Layout{}, false
+	}
+	whole := *l
+	if l.AddedSum == 0 || l.Added != nil {
+		return whole, true
+	}
+	whole.Added = own.Added
+	return whole, l.AddedSum == own.AddedSum
 }
 
 // File returns the topology as its file has it.

@@ -11,7 +11,11 @@ import (
 )
 
 // At most one shard in growShare is copied for its split at once, but in any case minCopies are.
-const growShare = 8
+// The next ones begin once a batchShare of those has been split, since each change of the map takes a cut's time.
+const growShare, batchShare = 8, 4
+
+// isSplittingMany reports whether a large cluster grows, so that its layout may change many times a second.
+func isSplittingMany(t *topology.Topology) bool { return len(t.Layout().Heirs) > minCopies }
 
 // Grow has shards split until there are so many. It refuses unless the spares will do, but for some silent ones.
 // A growth that has begun is never refused, nor taken back.
@@ -54,7 +58,11 @@ func (s Scene) Appointments() Appointments {
 		free   *stock
 		credit map[string]int
 	)
-	end := min(t.Layout().Goal, t.Shards+max(minCopies, t.Shards/growShare))
+	wave, begun := max(minCopies, t.Shards/growShare), len(t.Layout().Heirs)
+	end := min(t.Layout().Goal, t.Shards+wave)
+	if begun > wave-wave/batchShare {
+		end = min(end, t.Shards+begun)
+	}
 	for child := t.Shards; child < end && t.Parent(child) < t.Shards && t.NextChild(t.Parent(child)) == child; child++ {
 		heirs := slices.DeleteFunc(t.Heirs(child), s.isUselessHeir)
 		if len(heirs) == topology.Replicas {

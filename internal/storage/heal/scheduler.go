@@ -35,6 +35,8 @@ type Scheduler struct {
 // Run returns when ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
 	for s.Placer.AwaitLead(ctx) {
+		leading, resign := context.WithCancel(ctx)
+		go s.usher(leading)
 		s.silent, s.full, s.seen = map[string]time.Time{}, map[string]time.Time{}, nil
 		for s.Placer.Leads() && ctx.Err() == nil {
 			changed := s.Placers.Topology.Changed()
@@ -42,11 +44,32 @@ func (s *Scheduler) Run(ctx context.Context) {
 			if s.tick(ctx) {
 				next = time.After(tickEvery)
 			}
+			if isSplittingMany(s.Placers.Topology.Snapshot()) { // a tick for each cut would take the time of the next
+				changed, next = nil, time.After(tickEvery)
+			}
 			select {
 			case <-next:
 			case <-changed:
 			case <-ctx.Done():
 			}
+		}
+		resign()
+	}
+}
+
+// usher tells the roots of each cut at once, and the next shard that its turn has come. A tick makes up for a failure.
+func (s *Scheduler) usher(ctx context.Context) {
+	for shards := s.Placers.Topology.Snapshot().Shards; ; {
+		changed := s.Placers.Topology.Changed()
+		if t := s.Placers.Topology.Snapshot(); t.Shards > shards {
+			next := t.Replicas(t.Placement().NextParent())
+			go s.ExchangeAll(ctx, slices.Concat(next[:], t.Tier(t.Height())))
+			shards = t.Shards
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -117,7 +140,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	}
 	slices.SortFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(a.Name, b.Name) })
 	nodes, began := slices.CompactFunc(nodes, (*topology.Node).Is), time.Now()
-	answers := s.exchangeAll(ctx, nodes, len(nodes) > fewNodes)
+	answers := s.RollCall(ctx, nodes)
 	silent := map[string]time.Time{}
 	for _, n := range watched {
 		holds, hasAnswered := answers[n.Name]

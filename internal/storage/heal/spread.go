@@ -2,10 +2,13 @@ package heal
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -33,6 +36,7 @@ const (
 // An exchange leaves both ends with the later of their layouts.
 type exchange struct {
 	Origin, Revision uint64
+	AddedSum         uint64 `json:",omitzero"`
 	// Layout is set if the other end may lack it.
 	Layout *topology.Layout `json:",omitzero"`
 	// A reply also has the placers that the node knows, and what a storage node holds.
@@ -70,50 +74,70 @@ func (s Spreader) Register() {
 
 // take adopts the other end's layout, and returns what that end needs.
 func (s Spreader) take(theirs exchange) exchange {
-	if theirs.Layout != nil {
-		s.Placers.Adopt(*theirs.Layout)
+	if layout, ok := theirs.Layout.CompletedBy(s.Placers.Topology.Snapshot().Layout()); ok {
+		s.Placers.Adopt(layout)
 	}
 	own := s.Placers.Topology.Snapshot().Layout()
+	answer := exchangeOf(own)
 	if own.Revision > theirs.Revision || own.Disowns(theirs.Origin) {
-		return exchange{Origin: own.Origin, Revision: own.Revision, Layout: &own}
+		answer.Layout = own.Abridged(theirs.AddedSum)
 	}
-	return exchange{Origin: own.Origin, Revision: own.Revision}
+	return answer
+}
+
+func exchangeOf(own topology.Layout) exchange {
+	return exchange{Origin: own.Origin, Revision: own.Revision, AddedSum: own.AddedSum}
 }
 
 // Exchange leaves this node and another with the later of their layouts, and returns what that one holds.
 func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
-	return s.exchange(ctx, node, false)
+	return s.exchange(ctx, node, nil)
 }
 
-// exchange is Exchange. With ifConcerned, a storage node gets no layout that changes nothing for it.
-func (s Spreader) exchange(ctx context.Context, node *topology.Node, ifConcerned bool) (*topology.Seat, error) {
+// exchange is Exchange. With turns, a storage node gets a layout only in one of those, and if it changes anything for it.
+func (s Spreader) exchange(ctx context.Context, node *topology.Node, turns *semaphore.Weighted) (*topology.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.Placers.Topology.Snapshot().Layout()
-	for request := (exchange{Origin: own.Origin, Revision: own.Revision}); ; {
-		hasSent := request.Layout != nil
-		reply, err := wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, request)
-		if err != nil {
-			return nil, err
-		}
-		if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil) {
-			s.Placers.Remember(reply.Placers)
-		}
-		if request = s.take(reply); request.Layout == nil || hasSent {
-			return reply.Holds, nil
-		}
-		if ifConcerned && node.Role == topology.Storage && reply.Concerns == concerns(s.Placers.Topology.Snapshot(), node.Name) {
-			return reply.Holds, nil
-		}
+	reply, err := wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, exchangeOf(own))
+	if err != nil {
+		return nil, err
 	}
+	if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil) {
+		s.Placers.Remember(reply.Placers)
+	}
+	update := s.take(reply)
+	switch {
+	case update.Layout == nil:
+	case turns == nil || node.Role != topology.Storage:
+		_, err = wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, update)
+	case reply.Concerns != concerns(s.Placers.Topology.Snapshot(), node.Name) && turns.Acquire(ctx, 1) == nil:
+		_, _ = wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, update) // it has answered, and may have waited long
+		turns.Release(1)
+	}
+	return reply.Holds, err
 }
 
 // ExchangeAll exchanges with nodes at once, and tells of each that has answered what it holds.
 func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
-	return s.exchangeAll(ctx, nodes, false)
+	return s.exchangeAll(ctx, nodes, nil)
 }
 
-func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, ifConcerned bool) map[string]*topology.Seat {
+// RollCall is ExchangeAll for any number of nodes. Among many, a storage node gets only a layout that concerns it, and
+// perhaps only at a later call. Thousands at once would miss their timeout, and hold up all else that this node does.
+func (s Spreader) RollCall(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
+	const callsAtOnce, layoutsAtOnce = 256, 4
+	if len(nodes) <= fewNodes {
+		return s.ExchangeAll(ctx, nodes)
+	}
+	answers := map[string]*topology.Seat{}
+	for some := range slices.Chunk(nodes, callsAtOnce) {
+		maps.Copy(answers, s.exchangeAll(ctx, some, semaphore.NewWeighted(layoutsAtOnce)))
+	}
+	return answers
+}
+
+func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, turns *semaphore.Weighted) map[string]*topology.Seat {
 	var (
 		calls   sync.WaitGroup
 		mu      sync.Mutex
@@ -123,7 +147,7 @@ func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, ifCon
 		calls.Go(func() {
 			holds, err := s.holds(), error(nil)
 			if !node.Is(s.Self) {
-				holds, err = s.exchange(ctx, node, ifConcerned)
+				holds, err = s.exchange(ctx, node, turns)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -157,6 +181,9 @@ func (s Spreader) Run(ctx context.Context) {
 		case <-changed:
 			changed = holder.Changed()
 			s.ExchangeAll(ctx, s.children())
+			if isSplittingMany(holder.Snapshot()) { // a server that needs a layout sooner asks for it
+				timing.Sleep(ctx, time.Second)
+			}
 		case <-time.After(refreshEvery):
 			s.refresh(ctx)
 		case <-ctx.Done():

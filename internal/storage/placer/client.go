@@ -120,7 +120,8 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	defer cancel()
 	names := c.order()
 	first := names[0]
-	req.Layout = c.Topology.Snapshot().Layout().Revision
+	known := c.Topology.Snapshot().Layout()
+	req.Layout, req.AddedSum = known.Revision, known.AddedSum
 	if t := c.Topology.Snapshot(); req.Detours && req.Shard < t.Shards {
 		slices.SortStableFunc(names, func(a, b string) int { return nearness(t, a, req.Shard) - nearness(t, b, req.Shard) })
 	}
@@ -137,8 +138,8 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 				a.err = errSecondMap
 			}
 			if a.err == nil {
-				if a.Layout != nil {
-					c.Adopt(*a.Layout)
+				if layout, ok := a.Layout.CompletedBy(known); ok {
+					c.Adopt(layout)
 				}
 				c.learn(a.from, a.from != first, a.Placers)
 				return a.Reply, nil

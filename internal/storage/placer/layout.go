@@ -2,8 +2,10 @@ package placer
 
 import (
 	"context"
-	"encoding/json"
+	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
@@ -23,7 +25,11 @@ func (c *Client) Adopt(l topology.Layout) {
 func (m *Map) Relayout(change func(*topology.Layout)) {
 	m.Layout = m.Layout.Clone()
 	m.Layout.Origin, m.Layout.Revision = m.Origin, m.Layout.Revision+1
+	before := len(m.Layout.Added)
 	change(&m.Layout)
+	for _, n := range m.Layout.Added[before:] {
+		m.Layout.AddedSum = xxhash.Sum64(fmt.Append(nil, m.Layout.AddedSum, *n))
+	}
 }
 
 // admit adds a spare to the layout, unless that has had one of its name. Other nodes' files may lack it.
@@ -97,20 +103,8 @@ func (p *Placer) Change(ctx context.Context, edit func(*Map)) (Map, error) {
 // All callers share it, and none may change it.
 func (p *Placer) Accepted() (_ Map, ok bool) {
 	v, _ := p.member.Accepted()
-	last := p.accepted.Load()
-	if last == nil || last.ballot != v.Ballot {
-		last = &decoded{ballot: v.Ballot}
-		last.ok = len(v.Data) > 0 && json.Unmarshal(v.Data, &last.Map) == nil
-		p.accepted.Store(last)
-	}
-	return last.Map, last.ok
-}
-
-// A decoded is the map of one ballot.
-type decoded struct {
-	Map
-	ballot register.Ballot
-	ok     bool
+	m, err := p.coder.decode(v.Data)
+	return m, err == nil
 }
 
 // AwaitLead returns true once the node Leads, or false if ctx ends first.

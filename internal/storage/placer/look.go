@@ -2,7 +2,6 @@ package placer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -38,7 +37,7 @@ func (p *Placer) Look(ctx context.Context) (View, error) {
 	if view.Lack == nil {
 		p.Remember(v.Members)
 	}
-	err = json.Unmarshal(v.Data, &view.Map)
+	view.Map, err = p.coder.decode(v.Data)
 	return view, err
 }
 

@@ -69,8 +69,8 @@ type Request struct {
 	Cut    *Cut    `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
-	// Layout is the revision that the asker has. The Client sets it.
-	Layout uint64 `json:",omitzero"`
+	// Layout is the revision that the asker has, and AddedSum that layout's. The Client sets them.
+	Layout, AddedSum uint64 `json:",omitzero"`
 	// Lineage raises the row's.
 	Lineage Lineage `json:",omitzero"`
 	// Tokens are those that the map lacks, if any. The Client sets it.

@@ -3,7 +3,6 @@ package placer
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -58,8 +57,7 @@ type Placer struct {
 	cfg    Config
 	member *register.Member
 	files  *files // nil on a query server
-	// accepted spares the first placer the decoding of an unchanged map, three times a second.
-	accepted atomic.Pointer[decoded]
+	coder  coder
 	// gathering is the batch for the next round, if any request waits.
 	gathering   *batch
 	gatheringMu sync.Mutex
@@ -271,7 +269,7 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
 	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
 	if b.outcome.Layout.Revision > req.Layout {
-		reply.Layout = &b.outcome.Layout
+		reply.Layout = b.outcome.Layout.Abridged(req.AddedSum)
 	}
 	return reply, nil
 }
@@ -317,7 +315,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 			edit(&o.Map)
 		}
 		o.followMarks(known)
-		return json.Marshal(o.Map)
+		return p.coder.encode(o.Map)
 	}
 	for attempt := 0; ; attempt++ {
 		accepted, isSure := p.member.Accepted()
@@ -366,9 +364,11 @@ var errSecondMap = fault.New(fault.Unavailable, "nodes that were formatted again
 // decode returns the map that a round begins with. One that the node's layout disowns is good only for being rebuilt.
 func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m Map, _ error) {
 	if len(data) > 0 {
-		if err := json.Unmarshal(data, &m); err != nil {
+		shared, err := p.coder.decode(data)
+		if err != nil {
 			return m, err
 		}
+		m = shared.clone()
 	}
 	switch isDisowned := known.Disowns(m.Origin); {
 	case m.Version > mapVersion:

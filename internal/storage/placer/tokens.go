@@ -2,7 +2,6 @@ package placer
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -141,11 +140,8 @@ func (r *TokenReader) Read(ctx context.Context) error {
 
 func (r *TokenReader) adopt(ctx context.Context, v register.Value) error {
 	p := r.placer
-	var m struct {
-		Origin uint64
-		Tokens token.Set
-	}
-	if err := json.Unmarshal(v.Data, &m); err != nil {
+	m, err := p.coder.decode(v.Data)
+	if err != nil {
 		return err
 	}
 	if p.Topology.Snapshot().Layout().Disowns(m.Origin) {

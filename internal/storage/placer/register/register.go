@@ -13,7 +13,6 @@ package register
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 )
 
@@ -34,7 +33,7 @@ type Value struct {
 	// Incarnations holds the last that each member is known to have had.
 	Incarnations map[string]uint64 `json:",omitempty"`
 	Descent      Descent           `json:",omitzero"`
-	Data         json.RawMessage   `json:",omitempty"`
+	Data         []byte            `json:",omitempty"`
 }
 
 // groups returns the sets of which a round needs a quorum each.
