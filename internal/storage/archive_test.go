@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,7 @@ func (w waiting) Next() (_ stream.Record, err error) {
 func (waiting) Close() {}
 
 func TestScansThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
 	synctest.Test(t, func(t *testing.T) {
 		const archivedEnd = 1000
 		n := newNode(0)

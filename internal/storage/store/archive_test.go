@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -159,6 +160,7 @@ func TestABadArchiveFailsReadsAndIsNoDamage(t *testing.T) {
 }
 
 func TestAScanAsksForAllItsDaysAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
 	synctest.Test(t, func(t *testing.T) {
 		const days = 40
 		a := newArchivedStore(t, 30, days, 1<<30)
@@ -210,6 +212,7 @@ func TestAScanThatIsParkedFetchesNothingTwice(t *testing.T) {
 }
 
 func TestAWriteToArchivedDaysWaitsOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
 	synctest.Test(t, func(t *testing.T) {
 		a := newArchivedStore(t, 30, 10, 1<<30)
 		a.delay = 100 * time.Millisecond
