@@ -34,6 +34,9 @@ type Env struct {
 	held, reserved int64
 	work           int // since Working was called
 	repeats        int // passes after an operator's first
+	// stage is the last that this server has compiled, of those that need no decoding.
+	stage        *stage
+	encodedStage []byte
 }
 
 // unlimited returns an Env whose memory is not counted.

@@ -16,7 +16,7 @@ import (
 // OpenShard answers req, which has a Stage, for one shard, or for several as if they were one. It reads the
 // raw samples through open, more than once if their groups need several passes.
 func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
-	s, err := decodeStage(req.Stage)
+	s, err := env.stageOf(req.Stage)
 	if err != nil {
 		return records(func(func(stream.Record) error) error { return err }).source()
 	}

@@ -88,6 +88,23 @@ func decodeStage(encoded []byte) (s *stage, err error) {
 	return s, nil
 }
 
+// remember spares a root that reads shards itself the decoding of a lone window. Scalars and ranks could not be shared.
+func (e *Env) remember(s *stage, encoded []byte) {
+	if len(s.Operations) == 1 && len(s.Operations[0].Window.Args) == 0 && s.Layout.Rank == nil && len(s.zones()) == 0 {
+		e.stage, e.encodedStage = s, encoded
+	}
+}
+
+// stageOf returns a stage for one shard.
+func (e *Env) stageOf(encoded []byte) (*stage, error) {
+	if e.stage == nil || !bytes.Equal(encoded, e.encodedStage) {
+		return decodeStage(encoded)
+	}
+	s := *e.stage
+	s.Operations = []operation{{Window: new(*s.Operations[0].Window)}}
+	return &s, nil
+}
+
 // zones returns the fields in s that have a zone, which is the query's in all.
 func (s *stage) zones() (fields []**calendar.Zone) {
 	var inScalars func(...*scalar)

@@ -171,6 +171,7 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 			if req.Stage, err = stage.encode(); err != nil {
 				return err
 			}
+			ev.remember(&stage, req.Stage)
 		}
 		return ev.readStored(req, emit)
 	}
