@@ -19,6 +19,6 @@ func TestListsCatchMutants(t *testing.T) {
 		"a sieved pass has seen all": {"TestAListOfFewSeriesAmongManyEndedOnesLeavesNoWrongInventory", "labels_pass.go",
 			" && !p.scan.isSieved", ""},
 		"a range may be shorter than a gap": {"TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange", "piece/evidence.go",
-			"r.End-r.Start+1", "r.End-r.Start+2"},
+			"r.End-r.Start+1 >=", "r.End-r.Start+2 >="},
 	})
 }

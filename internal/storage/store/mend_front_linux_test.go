@@ -13,7 +13,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-const giantDays = 20
+// With giantSeries, the last front leaves a rest that is too small to be split. That depends on the size of a row.
+
+const giantDays, giantSeries = 20, 194
 
 // A giant is a store with one segment for all its days, on a real disk.
 type giant struct {
@@ -31,7 +33,7 @@ func newGiant(t *testing.T, dir string, fs vfs.FS) *giant {
 	check(t, Format(g.disk, dir, testID))
 	g.Store = must(Open(dir, testID, Options{FS: g.disk, Version3: never}))
 	t.Cleanup(func() { _ = g.Close() })
-	for i := range 200 {
+	for i := range giantSeries {
 		samples := noisy(epoch, 8*minute, giantDays*180, i)
 		save(t, g.Store, numbered(i), samples)
 		save(t, g.peer, numbered(i), samples)

@@ -142,7 +142,7 @@ func TestADeletedKeyLeavesWhatIsLeftOfASegment(t *testing.T) {
 			})
 		}
 		text, deleted := must(os.ReadFile(rest[0].disk.Path)), 0
-		for i := range 200 {
+		for i := range giantSeries {
 			key := numbered(i)
 			if deleted == 2 || bytes.Compare(key, rest[0].Moved.End().Key) >= 0 || !bytes.Contains(text, key.Get("id")) {
 				continue
