@@ -11,6 +11,6 @@ megabyte of garbage on a storage node costs 2.4 GB. Three settings, on 73 proces
 | A ballast of 4 MiB | 7 / 2.0 | 2.80 / 0.43 | 143 / 44 / 16.3 | 61 GiB |
 
 The guess was wrong: streams allocate so little that the default collects once in 170 queries on the root, and fewer collections saved no CPU that we could see.
-Only the memory limit is set, and a leaf [collects its fetches](flat-memory.md). The other two are in "Run storage nodes and query servers, with status, cancel and certs" and "Try a heap ballast in place of a higher GOGC".
+Roots have [since got a ballast](what-a-small-query-costs.md). Elsewhere only the memory limit is set, and a leaf [collects its fetches](flat-memory.md). The other two are in "Run storage nodes and query servers, with status, cancel and certs" and "Try a heap ballast in place of a higher GOGC".
 
 An idle leaf with the full topology starts in 30 ms of CPU, has 5 MiB of anonymous memory, and did not wake once in 5 s.
