@@ -37,9 +37,9 @@ func Grow(silent []*topology.Node, shards int) Order {
 		free, needed := newStock(t, spares), shards-t.Shards-len(m.Layout.Heirs)
 		for possible := range needed {
 			if len(free.complete(nil)) < topology.Replicas {
-				return fault.New(fault.BadRequest, "too few spares answer: %d new shards need %d, each three on different machines, "+
-					"and the %d that answer make %d; add some with `sluice machine add` or `sluice up --add-spares`",
-					needed, needed*topology.Replicas, len(spares), possible)
+				return fault.New(fault.BadRequest, "too few spares answer: each new shard needs three on different machines, "+
+					"and the %d that answer make %d of %d; add some with `sluice machine add` or `sluice up --add-spares`",
+					len(spares), possible, needed)
 			}
 		}
 		m.Relayout(func(l *topology.Layout) { l.Goal = shards })

@@ -210,6 +210,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 		}
 	}
 	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, salvages)
+	record.Reseed.Modulus = cfg.Topology.Modulus(s.shard)
 	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
 	switch {
 	case err != nil:

@@ -34,6 +34,8 @@ type Survey struct {
 	IsUnmendable bool
 	// NeedsRefill says that its store is too old for the log. It takes no damaged copy, so it may never catch up.
 	NeedsRefill bool
+	// LacksCut says that it has caught up, and is still from before a split.
+	LacksCut bool
 	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.
 	IsBusy, IsHalted bool
 	// Report is what it would tell the map, if it has recovered.
@@ -179,6 +181,8 @@ func (s *shardSurvey) need() need {
 		return giveUp
 	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0:
 		return salvage
+	case s.count(func(v Survey) bool { return v.LacksCut }) == present:
+		return giveUp
 	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:
 		return nothing
 	case present < raft.Size && waitsFor(raft.PeerAway, raft.PartnerAway):

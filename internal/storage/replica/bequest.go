@@ -61,6 +61,13 @@ func (b *bequest) confirmedCut() *placer.Cut {
 	return &cut
 }
 
+// lacksCut reports whether the replica has all of its shard's log, as far as it knows, and not the layout's last cut.
+func (b *bequest) lacksCut() bool {
+	v, source := b.view.Load(), b.store.Load()
+	isWhole := v.readable && v.caughtUp && source.Applied() >= max(v.Last.Index, v.peerCommit)
+	return isWhole && source.Residue().Modulus < b.nodes.Snapshot().Placement().Residue(b.shard).Modulus
+}
+
 // admit fails unless the caller is an heir of this shard, and the replica has what that needs.
 func (b *bequest) admit(from *topology.Node, seat topology.Seat) error {
 	t := b.nodes.Snapshot()

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -54,8 +55,9 @@ func (c *cutter) step() {
 		}
 	case !c.mayPropose():
 	case held < due:
-		c.loop.logger.Warn("an override has given up a cut that the map has, so it is made again")
-		c.propose(source.CutCommand(due, nil))
+		if v := c.view.Load(); v.reseed.History == v.History && v.reseed.Modulus == due {
+			c.loop.start(&c.cutting, "a cut", func() error { return c.cutAgain(due, v.History.ID) })
+		}
 	case c.dueHeirs() != nil:
 		c.loop.start(&c.cutting, "a cut", c.cut)
 	case source.IsShedding(): // no event tells of the purge's end
@@ -92,6 +94,24 @@ func (c *cutter) record(cut *placer.Cut) error {
 		return errors.New("the map has not taken it")
 	}
 	return err
+}
+
+// cutAgain follows an override of a shard that has lost its cut. No heirs have said that they hold the other half,
+// and the child's disks may be empty. So a layout is no reason for this, and the whole store is set aside first.
+func (c *cutter) cutAgain(modulus int, override raft.HistoryID) error {
+	source, dir := c.store.Load(), c.store.Dir
+	if source.Stats().Series > 0 {
+		aside := dir.FS.PathJoin(dir.Path(datadir.OverriddenDir), fmt.Sprintf("uncut-%x", override))
+		if err := source.KeepCopy(c.loop.ctx, aside); err != nil {
+			return err
+		}
+		c.loop.logger.Warn("after an override, the shard is cut again", "old_store", aside)
+	}
+	return c.loop.post(c.loop.ctx, func() {
+		if c.mayPropose() {
+			c.propose(source.CutCommand(modulus, nil))
+		}
+	})
 }
 
 // cut runs beside the loop.

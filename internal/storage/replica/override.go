@@ -55,6 +55,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
+	survey.LacksCut = s.bequest.lacksCut()
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway
 	if v.blocked {

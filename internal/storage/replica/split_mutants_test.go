@@ -41,7 +41,11 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return l.History ==", "return true || l.History =="},
 		"a child forgets losses": {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go",
 			"s.History.named(id)", "History{ID: id, Founding: s.History.Founding}"},
-		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go", "c.propose(source.CutCommand(due, nil))", ""},
+		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go", "c.propose(source.CutCommand(modulus, nil))", ""},
+		"a layout is reason for a cut": {"TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt", "cutter.go",
+			"v.reseed.History == v.History && v.reseed.Modulus == due", "true"},
+		"an override erases the other half": {"TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt", "cutter.go",
+			"source.Stats().Series > 0", "false"},
 		"a parent without its cut answers": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go",
 			"held.Modulus < due.Modulus {", "false {"},
 

@@ -19,9 +19,11 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -375,6 +377,50 @@ func TestAParentThatGoesBackBeforeItsCutMakesItAgain(t *testing.T) {
 			}
 		}
 		f.expectHalves()
+	})
+}
+
+func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
+	inFamily(t, func(f *family) {
+		var disks []*vfs.MemFS
+		for i := range f.machines {
+			disks = append(disks, f.backup(i))
+		}
+		f.arm()()
+		f.expectHalves()
+		f.crash(f.all()...)
+		f.restartRoots()
+		for i, disk := range disks {
+			if !slices.Contains(f.heirs, i) {
+				f.restore(i, disk)
+				continue
+			}
+			f.replaceFolder(i, placer.Dir, disk)
+			f.replaceFolder(i, datadir.LogDir, nil)
+			f.replaceFolder(i, datadir.StoreDir, nil)
+		}
+		f.start(f.all()...)
+		if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(A, 0) != nil {
+			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
+		}
+
+		f.mustOverride()
+		f.expect(f.half(0), A, B, C)
+		var kept int64
+		for _, m := range f.machines[:raft.Size] {
+			names, _ := m.disk.List("/data/" + datadir.OverriddenDir) // only the leader has any
+			for _, name := range names {
+				aside, err := store.Open("/data/"+datadir.OverriddenDir+"/"+name, identity(f.topology, m.node), store.Options{FS: survivors(m.disk, 0, 0)})
+				f.must(err)
+				slice := aside.FirstSlice()
+				tally, err := aside.Tally(f.t.Context(), &slice, 0)
+				f.must(errors.Join(err, aside.Close()))
+				kept = tally.Samples
+			}
+		}
+		if kept != int64(len(f.saved)) {
+			f.t.Errorf("%d samples are set aside", kept)
+		}
 	})
 }
 

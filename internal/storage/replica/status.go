@@ -67,7 +67,7 @@ func (r *Replica) Status() Status {
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked && s.ctx.Err() == nil, Halted: s.isHalted(),
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || s.bequest.lacksCut()) && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
@@ -114,6 +114,9 @@ func (s *session) waiting() string {
 		return s.explain(v)
 	case v.isGuest:
 		return s.explainGuest(v)
+	case s.bequest.lacksCut():
+		return "its disk is from before a split that other nodes know of; to go back to that time, stop all nodes, put all copies " +
+			"back again, and empty the disks that have none; to keep the split, see `sluice override`"
 	case v.awaitedSeed != raft.None:
 		return "waits for " + s.name(v, v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
 	case v.full:

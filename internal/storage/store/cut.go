@@ -2,9 +2,13 @@ package store
 
 import (
 	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // A cut is the store's part in splitting a shard. It is a deletion of all time whose tombstone tests a series' hash in
@@ -42,4 +46,31 @@ func (s *Store) CutNote() []byte { return s.view.Load().state.Cut.Note }
 func (s *Store) IsShedding() bool {
 	v := s.view.Load()
 	return v.state.Swept < v.state.Cut.Index || len(v.tombstones.all) > 0 && v.tombstones.all[0].Index <= v.state.Cut.Index
+}
+
+// KeepCopy leaves the store as it is now in another folder, by hard links where it can. It may be repeated.
+func (s *Store) KeepCopy(ctx context.Context, dir string) error {
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	v, err := s.acquire()
+	if err != nil {
+		return err
+	}
+	defer v.release()
+	kept := folder{s.fs, dir}
+	return kept.locked(func() error {
+		err := kept.wipe()
+		for f := range v.files {
+			if err == nil && f.sequential().Size > 0 { // else it is missing here too
+				err = vfs.LinkOrCopy(s.fs, f.disk.Path, kept.path(s.fs.PathBase(f.disk.Path)))
+			}
+		}
+		if err != nil {
+			return disk.WriteError(err)
+		}
+		copied := &manifest{s.id, v.contents}
+		copied.Excerpts = nil
+		return kept.writeManifest(copied)
+	})
 }

@@ -38,6 +38,8 @@ type Reseed struct {
 	Lossless bool `json:",omitzero"`
 	// Salvages says that the seed's store gives up damaged samples. The others copy that store.
 	Salvages bool `json:",omitzero"`
+	// Modulus is that which an operator's override has taken the shard to have. A seed may be from before that cut.
+	Modulus int `json:",omitzero"`
 }
 
 // A Disk is what a frozen replica holds.
