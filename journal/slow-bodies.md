@@ -15,7 +15,7 @@ the ledger until their bodies timed out. The refused ones then held the spare sl
 
 ## The choice
 
-While the server is crowded, a body must come at 64 KiB/s, and may fall 1 s behind that. Time in the server's own queues does not count. Time in the kernel's backlog does,
+While the server is crowded, a body must come at 64 KiB/s, and may fall 1 s behind that. Time in the server's own queues does not count. Time in the kernel's backlog does, [if the client could have sent](bugs/senders-were-blamed-for-the-servers-delay.md),
 so slow clients that have waited there are dropped after 50 ms each. The rule sits in the connection, below TLS, so it covers writes, forms, refusals and unknown routes alike.
 Writers' connections may also take only half of their class of memory, so that clients which come straight back cannot lock small queries out.
 

@@ -64,3 +64,34 @@ Of 1,030 ns at full speed: the root 330, applying 250, finding numbers and encod
 - **The verdict is still a seventh.** A bound on each series' times in the cache of numbers would spare the comparison its misses. It needs rules for new series, evictions and another leader's entries, and was not built.
 - **A longer period** would make a middling cluster's rounds fewer. But senders that wait for their answers lose in proportion, and rounds cost a cluster of any size up to 800 shards the same few cores. It stays.
 - **Zeros ahead of large appends** would spare a sync the file system's journal, and double what the log writes. It was not tried.
+
+## The total, in three turns
+
+One shard of 1.9 million series, numbered in another order than they are sent, took 47 minutes of samples with their seals, at full speed, with TLS and on a disk. All nodes and 128 senders shared four cores of a busy host.
+A day's merges come from `BenchmarkLive` on a 64th of a shard that seals as often, times three. CPU of all nodes, in ns a sample:
+
+| | fd531f7c | Now | Ratio |
+|---|---|---|---|
+| Root | 533, 495, 457 | 397, 403, 400 | |
+| Replicas | 1,046, 999, 890 | 855, 870, 859 | |
+| A day's merges | 453, 366, 357 | 153, 120, 108 | |
+| **A live sample** | 2,030, 1,860, 1,700 | 1,410, 1,390, 1,370 | **0.69, 0.75, 0.80** |
+| Repeated, in the memtable | | 1,020, 1,240, 990 | |
+| Late, in the memtable | | 1,940, 1,740, 1,950 | |
+| Repeated, sealed, while the indexes are built | 87,000, 86,500, 68,200 | 12,800, 10,200, 13,900 | 0.15, 0.12, 0.20 |
+| Repeated, sealed | 31,200, 34,000, 28,500 | 5,500, 5,000, 5,100 | 0.18, 0.15, 0.18 |
+| Late, sealed | 35,500, 36,700, 37,800 | 7,900, 7,400, 8,200 | 0.22, 0.20, 0.22 |
+
+So a live sample misses its aim of 0.6 by about 270 ns, and a sealed late one just misses a fifth.
+Splits, tokens, the longest gaps and the cache of results added nothing that shows: without a seal a sample took 1,039 to 1,178 ns before them and 1,056 to 1,079 after, and a replica's seals and merges 75 to 93 and 74 to 99.
+
+Without seals, the root's handlers are 30% of the profile, applying 19%, preparing 9%, comparing and the recheck 6% each, links 10%, the log 4% and the runtime's monitor 4%. No function of ours exceeds 6%.
+Three more attempts are in the commit "Try three tighter loops for live samples". None was kept.
+
+| Attempt | ns, before | After |
+|---|---|---|
+| Find the ends of an item's three varints from one load. A command is read four times. | 17.2 to 19.5 | 15.9 to 17.1 |
+| Scale a value with six places and strip the zeros, without a branch | 42 to 50 | 40 to 44 |
+| Warm a memtable's lines without sifting out the absent ones | 57 to 60 | 55 to 60 |
+
+Even with no verdict at all, the ratio would be about 0.67.

@@ -15,6 +15,6 @@
 **Fix.** Receipts count as signs of life, and a call that is being read is given up only for a newer leader. Where all calls are slow, silence may last longer, and probes are rarer.
 A call holds at most twice what the last one did, or 128 KiB, and what its replica has lately read in a second. A backlog is refused when it arrives, and not later.
 
-With 60 senders the root now saves 34,400 samples a second, and refuses none. With 240 it saves 31,500, and with 600 only 26,300; there the root's answers to refused requests share the link.
+With 60 senders the root now saves 34,400 samples a second, and refuses none. With 240 it saves 31,500, and with 600 only 26,300; there the root's answers to refused requests share the link. [A line](../a-line-before-a-full-link.md) ended that.
 
 **Test.** `TestACallThatIsBeingReadIsSentOnce` and `TestABacklogOnANarrowLinkGoesInCallsThatDoNotTimeOut` in `internal/write`.

@@ -15,22 +15,7 @@ import (
 
 // owingBody returns both ends of a connection to a crowded gate, which has lain long in the backlog.
 func owingBody(t *testing.T, change func(*http.Request)) (*conn, net.Conn) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = client.Close() })
-	accepted, err := listener.AcceptTCP()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = accepted.Close() })
-
+	client, accepted := socketPair(t)
 	g := New(nil, Config{Ledger: flow.NewLedger(1 << 20)})
 	g.overflow.Add(1)
 	c := newConn(g, accepted)
