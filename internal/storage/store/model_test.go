@@ -653,6 +653,12 @@ func (h *history) finish() {
 		if paths, _, _ := r.list(); lacksExcerpts || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
 			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
 		}
+		if r.ExcerptsDue() > 0 { // but it must write those when anything wakes it
+			r.Store.jobs.update(nil)
+			if time.Sleep(time.Second); r.ExcerptsDue() > 0 {
+				h.t.Fatalf("replica %d has been woken, and still lacks %d excerpts", i, r.ExcerptsDue())
+			}
+		}
 		var samples int64
 		for _, f := range v.Segments {
 			samples += f.Samples
