@@ -62,7 +62,7 @@ Its query servers get queries once they have started.`,
 	servers.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&machine.Rack, "rack", "", "the machine's `rack`, as the topology names them")
-	flags.IntVar(&machine.Storage, "nodes", 1, "how many storage nodes it runs; beside query servers, only if given")
+	flags.IntVar(&machine.Storage, "nodes", 1, "how many storage nodes it runs in all; beside query servers, only if given")
 	flags.IntVar(&machine.Leaves, "leaves", 0, "how many leaves it runs")
 	flags.IntVar(&machine.Mids, "mids", 0, "how many mids it runs")
 	flags.IntVar(&machine.Roots, "roots", 0, "how many roots it runs")
@@ -93,7 +93,8 @@ func equip(cmd *cobra.Command, t *topology.Topology, host, out, credentials stri
 	for _, n := range nodes {
 		names = append(names, n.Name)
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s has %s. Copy %s there, and run in it:\n  sluice up --dir run --topology %s --host %[1]s %[5]s\n",
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s has %s. If some of them run already, stop those first, on one machine at a time.\n"+
+		"Copy %s there, and run in it:\n  sluice up --dir run --topology %s --host %[1]s %[5]s\n",
 		host, strings.Join(names, ", "), out, cluster.TopologyFile, security)
 	return err
 }
