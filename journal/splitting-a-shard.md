@@ -38,9 +38,10 @@ Before, `grow` had also refused 600 sound spares, since it sent all of them the 
 
 ## What was checked
 
-SIMS
+`TestGrowing` is the simulation of healing, with faults that aim at five steps of a split. 6,420 schedules passed, 1,400 of them after the last change of a rule. Each takes 0.3 s of CPU.
+It missed the one loss, since it never takes a whole shard back to copies.
 
-Of the first 28 mutants, five survived. The simulation did not notice a parent that shows the child's series too, and four scripts missed their moment. All fail now.
+Of the first 28 mutants, five survived. The simulation did not notice a parent that shows the child's series too, and four scripts missed their moment. All 30 fail now.
 
 Real processes showed two faults that the simulation could not, since it asserts no speed there. An idle leader noticed its turn only at its next timer, 10 s later. And an heir that heard of the cut from the map first went through a recovery.
 

@@ -102,8 +102,8 @@ func TestAClusterGrowsThoughANodeFailsAtEachStep(t *testing.T) {
 			t.Parallel()
 			c := up(t, append(flags, "--spares", "18")...)
 			u, steps, faults := startUsers(t, c), map[string]int{}, 0
-			// failOne crashes or freezes a node that has taken a step since the last call.
-			failOne := func() {
+			// fail crashes or freezes all nodes that have taken a step since the last call, and then brings them back.
+			fail := func() {
 				for _, n := range c.State().WithRole(topology.Storage) {
 					taken := len(slices.Compact(step.FindAllString(c.Log(n.Name), -1))) // a repeat may pass
 					if taken == steps[n.Name] {
@@ -111,13 +111,12 @@ func TestAClusterGrowsThoughANodeFailsAtEachStep(t *testing.T) {
 					}
 					if steps[n.Name], faults = taken, faults+1; faults%4 == 0 {
 						c.Pause(n.Name)
-						time.Sleep(time.Second)
-						c.Resume(n.Name)
+						defer c.Resume(n.Name)
+						defer time.Sleep(time.Second)
 					} else {
 						c.Kill(n.Name)
-						c.Start(n.Name)
+						defer c.Start(n.Name)
 					}
-					return
 				}
 			}
 			for _, shards := range []string{"3", "8"} {
@@ -126,13 +125,13 @@ func TestAClusterGrowsThoughANodeFailsAtEachStep(t *testing.T) {
 					t.Fatal(err)
 				}
 				for before, began := faults, time.Now(); faults == before && time.Since(began) < e2e.Patience; {
-					failOne()
+					fail()
 				}
 				_, _ = interrupted.Process.Kill(), interrupted.Wait() // it may have ended
 
 				again, ended := e2e.Command(t, "grow", "--shards", shards, "--server", c.URL), make(chan error, 1)
 				go func() { ended <- again.Run() }()
-				for began := time.Now(); len(ended) == 0; failOne() {
+				for began := time.Now(); len(ended) == 0; fail() {
 					if time.Sleep(time.Millisecond); time.Since(began) > 2*e2e.Patience {
 						t.Fatal(c.Sluice("status").Stdout)
 					}
@@ -140,9 +139,10 @@ func TestAClusterGrowsThoughANodeFailsAtEachStep(t *testing.T) {
 				if err := <-ended; err != nil {
 					t.Fatal(err)
 				}
+				fail()
 				c.AwaitReady()
 			}
-			if u.finish(); faults < 12 {
+			if u.finish(); len(steps) <= 18 { // each spare, and some parents
 				t.Errorf("only %v have failed", slices.Collect(maps.Keys(steps)))
 			}
 		})
