@@ -76,7 +76,7 @@ func (w *window) selectValues(run chunk.Samples, end, known int64, perStep int, 
 	times, values, step := run.Times, run.Values, w.Grid.Step
 	out = out[:(min(known, end+int64(len(out)-1)*step)-end)/step+1]
 	done, newest := 0, 0
-	if perStep > 0 { // each step finds a sample of the same age
+	if perStep > 0 && len(times) > 1 { // each step finds a sample of the same age
 		interval := times[1] - times[0]
 		if first := (end - times[0]) / interval; first < int64(len(times)) && end-times[first] < w.Range {
 			done = copyEvery(out, values[first:], perStep)

@@ -68,3 +68,21 @@ func TestALongRangeIsNotSearchedAtEachStep(t *testing.T) {
 		}
 	}
 }
+
+// The step of the run's last sample is the first of the second column.
+func TestOneSampleOfAnEvenRunIsLeftForTheNextColumn(t *testing.T) {
+	env, points := unlimited(func() error { return nil }), []float64{}
+	w := &window{Grid: newGrid(calendar.Ticks{Step: 10}, 10*blockSteps), Function: selectValue, Range: 5}
+	s := &slider{window: w, env: env, memory: env.hold("the range"), emit: func(c column) error {
+		points = append(points, c.values...)
+		return nil
+	}}
+	s.chooseKernel()
+	run := chunk.Samples{Times: []int64{10*blockSteps - 10, 10 * blockSteps}, Values: []float64{1, 2}}
+	if err := s.add(series.Key("m"), run); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.endSeries(); err != nil || len(points) != blockSteps+1 || !slices.Equal(points[blockSteps-1:], run.Values) {
+		t.Errorf("%d points end with %v: %v", len(points), points[max(len(points)-2, 0):], err)
+	}
+}
