@@ -39,7 +39,7 @@ type Query struct {
 	ShardWait time.Duration
 
 	// Shards, ShardCount and After narrow the export, to fetch what a MissingShard names.
-	// Without a ShardCount, the shards are the cluster's present ones.
+	// Once the cluster has grown, Shards without a ShardCount are refused.
 	Shards     []int
 	ShardCount int
 	After      Position

@@ -36,7 +36,7 @@ func (f *queryFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntSliceVar(&f.Shards, "shards", nil,
 		"read only these `shards`, to fetch what a partial export missed")
-	flags.IntVar(&f.ShardCount, "shard-count", 0, "number the shards as when the cluster had this `count` of them (default: as now)")
+	flags.IntVar(&f.ShardCount, "shard-count", 0, "number the shards as when the cluster had this `count` of them; --shards needs it once the cluster has grown")
 	flags.StringVar(&f.after, "after", "", "start after this series, a JSON object of `labels`")
 	flags.Int64Var(&f.afterTime, "after-time", 0,
 		"start inside the --after series, after this time in Unix `milliseconds`")

@@ -1,5 +1,7 @@
 package result
 
+import "kestrelgrid.example/sluice/internal/base/fault"
+
 const (
 	// ShardsPath is where a GET is answered with a ShardCount.
 	ShardsPath = "/api/v1/export/shards"
@@ -19,4 +21,14 @@ func (c ShardCount) GrownTo() int {
 		return 0
 	}
 	return c.Now
+}
+
+// CheckUncounted is for a request that names shards without their count, which setting would state.
+// It fails once the cluster has grown, since a shard now has only a part of what an earlier gap lacks.
+func (c ShardCount) CheckUncounted(setting string) error {
+	if c.GrownTo() == 0 {
+		return nil
+	}
+	return fault.New(fault.BadRequest, "the cluster has grown, so numbers of shards need %s: %d for the present ones, "+
+		"or for a gap the count that it states, or %d if it states none", setting, c.Now, c.First)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -255,8 +256,11 @@ func (f *Form) ReadShardWait(req *stream.Request) (err error) {
 }
 
 func (f *Form) clusterAsOf(holder *topology.Holder, shardCount string) (*topology.Topology, error) {
-	if shardCount == "" {
-		return holder.Snapshot(), nil
+	if t := holder.Snapshot(); shardCount == "" {
+		if len(f.All("shards"))+len(f.All("skip_shards")) > 0 {
+			return t, result.ShardCount{Now: t.Shards, First: t.FirstShards()}.CheckUncounted("shard_count")
+		}
+		return t, nil
 	}
 	count, err := strconv.Atoi(shardCount)
 	if err != nil || count > topology.MaxShards {

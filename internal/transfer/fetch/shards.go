@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,9 +24,8 @@ func (c *Client) CountShards(ctx context.Context, query Query) (count result.Sha
 	if isOldServer(err) {
 		return result.ShardCount{}, nil
 	}
-	if len(query.Shards) > 0 && query.ShardCount == 0 && count.GrownTo() > 0 {
-		c.config.Notify(fmt.Sprintf("reading those of the present %d shards; for a gap from before the cluster grew, "+
-			"give its shard count, or %d if it states none", count.Now, count.First))
+	if err == nil && len(query.Shards) > 0 && query.ShardCount == 0 {
+		err = count.CheckUncounted("--shard-count, or ShardCount in Go")
 	}
 	count.Now = cmp.Or(query.ShardCount, count.Now)
 	return count, err

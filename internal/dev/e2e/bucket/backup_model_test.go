@@ -195,7 +195,8 @@ func (h *history) expire() {
 	cutoff := today() - 8*oneDay
 	for shard := range h.shards {
 		e2e.Eventually(h.t, func() error {
-			out := h.Sluice("export", "--match", "*", "--shards", fmt.Sprint(shard), "--start", fmt.Sprint(cutoff/1000-1), "--end", "now", "--format", "none")
+			out := h.Sluice("export", "--match", "*", "--shards", fmt.Sprint(shard), "--shard-count", fmt.Sprint(h.shards),
+				"--start", fmt.Sprint(cutoff/1000-1), "--end", "now", "--format", "none")
 			if !strings.Contains(out.Stderr, "earliest_start") {
 				return fmt.Errorf("shard %d has no cutoff: %s", shard, out.Stderr)
 			}

@@ -122,6 +122,13 @@ func TestAGapIsFetchedByItsCountOfShards(t *testing.T) {
 		c.Resume(name)
 	}
 	c.Sluice("grow", "--shards", "4").Succeeded()
+	c.Sluice("export", "--shards", "1", "--match", "m", "--day", growthDay, "--format", "none").Exited(1, "need --shard-count")
+	for _, uncounted := range []string{"shards=1", "skip_shards=1"} {
+		reply := e2e.Post(t, c.URL+"/api/v1/export?match[]=m&start=0&end=1&"+uncounted, nil, nil)
+		if reply.Status != http.StatusBadRequest || !strings.Contains(reply.Text, "need shard_count") {
+			t.Errorf("%s gets %+v", uncounted, reply)
+		}
+	}
 	rest, _ := export("--shards", "1", "--shard-count", "2")
 	if err := some.With(rest).Diff(meters(0)); err != nil || len(some)+len(rest) != len(meters(0)) {
 		t.Errorf("the two exports have %d and %d samples: %v", len(some), len(rest), err)
