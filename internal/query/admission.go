@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,6 +51,7 @@ const (
 type admission struct {
 	selectors *flow.Ledger // a quota of the storage nodes' memory
 	answering *flow.Ledger // a quota of shards; see awaitCores
+	aside     atomic.Int64 // queries that have left it to wait for the archive
 	trials    *semaphore.Weighted
 	onTrial   sync.Map // a set of trialKey
 	briefRuns *semaphore.Weighted

@@ -4,9 +4,11 @@ import (
 	"context"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 // Memory admits hundreds of queries. Beyond the cluster's capacity, each then gets so little of the cores that its
@@ -39,9 +41,37 @@ func (r *Result) awaitCores() (*delivery, error) {
 				"and see in `sluice status` whether they wait for a shard, or the cluster needs more machines", maxAnswering)
 	}
 	release := sync.OnceFunc(share.Release)
-	timer := time.AfterFunc(answerTime, release)
-	r.freeCores = func() { timer.Stop(); release() }
+	r.place = &place{result: r, release: release, timer: time.AfterFunc(answerTime, release)}
 	return small, nil
+}
+
+// A place is a query's among those that are being answered. Its methods accept nil, and may be called again.
+type place struct {
+	result  *Result
+	release func()
+	timer   *time.Timer
+	isAside atomic.Bool
+}
+
+func (p *place) free() {
+	if p != nil {
+		p.timer.Stop()
+		p.release()
+	}
+}
+
+// stepAside frees the place of a query that waits for the archive, and so for no core.
+// It keeps its memory. So a crowd of them is refused before it takes what the queries of local days need.
+func (p *place) stepAside() {
+	if p == nil || p.isAside.Swap(true) {
+		return
+	}
+	p.free()
+	r, aside, ledger := p.result, &p.result.engine.aside, p.result.engine.cfg.Ledger
+	if aside.Add(1) > maxAnswering && ledger.Free(flow.Large) < ledger.Limit(flow.Large)/2 {
+		r.cancel(fault.New(fault.MemoryBudget, "over %d queries are waiting for the archive on this server; retry later", maxAnswering))
+	}
+	context.AfterFunc(r.ctx, func() { aside.Add(-1) })
 }
 
 // tryAsSmall returns the delivery of a waiting query that ends in its trial. Dashboards repeat their queries, so

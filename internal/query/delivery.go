@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/stack"
+	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -36,7 +37,7 @@ type delivery struct {
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
-	freeCores  func()
+	place      *place
 	sentBytes  int // belongs to Send
 	sent       int // frames; belongs to Send
 
@@ -53,7 +54,7 @@ type delivery struct {
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
 func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
-	d.overrides, d.freeCores = r.who.Overrides, r.freeCores
+	d.overrides, d.place = r.who.Overrides, r.place
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -171,7 +172,7 @@ func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 		d.started()
 	}
 	if d.sentBytes += len(frame.Bytes); d.sentBytes > answerBytes {
-		d.freeCores()
+		d.place.free()
 	}
 	d.credit.Sent(frame)
 	// Credit has paid for what the frame holds, not for what it could have held.
@@ -196,6 +197,9 @@ func (d *delivery) Need(bytes int) {
 }
 
 func (d *delivery) WaitsFor(node string) {
+	if node == feed.WaitsForArchive {
+		d.place.stepAside()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.waitsFor = node

@@ -59,7 +59,7 @@ type Result struct {
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
 	replacing     sync.Mutex               // held while Next may replace the delivery
-	freeCores     func()                   // undoes awaitCores; it may be called again
+	place         *place                   // from awaitCores
 	retried       bool
 	gaps          *gapMemory
 }
@@ -83,7 +83,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 		req.Selectors = who.Plan.Selectors
 	}
 	req.Shards = ShardsOf(t, req)
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now(), freeCores: func() {}}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
 	if !who.Task {
 		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()
@@ -152,7 +152,7 @@ func (r *Result) Close() {
 	r.delivery.Load().close()
 	r.replacing.Unlock()
 	r.gaps.close()
-	r.freeCores()
+	r.place.free()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)

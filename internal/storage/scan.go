@@ -132,6 +132,8 @@ func (s *scan) Next() (stream.Record, error) {
 func (s *scan) awaitArchive() (err error) {
 	s.lent.Release()
 	s.memory.Release()
+	s.out.WaitsFor(feed.WaitsForArchive)
+	defer s.out.WaitsFor("")
 	if err = awaitArchive(s.req.Archive, s.pump.Working); err == nil {
 		s.memory, err = s.server.awaitScan(s.ctx, true)
 	}

@@ -32,6 +32,9 @@ type Outlet interface {
 	Overridden(stream.Overrides)
 }
 
+// WaitsForArchive is what a storage node tells its Outlet, in the place of a node's name, while it waits for the bucket.
+const WaitsForArchive = "archive"
+
 // An Opener opens the source of a request. A pump calls it again, for the rest
 // of the request, after each time that it parked the source.
 type Opener func(stream.Request) (stream.Source, error)
