@@ -166,15 +166,17 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		c.settleSaved()
 		c.noteRefusals(message, sent, reply)
 		carried, deferred := c.takeBackDeferred(message, sent, reply.Refusals)
-		if deferred == carried && header.Comparison == wire.ForATurn {
+		if deferred == carried && header.Comparison != wire.InMemory && !slices.ContainsFunc(sent, c.leavesForArchive) {
 			timing.Sleep(ctx, maxPause) // the leader cannot read them yet
 		}
-		if c.queue.isLate {
+		if c.queue.isLate() {
 			c.noteCompared(took, carried, deferred)
 		} else {
 			c.noteSent(c.lastReceipt(to.replica).Sub(sentAt), carried)
 		}
-		c.passOn(c.conclude(sent), deferred < carried)
+		late, archived := c.conclude(sent)
+		c.passOn(c.queue.late, late, deferred < carried)
+		c.passOn(c.queue.archived, archived, deferred < carried)
 		return true, nil
 	case wire.KeysNeeded:
 		return c.includeKeys(message, sent, reply.Unknown), nil

@@ -10,8 +10,9 @@ import (
 )
 
 // A late or repeated sample may have to be compared with a file, which can take a thousand times as long as saving a
-// live one. So each shard has two queues for samples. The leader compares the calls of the first only with its memory,
+// live one. So each shard has several queues for samples. The leader compares the calls of the first only with its memory,
 // and defers the items that need more. Those go to the second, whose calls get a turn at the files.
+// What needs the archive goes on to a third, so that nothing else ever waits for the bucket.
 const (
 	// maxLateWorkers lets one server keep several of a leader's cores and reads busy.
 	maxLateWorkers = 8
@@ -21,10 +22,15 @@ const (
 
 // comparison says how far the leader should compare the next attempt.
 func (c *call) comparison() wire.Comparison {
-	if c.queue.isLate || c.keepsDeferred {
-		return wire.ForATurn
+	if c.keepsDeferred {
+		return max(c.queue.comparison, wire.ForATurn)
 	}
-	return wire.InMemory
+	return c.queue.comparison
+}
+
+// leavesForArchive reports whether a span needs the archive, for which this call may not wait.
+func (c *call) leavesForArchive(s sentSpan) bool {
+	return s.needsArchive && c.queue != c.queue.archived
 }
 
 // takeBackDeferred moves the deferred items of each span behind its saved ones, and has them count as unsent.
@@ -63,19 +69,18 @@ func (c *call) takeBackDeferred(message []byte, sent []sentSpan, refusals []batc
 	return carried, deferred
 }
 
-// passOn hands spans with deferred items to the shard's late queue. If that is the call's own, they keep their place,
+// passOn hands spans with deferred items to one of the shard's late queues. If that is the call's own, they keep their place,
 // unless the call has saved nothing: samples that cannot be compared must not hold up others.
-func (c *call) passOn(spans []span, hasSaved bool) {
+func (c *call) passOn(q *queue, spans []span, hasSaved bool) {
 	if len(spans) == 0 {
 		return
 	}
 	c.server.intake.Lock()
 	defer c.server.intake.Unlock()
-	q := c.queue.late
 	waiting := len(q.waiting)
 	for _, s := range spans {
 		var err error
-		if !c.queue.isLate {
+		if c.queue != q {
 			err = q.checkBacklog()
 		} else if time.Since(s.request.arrived) > lateTimeout && !hasSaved {
 			err = q.failure("its leader cannot compare the samples with those that it has saved")
@@ -86,7 +91,7 @@ func (c *call) passOn(spans []span, hasSaved bool) {
 			q.push(s)
 		}
 	}
-	if c.queue.isLate && hasSaved {
+	if c.queue == q && hasSaved {
 		q.waiting = slices.Concat(q.waiting[waiting:], q.waiting[:waiting])
 	}
 }

@@ -17,8 +17,8 @@ const keyLengthBytes = 2
 type sentSpan struct {
 	span
 	// sentTo is how far in the request's items that attempt got, and end how far in its own message.
-	sentTo, end           uint32
-	needsKeys, isDeferred bool
+	sentTo, end                         uint32
+	needsKeys, isDeferred, needsArchive bool
 }
 
 // measure returns the room that the next attempt needs for its payload.
@@ -168,14 +168,16 @@ func (c *call) noteRefusals(message []byte, sent []sentSpan, reply wire.WriteRep
 		if refusal.Reason == batch.Deferred {
 			continue
 		}
-		if s := items.find(refusal.Item); s != nil {
+		if s := items.find(refusal.Item); s != nil && refusal.Reason == batch.Archived {
+			s.needsArchive = true
+		} else if s != nil {
 			refuseItem(s.request, items.item, refusal, reply.Cutoff)
 		}
 	}
 }
 
-// conclude ends the spans that are saved. It returns those for the late queue.
-func (c *call) conclude(sent []sentSpan) (late []span) {
+// conclude ends the spans that are saved. It returns those for the late queues.
+func (c *call) conclude(sent []sentSpan) (late, archived []span) {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	for i := range sent {
@@ -185,6 +187,10 @@ func (c *call) conclude(sent []sentSpan) (late []span) {
 		case s.request.isOver():
 		case s.size() == 0:
 			s.request.spanSaved()
+		case c.pinned && c.leavesForArchive(*s):
+			s.request.fail(c.queue.failure("its leader was lost while the write was under way, so send that again"))
+		case s.isDeferred && !c.pinned && (s.needsArchive || c.queue == c.queue.archived):
+			archived = append(archived, s.span)
 		case s.isDeferred && !c.pinned:
 			late = append(late, s.span)
 		case advanced && !s.needsKeys && !c.pinned:
@@ -198,7 +204,7 @@ func (c *call) conclude(sent []sentSpan) (late []span) {
 		s.request = nil
 	}
 	c.spans = slices.DeleteFunc(c.spans, func(s sentSpan) bool { return s.request == nil })
-	return late
+	return late, archived
 }
 
 // failItem fails the request of one item, so that the others do not wait with it.

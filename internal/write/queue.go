@@ -31,17 +31,20 @@ type queue struct {
 
 	server *Coordinator
 	kind   wire.Kind
-	isLate bool
-	filled chan struct{} // wakes a worker that waits for the pacer
+	// comparison is how far the leader compares its calls.
+	comparison wire.Comparison
+	filled     chan struct{} // wakes a worker that waits for the pacer
 	// stall says why requests are being failed, while they are.
 	stall atomic.Pointer[fault.Error]
 	// missed says that a request has been failed for that without joining the queue.
 	missed atomic.Bool
 }
 
-func newQueue(server *Coordinator, kind wire.Kind, of *shardQueues) *queue {
-	return &queue{server: server, kind: kind, shardQueues: of, filled: make(chan struct{}, 1), share: share{bytes: firstShare}}
+func newQueue(server *Coordinator, kind wire.Kind, comparison wire.Comparison, of *shardQueues) *queue {
+	return &queue{server: server, kind: kind, comparison: comparison, shardQueues: of, filled: make(chan struct{}, 1), share: share{bytes: firstShare}}
 }
+
+func (q *queue) isLate() bool { return q.comparison != wire.InMemory }
 
 func (q *queue) add(s span) {
 	q.server.intake.Lock()
@@ -65,14 +68,14 @@ func (q *queue) push(s span) {
 
 // fullBytes returns what is worth a call beside those under way. It needs the intake lock, like wantsWorker.
 func (q *queue) fullBytes() int {
-	if q.isLate {
+	if q.isLate() {
 		return min(q.server.fullBytes, q.callBytes())
 	}
 	return q.server.fullBytes
 }
 
 func (q *queue) wantsWorker() bool {
-	if q.isLate {
+	if q.isLate() {
 		return q.running < maxLateWorkers
 	}
 	large := q.server.callBytes / 4 // until such calls have been quick, the link may be too narrow for two

@@ -153,7 +153,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	c.server.calls.Inc()
 	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
-	if err == nil && reply.Outcome == wire.Saved && c.comparison() != wire.ForATurn {
+	if err == nil && reply.Outcome == wire.Saved && c.comparison() == wire.InMemory {
 		c.server.noteCallTime(time.Since(began))
 	}
 

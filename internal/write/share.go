@@ -31,7 +31,7 @@ type share struct {
 
 // callBytes returns how much the next call may hold. It needs the intake lock.
 func (q *queue) callBytes() int {
-	if q.isLate {
+	if q.isLate() {
 		return min(q.share.bytes, minCallBytes) // so that a backlog is spread over the workers
 	}
 	return min(q.share.bytes, q.server.callBytes)
@@ -92,7 +92,7 @@ func (q *queue) checkBacklog() error {
 // trimBacklog fails the newest requests, if their senders would give up before their turn. A queue admits
 // all that comes before it knows of an overload, and that can be minutes of work. It needs the intake lock.
 func (q *queue) trimBacklog() {
-	if !q.isLate || !q.isBehind(callTimeout) { // a narrow link may have carried most of those requests to other shards
+	if !q.isLate() || !q.isBehind(callTimeout) { // a narrow link may have carried most of those requests to other shards
 		return
 	}
 	kept, bytes := 0, 0
@@ -115,7 +115,7 @@ func (q *queue) isBehind(wait time.Duration) bool {
 func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
 
 func (q *queue) overloaded() error {
-	if !q.isLate && q.share.isUsedUp {
+	if !q.isLate() && q.share.isUsedUp {
 		return q.failure("it is overloaded: writes arrive faster than the link to it carries them")
 	}
 	return q.failure("it is overloaded: writes arrive faster than it can save them")

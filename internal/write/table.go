@@ -19,18 +19,17 @@ type shardQueues struct {
 	residue series.Residue
 	// Each kind has its own, so that an edit which must wait holds up no write.
 	byKind [wire.Withdraw + 1]*queue
-	// late holds the samples that the leader has deferred.
-	late *queue
+	// late holds the samples that the leader has deferred, and archived those of them that need the archive.
+	late, archived *queue
 }
 
 func (c *Coordinator) newShardQueues(s *shard, residue series.Residue) *shardQueues {
 	all := &shardQueues{shard: s, residue: residue}
 	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
-		all.byKind[kind] = newQueue(c, kind, all)
+		all.byKind[kind] = newQueue(c, kind, wire.InMemory, all)
 	}
 	all.byKind[wire.Samples].share.bytes = minCallBytes // its calls read no file
-	all.late = newQueue(c, wire.Samples, all)
-	all.late.isLate = true
+	all.late, all.archived = newQueue(c, wire.Samples, wire.ForATurn, all), newQueue(c, wire.Samples, wire.WithArchive, all)
 	return all
 }
 

@@ -98,8 +98,10 @@ const (
 	ToTheEnd Comparison = iota
 	// InMemory reads no samples from a file.
 	InMemory
-	// ForATurn reads them for TurnTime.
+	// ForATurn reads them for TurnTime, but only from the disk.
 	ForATurn
+	// WithArchive is ForATurn, and also waits for the archive.
+	WithArchive
 )
 
 // TurnTime is how long a leader compares one call with its files.
@@ -193,7 +195,7 @@ func (r WriteRequest) Append(dst []byte) []byte {
 
 // ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
 func ParseWriteRequest(src []byte) (WriteRequest, error) {
-	if len(src) < shardBytes || Comparison(src[shardBytes-1]) > ForATurn {
+	if len(src) < shardBytes || Comparison(src[shardBytes-1]) > WithArchive {
 		return WriteRequest{}, malformed("write")
 	}
 	r, err := ParseOldWriteRequest(int(le.Uint32(src)%(1<<shardBits)), src[shardBytes:])

@@ -129,6 +129,8 @@ const (
 	Expired
 	// Deferred means that the item has yet to be compared with the shard's files, and must be sent again.
 	Deferred
+	// Archived says of one item that is Deferred that its comparison needs the archive.
+	Archived
 )
 
 // A Refusal stands for the samples of one item that were refused for one reason. So a batch
@@ -141,7 +143,7 @@ type Refusal struct {
 	Time   int64 // of the first refused sample
 }
 
-// AppendDeferred notes that an item is deferred. Such a refusal stands for Count items in a row, which have no other.
+// AppendDeferred notes that an item is deferred. Such a refusal stands for Count items in a row, which have no other but Archived.
 func AppendDeferred(refusals []Refusal, item int) []Refusal {
 	if n := len(refusals) - 1; n >= 0 && refusals[n].Reason == Deferred && refusals[n].Item+refusals[n].Count == item {
 		refusals[n].Count++

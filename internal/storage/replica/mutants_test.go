@@ -342,7 +342,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a leader's own command makes no verdict stale": {"TestACutoffDuringAComparisonRefusesItsSamples", "round.go",
 			"q.pending.Note(position.Index, command)", ""},
 		"live writes wait for files": {"TestLiveWritesDoNotWaitForALateTwin", "../../write/late.go",
-			"c.queue.isLate || c.keepsDeferred", "true"},
+			"if c.keepsDeferred {", "if true {"},
 		"saved samples are sent again with deferred ones": {"TestADeferredSampleBringsNoDeletedOneBack", "../../write/late.go",
 			"if isDeferred() {", "if isDeferred() || true {"},
 		"a distant writer gets no turn": {"TestADistantServerGoesOnBesideSustainedEdits", "write.go",

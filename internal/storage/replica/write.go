@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -192,6 +194,9 @@ func (q *queue) reserve(ledger *flow.Ledger, req *wire.WriteRequest) (release fu
 	if readsFiles {
 		pool, spare = flow.Background, &q.isSpareUsed[1]
 	}
+	if req.Comparison == wire.WithArchive {
+		pool = flow.Archive
+	}
 	comparison, err := ledger.Reserve(pool, store.ComparisonBytes(bytes, readsFiles))
 	switch {
 	case err == nil:
@@ -255,7 +260,10 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 	if isShort {
 		return wire.WriteReply{}, false, fault.New(fault.Unavailable, "only a part of the write could be compared and saved")
 	}
-	reply.Refusals, reply.Cutoff = v.Refusals, v.Cutoff
+	if reply.Refusals, reply.Cutoff = v.Refusals, v.Cutoff; len(reading.Unfetched) > 0 {
+		reply.Refusals = slices.Concat(v.Refusals, reading.Unfetched)
+		slices.SortStableFunc(reply.Refusals, func(a, b batch.Refusal) int { return a.Item - b.Item })
+	}
 	return reply, false, nil
 }
 
@@ -290,10 +298,12 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 		}
 		reading.Archive = s.cfg.Archive.Batch()
 		defer reading.Archive.Close()
-		reading.Fetch = func() error {
-			done() // the bucket is the same for any other leader
-			defer func() { done, began, watched = s.watchStore(stuckAfter), time.Now(), 0 }()
-			return reading.Archive.FetchAndWait(ctx, archiveWait)
+		if req.Comparison != wire.ForATurn {
+			reading.Fetch = func() error {
+				done() // the store is not to blame for the bucket
+				defer func() { done, began, watched = s.watchStore(stuckAfter), time.Now(), 0 }()
+				return reading.Archive.FetchAndWait(ctx, archiveWait)
+			}
 		}
 		p.verdict, unknown, err = source.Judge(&s.queue.pending, req.Payload, req.Kind == wire.Replace, &reading)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
@@ -33,12 +34,12 @@ type Reading struct {
 	Failure error
 	Failed  int
 
-	// Archive, if set, collects the chunks of stubs that the items need. Judge then calls Fetch, while it holds
-	// nothing of the store, and compares once more. Without it, each such chunk is waited for in turn.
+	// Archive, if set, collects the chunks of stubs that the items need. Judge then calls Fetch, if that is set, while it
+	// holds nothing of the store, and compares once more. Without Archive, each such chunk is waited for in turn.
 	Archive *remote.Batch
 	Fetch   func() error
-	// unfetched is an item that needs one.
-	unfetched int
+	// Unfetched has a batch.Archived for each item that still needs one.
+	Unfetched []batch.Refusal
 	// givenUp is set for ApplyComparable, which reads nothing but what each sample needs.
 	givenUp *incomparable
 }
@@ -140,8 +141,10 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 		return nil
 	}
 	if c.sheet.Defer(d.index); errors.Is(err, remote.ErrNotYet) {
-		c.reading.unfetched = d.index
-		c.askArchive(d, segments)
+		c.reading.Unfetched = append(c.reading.Unfetched, batch.Refusal{Item: d.index, Reason: batch.Archived})
+		if c.reading.Fetch != nil {
+			c.askArchive(d, segments)
+		}
 	} else if c.reading.Failure == nil {
 		c.reading.Failure, c.reading.Failed = err, d.index
 	}

@@ -35,14 +35,15 @@ var preparations = sync.Pool{New: func() any { return &preparation{indexes: make
 // A bad batch fails with fault.BadRequest. The verdict does not share the batch's memory.
 func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {
 	judged, unknown, err := s.judgeOnce(pending, items, replace, reading)
-	if judged == nil || reading == nil || reading.Archive == nil || !reading.Archive.IsWanting() || reading.Failure != nil {
+	if judged == nil || reading == nil || reading.Fetch == nil || len(reading.Unfetched) == 0 || reading.Failure != nil {
 		return judged, unknown, err
 	}
 	if err := reading.Fetch(); err != nil {
-		reading.Failure, reading.Failed = err, reading.unfetched
+		reading.Failure, reading.Failed = err, reading.Unfetched[0].Item
 		return judged, nil, nil
 	}
 	pending.Close(judged, s.Applied())
+	reading.Unfetched = nil
 	return s.judgeOnce(pending, items, replace, reading)
 }
 
