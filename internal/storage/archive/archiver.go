@@ -3,10 +3,12 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,17 +22,16 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-const (
-	// pollEvery is how often a node reads the head of the catalog. A fleet of 2,400 then makes 160 requests a second.
-	pollEvery = 15 * time.Second
-	// reviewEvery is how often it goes through its days although neither that nor the date has changed.
-	reviewEvery = 10 * time.Minute
-)
+// reviewEvery is how often a node goes through its days although neither the latest backup nor the date has changed.
+const reviewEvery = 10 * time.Minute
 
 // A Replica is the node's part in its shard.
 type Replica interface {
 	// ReadyStore fails while the store may be far behind or about to be replaced, or a peer could not read a stub.
 	ReadyStore() (*store.Store, error)
+	Archived() store.Archived
+	// SetLacksArchive says whether the replica has archived days that it may be unable to read.
+	SetLacksArchive(bool)
 	Leads() bool
 	Attach(context.Context, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
 }
@@ -51,6 +52,7 @@ type Archiver struct {
 	Config
 	underWay underWay
 	due      atomic.Int64
+	seen     atomic.Pointer[sighting]
 	// hasAttached says that a day may have come which belongs on the disk.
 	hasAttached atomic.Bool
 
@@ -68,6 +70,7 @@ type occasion struct {
 // New returns an Archiver, and registers its calls.
 func New(cfg Config) *Archiver {
 	a := &Archiver{Config: cfg}
+	a.seen.Store(new(sighting))
 	wire.HandleJSON(cfg.Network, heldCall, a.answerHeld)
 	cfg.Network.Handle(attachCall, a.answerAttach)
 	return a
@@ -78,6 +81,9 @@ func (a *Archiver) Due() int64 { return a.due.Load() }
 
 // Run works until ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { a.watch(ctx) })
 	var loggedAt time.Time
 	for pause := time.Second; timing.Sleep(ctx, pause); {
 		s, err := a.Replica.ReadyStore()
@@ -85,38 +91,31 @@ func (a *Archiver) Run(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		if pause, err = pollEvery, a.poll(ctx, s); err == nil || ctx.Err() != nil {
+		if err = a.reviewIfDue(ctx, s); err == nil || ctx.Err() != nil {
 			continue
 		}
 		// A day that can never be archived must not keep the node busy.
-		if pause += min(4*time.Since(began), reviewEvery); time.Since(loggedAt) >= reviewEvery {
+		if pause = pollEvery + min(4*time.Since(began), reviewEvery); time.Since(loggedAt) >= reviewEvery {
 			a.Log.Warn("some days cannot be archived or fetched back for now", "error", err)
 			loggedAt = time.Now()
 		}
 	}
 }
 
-func (a *Archiver) poll(ctx context.Context, s *store.Store) error {
-	began := time.Now()
-	manifest, err := a.latestManifest(ctx)
-	now := occasion{manifest, chunk.WindowStart(began.Add(-a.Topology.Archive.LocalTime()).UnixMilli())}
-	if err != nil || now == a.reviewed && began.Sub(a.reviewedAt) < reviewEvery && !a.hasAttached.Swap(false) {
-		return err
+func (a *Archiver) reviewIfDue(ctx context.Context, s *store.Store) (err error) {
+	began, seen := time.Now(), a.seen.Load()
+	now := occasion{seen.manifest, chunk.WindowStart(began.Add(-a.Topology.Archive.LocalTime()).UnixMilli())}
+	if seen.failure != nil && !errors.Is(seen.failure, errNotHeld) { // it may still fetch its days back
+		return seen.failure
+	}
+	if now == a.reviewed && began.Sub(a.reviewedAt) < reviewEvery && (began.Sub(a.reviewedAt) < pollEvery || !a.hasAttached.Swap(false)) {
+		return nil
 	}
 	a.reviewedAt = time.Time{}
 	if err = a.review(ctx, s, now); err == nil {
 		a.reviewed, a.reviewedAt = now, began
 	}
 	return err
-}
-
-// latestManifest returns none if the latest backup's files are not kept for this cluster.
-func (a *Archiver) latestManifest(ctx context.Context) (string, error) {
-	head, _, err := a.Catalog.Head(ctx)
-	if latest, found := head.Latest(); found && head.Holds(a.Topology.ArchiveHolder(), latest.Run) {
-		return latest.Manifest, err
-	}
-	return "", err
 }
 
 // review moves each day to where it belongs, the newest first. One day's failure does not stop the others.
@@ -129,13 +128,13 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 	// A backup removes files only after it has published, and has then asked what is held.
 	// So if this one is still the latest once its lists count as held, they stay.
 	defer a.underWay.hold(due...)()
-	if latest, err := a.latestManifest(ctx); err != nil || latest != now.manifest {
+	if head, _, err := a.Catalog.Head(ctx); err != nil || a.latestManifest(head) != now.manifest {
 		return err
 	}
 	for _, day := range due {
 		if err := a.move(ctx, s, day); err != nil {
 			failure = cmp.Or(failure, fmt.Errorf("%s: %w", catalog.Date(day.Start), err))
-			if _, err := a.latestManifest(ctx); err != nil {
+			if _, _, err := a.Catalog.Head(ctx); err != nil {
 				break // each further day would wait for the bucket too
 			}
 		} else {

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-// archiveWait is how long a write waits for the chunks that it is compared with. Other late writes may share its call.
+// archiveWait is how long a write waits for the chunks that it is compared with.
 const archiveWait = 3 * time.Second
 
 // ReadyStore implements archive.Replica.
@@ -27,7 +27,14 @@ func (r *Replica) ReadyStore() (*store.Store, error) {
 	return s.store.Load(), nil
 }
 
-// Archived returns what the store reads from the archive.
+// SetLacksArchive implements archive.Replica.
+func (r *Replica) SetLacksArchive(lacks bool) {
+	if r.lacksArchive.Swap(lacks) != lacks {
+		r.session.Load().wakeLoop()
+	}
+}
+
+// Archived implements archive.Replica.
 func (r *Replica) Archived() store.Archived { return r.session.Load().store.Load().Archived() }
 
 // StubScanBytes is that of the store.

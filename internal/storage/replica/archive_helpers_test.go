@@ -27,11 +27,22 @@ type bucket struct {
 	head    catalog.Head
 	// isHung has each request fail after eight seconds.
 	isHung atomic.Bool
+	// barred, if set, is the name of a node whose requests are refused.
+	barred atomic.Value
 	// onRead, if set, is called before each.
 	onRead atomic.Pointer[func(key string)]
 }
 
-func (b *bucket) Get(ctx context.Context, key string) (content []byte, tag string, _ error) {
+// A nodesBucket is the bucket as one node sees it.
+type nodesBucket struct {
+	*bucket
+	node string
+}
+
+func (b nodesBucket) Get(ctx context.Context, key string) (content []byte, tag string, _ error) {
+	if b.barred.Load() == b.node {
+		return nil, "", fault.New(fault.Unauthorized, "access is denied")
+	}
 	if onRead := b.onRead.Load(); onRead != nil {
 		(*onRead)(key)
 	}
@@ -45,7 +56,7 @@ func (b *bucket) Get(ctx context.Context, key string) (content []byte, tag strin
 	return nil, "", nil
 }
 
-func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+func (b nodesBucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
 	content, tag, err := b.Get(ctx, key)
 	if tag == "" {
 		return cmp.Or(err, fs.ErrNotExist)
@@ -59,7 +70,7 @@ func (s *shard) openArchiving(cfg Config) (*Replica, error) {
 	if s.bucket == nil {
 		return Open(cfg)
 	}
-	access := archive.In(catalog.Reader{Objects: s.bucket}, cfg.Ledger, 8)
+	access := archive.In(catalog.Reader{Objects: nodesBucket{s.bucket, cfg.Self.Name}}, cfg.Ledger, 8)
 	cfg.Archive = access.Chunks
 	r, err := Open(cfg)
 	if err != nil {

@@ -107,7 +107,7 @@ func TestAHungBucketFailsOnlyTheWritesThatNeedIt(t *testing.T) {
 				}
 			})
 			live, late := s.save(point{"meter", daysAgo(0) + i}.with(1)), s.save(recent.with(2))
-			if live > 100*time.Millisecond || late > archiveWait+100*time.Millisecond || i > 50 && late > 100*time.Millisecond {
+			if max(live, late) > 100*time.Millisecond {
 				s.t.Errorf("live write %d took %v, and a late one to a local day %v", i, live, late)
 			}
 			time.Sleep(200 * time.Millisecond)
@@ -120,6 +120,22 @@ func TestAHungBucketFailsOnlyTheWritesThatNeedIt(t *testing.T) {
 			result, err := s.writers[0].Write(s.t.Context(), []write.Series{old.with(7)})
 			return err == nil && result.Refused == 1
 		})
+	})
+}
+
+func TestALeaderThatAloneCannotReadTheArchiveHandsOver(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		old, _, values := s.saveOldAndNew()
+		s.publish(values)
+		s.awaitArchivedDays(3)
+		barred := s.leading()
+		s.bucket.barred.Store(s.topology.Replicas(0)[barred].Name)
+		for range 10 { // so the lead does not return either
+			time.Sleep(45 * time.Second)
+			if result, err := s.writers[0].Write(s.t.Context(), []write.Series{old.with(7)}); err != nil || result.Refused != 1 {
+				s.t.Fatalf("a second value for an archived sample gets %+v, %v", result, err)
+			}
+		}
 	})
 }
 

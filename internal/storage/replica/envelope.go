@@ -110,6 +110,7 @@ func (e *envelope) extension(outer *codec) {
 		c.roster(&e.Roster)
 		c.rosterUnless(&e.LastRoster, e.Roster)
 		c.rosterUnless(&e.Base.Roster, raft.Roster{})
+		c.flags(&e.LacksArchive)
 	}
 	if !c.decoding {
 		outer.bytes(&c.buf)

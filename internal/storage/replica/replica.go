@@ -114,6 +114,8 @@ type Replica struct {
 	pairSince time.Time
 	opened    time.Time
 	wasUnused bool
+	// lacksArchive is for leadership.Report.
+	lacksArchive atomic.Bool
 	counters
 
 	stop context.CancelFunc

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -21,6 +22,8 @@ const (
 	shortTenure        = 15 * time.Second
 	// A store may keep up as a follower's and not as a leader's, and take a while to show that.
 	shortTenureOfAStore = 2 * time.Minute
+	// All replicas notice within archiveLag that the bucket has failed or is back.
+	archiveLag = 25 * time.Second
 )
 
 // A motive is why a leader wants to hand over.
@@ -31,6 +34,7 @@ const (
 	forBalance
 	forMoving
 	forSlowness
+	forArchive
 	forDamage
 	forUnfitness
 	forLeaving
@@ -38,8 +42,8 @@ const (
 
 func (m motive) String() string {
 	return [...]string{
-		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower", "since it has no room to mend its store",
-		"since it cannot take samples", "since it is stopping",
+		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower",
+		"since it cannot read the archive", "since it has no room to mend its store", "since it cannot take samples", "since it is stopping",
 	}[m]
 }
 
@@ -51,6 +55,8 @@ type handOver struct {
 	// returnAt is when the preferred replica gets the lead, if it keeps up until then. returns counts the attempts.
 	returnAt time.Time
 	returns  int
+	// aloneSince is since when a follower could read the archive, and the leader could not. It is zero otherwise.
+	aloneSince time.Time
 	// ledSince is when the replica began to lead. It is zero once another does.
 	ledSince     time.Time
 	bench        time.Duration
@@ -63,6 +69,7 @@ func (m *Machine) noteTenure() {
 	switch {
 	case m.leads() && h.ledSince.IsZero():
 		h.ledSince, h.motive, h.returnAt, h.returns = m.now, noMotive, time.Time{}, 0
+		h.aloneSince = time.Time{}
 	case m.leads() || m.shard.Leader == raft.None || h.ledSince.IsZero():
 	case h.motive == forBalance && m.shard.Leader == m.Preferred:
 		h.ledSince = time.Time{}
@@ -111,6 +118,8 @@ func (m *Machine) findMotive() motive {
 		return forUnfitness
 	case m.shard.Unmended && m.successor(forDamage) != raft.None:
 		return forDamage
+	case m.lacksArchiveAlone():
+		return forArchive
 	case m.pace.lost > m.pace.bearable:
 		return forSlowness
 	case m.shard.Moving[m.Self]:
@@ -120,6 +129,26 @@ func (m *Machine) findMotive() motive {
 	default:
 		return noMotive
 	}
+}
+
+// lacksArchiveAlone reports whether the leader cannot read the archive, and the fault is not the bucket's.
+func (m *Machine) lacksArchiveAlone() bool {
+	h := &m.handOver
+	if !m.shard.LacksArchive {
+		h.aloneSince = time.Time{}
+		return false
+	}
+	for _, peer := range raft.Peers(m.Self) { // an idle shard has no messages
+		if m.counts(peer) && m.due(m.peer(peer).Heard.Add(reportLife)) {
+			m.actions.Greet[peer] = true
+		}
+	}
+	if m.successor(forArchive) == raft.None {
+		h.aloneSince = time.Time{}
+		return false
+	}
+	h.aloneSince = cmp.Or(h.aloneSince, m.now)
+	return m.due(h.aloneSince.Add(archiveLag))
 }
 
 // isTimeToReturn reports whether the preferred replica has kept up for long enough to lead again.
@@ -147,6 +176,8 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 	case motive == forUnfitness:
 		return p.exceeds(m.shard.Fitness)
 	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness || m.shard.Moving[peer] && motive == forBalance:
+		return false
+	case p.LacksArchive && (motive == forArchive || motive == forBalance):
 		return false
 	default:
 		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.Preferred)

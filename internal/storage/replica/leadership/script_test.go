@@ -18,7 +18,7 @@ import (
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            damaged, unmended, away, recovering, leaving, fenced or complains, or whom it finds absent
+//	                            damaged, unmended, archiveless, away, recovering, leaving, fenced or complains, or whom it finds absent
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -137,6 +137,8 @@ func (s *script) set(replica int, name, value string) {
 		p.Damaged = on
 	case "unmended":
 		s.shard.Unmended = on
+	case "archiveless":
+		p.LacksArchive = on
 	case "ahead":
 		p.Last.Index++
 	case "benched":
@@ -159,7 +161,7 @@ func (s *script) set(replica int, name, value string) {
 		s.times[replica][name] = duration(value)
 		s.hear(replica)
 	}
-	s.shard.Fitness = s.shard.Peers[0].Fitness
+	s.shard.Fitness, s.shard.LacksArchive = s.shard.Peers[0].Fitness, s.shard.Peers[0].LacksArchive
 }
 
 // hear has a peer answer, unless it is away.

@@ -1,0 +1,58 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
+)
+
+// pollEvery is how often a node reads the head of the catalog. A fleet of 2,400 then makes 160 requests a second.
+// Package leadership allows for the sum of the two.
+const pollEvery, pollTimeout = 15 * time.Second, 7 * time.Second
+
+var errNotHeld = errors.New("its catalog keeps no files for this cluster; check the URL, or make a backup to it")
+
+// A sighting is the outcome of reading the head.
+type sighting struct {
+	manifest string // from latestManifest
+	failure  error
+}
+
+// watch reads the head until ctx ends. So a failure is known before any query meets it, also during a long review.
+func (a *Archiver) watch(ctx context.Context) {
+	for ticks := time.Tick(pollEvery); ; {
+		hasStubs := len(a.Replica.Archived().Sources) > 0 // before the head, which held their files first
+		seen := a.look(ctx, hasStubs)
+		a.seen.Store(&seen)
+		a.Replica.SetLacksArchive(hasStubs && seen.failure != nil)
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *Archiver) look(ctx context.Context, hasStubs bool) sighting {
+	ctx, cancel := context.WithTimeoutCause(ctx, pollTimeout, fmt.Errorf("it has not answered within %v", pollTimeout))
+	defer cancel()
+	head, _, err := a.Catalog.Head(ctx)
+	if err == nil && hasStubs && !head.Holds(a.Topology.ArchiveHolder(), 0) {
+		err = errNotHeld
+	}
+	return sighting{a.latestManifest(head), err}
+}
+
+// latestManifest returns none if the latest backup's files are not kept for this cluster.
+func (a *Archiver) latestManifest(head catalog.Head) string {
+	if latest, found := head.Latest(); found && head.Holds(a.Topology.ArchiveHolder(), latest.Run) {
+		return latest.Manifest
+	}
+	return ""
+}
+
+// Failure says why the node cannot rely on the archive, if so.
+func (a *Archiver) Failure() error { return a.seen.Load().failure }
