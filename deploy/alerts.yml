@@ -104,6 +104,17 @@ groups:
           summary: "{{ $labels.instance }} has damage that no peer can mend. `sluice status` names the samples."
           runbook_url: docs/runbooks.md#sluicedamagenotmended
 
+      - alert: SluiceArchiveFailing
+        # One for the cluster, since a dead bucket fails every node. A missing or damaged file shows only when it is read.
+        expr: |
+          count by (job, cluster) (sluice_archive_failing == 1 or increase(sluice_archive_failed_requests_total[4m]) > 0
+            or increase(sluice_archive_bad_reads_total[1h]) > 0)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} storage nodes cannot read the archive, or some file in it."
+          runbook_url: docs/runbooks.md#sluicearchivefailing
+
       - alert: SluiceReplicasDiffer
         expr: sluice_replica_diverged == 1
         labels: {severity: page}

@@ -146,3 +146,23 @@ tests:
             exp_annotations:
               summary: The job missed has made no complete export for over 26 hours.
               runbook_url: docs/runbooks.md#sluiceexportoverdue
+
+  - name: a dead archive is an alert though nobody reads it, and so is one missing file, but not one request that failed
+    interval: 1m
+    input_series:
+      - {series: 'sluice_archive_failing{job="dead", instance="a"}', values: 0x5 1x30}
+      - {series: 'sluice_archive_failing{job="dead", instance="b"}', values: 0x5 1x30}
+      - {series: 'sluice_archive_bad_reads_total{job="missing", instance="a"}', values: 0x5 1x30}
+      - {series: 'sluice_archive_failed_requests_total{job="blip", instance="a"}', values: 0x5 1x30}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: SluiceArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: page, job: dead}
+            exp_annotations:
+              summary: 2 storage nodes cannot read the archive, or some file in it.
+              runbook_url: docs/runbooks.md#sluicearchivefailing
+          - exp_labels: {severity: page, job: missing}
+            exp_annotations:
+              summary: 1 storage nodes cannot read the archive, or some file in it.
+              runbook_url: docs/runbooks.md#sluicearchivefailing

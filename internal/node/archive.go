@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
 
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 )
@@ -15,9 +17,10 @@ func (n *node) openArchive() archive.Bucket {
 	return archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
 }
 
-func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *replica.Replica) {
+// startArchiver returns the function that describes the replica's archived days.
+func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *replica.Replica) func() status.Archived {
 	if !n.Topology.Archive.IsOn() {
-		return
+		return func() status.Archived { return status.Archived{} }
 	}
 	a := archive.New(archive.Config{Bucket: bucket, Topology: n.Topology, Replica: r, Network: n.network, Ledger: n.ledger, Log: n.Log})
 	go a.Run(ctx)
@@ -25,7 +28,22 @@ func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *repl
 	n.gauge("archive_days", "Days whose chunks this replica reads from the archive.", func() int64 { return int64(len(r.Archived().Sources)) })
 	n.gauge("archive_bytes", "The size of those chunks.", func() int64 { return r.Archived().Bytes })
 	n.gauge("archive_days_due", "Days that have yet to be archived or fetched back.", a.Due)
+	n.gauge("archive_failing", "1 if the archive's catalog cannot be read, or keeps no files for this replica's archived days.", func() int64 {
+		if a.Failure() != nil {
+			return 1
+		}
+		return 0
+	})
 	n.counter("archive_requests_total", "Requests for chunks.", bucket.Chunks.Requests.Load)
 	n.counter("archive_failed_requests_total", "Requests for chunks that failed after all their tries.", bucket.Chunks.Failures.Load)
+	n.counter("archive_bad_reads_total", "Reads that found a file missing or damaged.", bucket.Chunks.BadReads.Load)
 	n.counter("archive_read_bytes_total", "Bytes of chunks fetched, with the gaps that were read over.", bucket.Chunks.Bytes.Load)
+	return func() status.Archived {
+		stubs := r.Archived()
+		described := status.Archived{Days: len(stubs.Sources), Bytes: stubs.Bytes, DaysDue: a.Due()}
+		if err := a.Failure(); err != nil {
+			described.Failure = fmt.Sprintf("%.200s", err)
+		}
+		return described
+	}
 }

@@ -61,7 +61,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	go record.Keep(ctx, placers, n.Self.Shard, n.Log)
 	go learn.Review(ctx, n.topology, r.ReviewJobs)
-	n.startArchiver(ctx, bucket, r)
+	archived := n.startArchiver(ctx, bucket, r)
 	s := &storageNode{replica: r, tenancy: t, lineage: record, stopKeeping: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
@@ -69,7 +69,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Report: func() status.Report {
 			self := n.state()
 			self.IsBlocked, self.Disk = r.Status().Blocked, s.disk(n.Self.DataDir)
-			self.Disk.SetAside = setAside(n.Self.DataDir)
+			self.Disk.SetAside, self.Disk.Archived = setAside(n.Self.DataDir), archived()
 			self.Disk.Lineage, self.Disk.Log = max(record.Times().Began, r.LastLoss()), s.log()
 			self.Disk.Log.Overridden = max(record.Times().Overridden, r.LastLoss())
 			self.Disk.Loss = record.Unacknowledged(s.lastLoss())

@@ -68,7 +68,7 @@ func (b *Batch) Read(block Block) ([]byte, error) {
 	case s.err != nil:
 		return nil, s.err
 	}
-	return block.in(s.data, s.start)
+	return b.client.cut(block, s.data, s.start)
 }
 
 func (b *Batch) find(block Block) *span {

@@ -31,10 +31,11 @@ type Block struct {
 
 func (b Block) end() int64 { return b.Offset + int64(b.Size) }
 
-// in returns the block's part of data, which begins at an offset of its object.
-func (b Block) in(data []byte, offset int64) ([]byte, error) {
+// cut returns a block's part of data, which begins at an offset of its object.
+func (c *Client) cut(b Block, data []byte, offset int64) ([]byte, error) {
 	data = data[b.Offset-offset:][:b.Size]
 	if crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) != b.Checksum {
+		c.BadReads.Add(1)
 		return nil, unreadable("%s is damaged at byte %d", b.Object.Name, b.Offset)
 	}
 	return data, nil
@@ -59,6 +60,8 @@ type Client struct {
 	isProbing atomic.Bool
 
 	Requests, Failures, Bytes atomic.Int64
+	// BadReads have found an object missing or damaged.
+	BadReads atomic.Int64
 }
 
 // NewClient returns a client that makes so many requests at once. Its batches take their memory from ledger.
@@ -102,6 +105,7 @@ func (c *Client) fetch(ctx context.Context, object string, start, end int64) ([]
 func (c *Client) fail(object string, cause error) error {
 	c.Failures.Add(1)
 	if errors.Is(cause, fs.ErrNotExist) {
+		c.BadReads.Add(1)
 		return unreadable("%s is missing", object)
 	}
 	err := unreadable("%v", cause)
@@ -114,7 +118,7 @@ func (c *Client) fail(object string, cause error) error {
 // outageWait is how long a request may take while the source is thought to be down.
 const outageWait = 400 * time.Millisecond
 
-// fetchSoon is fetch, but gives up early during an outage. Queries that wait keep others from their places at the root.
+// fetchSoon is fetch, but gives up early during an outage.
 func (c *Client) fetchSoon(ctx context.Context, object string, start, end int64) ([]byte, error) {
 	outage := c.refuseInOutage(Block{Object: Object{Name: object}, Offset: start, Size: 1})
 	if outage == nil {

@@ -25,7 +25,7 @@ func (s *Sequence) Read(b Block) (_ []byte, err error) {
 	size := int64(len(s.data))
 	follows := b.Object.Name == s.object && b.Offset >= s.offset && b.Offset <= s.offset+2*size
 	if follows && b.end() <= s.offset+size {
-		return b.in(s.data, s.offset)
+		return s.client.cut(b, s.data, s.offset)
 	}
 	if s.client == nil {
 		return nil, errNoClient
@@ -41,5 +41,5 @@ func (s *Sequence) Read(b Block) (_ []byte, err error) {
 	if s.data, err = s.client.fetch(s.ctx, s.object, b.Offset, end); err != nil {
 		return nil, err
 	}
-	return b.in(s.data, s.offset)
+	return s.client.cut(b, s.data, s.offset)
 }

@@ -59,8 +59,9 @@ type Disk struct {
 	FreeBytes       int64      `json:"free_bytes"`
 	SizeBytes       int64      `json:"size_bytes"`
 	// ExcerptBytes is used beside UsedBytes. ExcerptsDue have yet to be written.
-	ExcerptBytes int64 `json:"excerpt_bytes,omitempty"`
-	ExcerptsDue  int   `json:"excerpts_due,omitempty"`
+	ExcerptBytes int64    `json:"excerpt_bytes,omitempty"`
+	ExcerptsDue  int      `json:"excerpts_due,omitempty"`
+	Archived     Archived `json:"archived,omitzero"`
 	// Version is that of the shard's log and files. It rises once all three replicas run a newer release.
 	Version uint64 `json:"version,omitempty"`
 	// Lineage is when it last had `sluice init` or took an override, in milliseconds, if it knows.
@@ -93,7 +94,7 @@ type Query struct {
 	Position string `json:"position,omitempty"`
 	// MemoryBytes is what the query holds on Server.
 	MemoryBytes int64 `json:"memory_bytes"`
-	// WaitsFor is "client", "budget", "turn", "priority", a node, a shard's quorum, or empty while data flows.
+	// WaitsFor is "client", "budget", "turn", "priority", "archive", a node, a shard's quorum, or empty while data flows.
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 
@@ -157,6 +158,8 @@ type Cluster struct {
 	Degraded []Shard `json:"degraded_shards"`
 	// Map is nil if it cannot be read.
 	Map *MapState `json:"map,omitempty"`
+	// Archive is nil in a cluster without one.
+	Archive *Archive `json:"archive,omitempty"`
 	// Remedy says what frees the shards and the map, if they wait for nodes that do not answer.
 	Remedy string `json:"remedy,omitempty"`
 	Losses []Loss `json:"losses,omitempty"`
@@ -214,7 +217,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 		c.Nodes = append(c.Nodes, byName[n.Name])
 	}
 
-	c.Skew = skewOf(c.seriesByShard())
+	c.Skew, c.Archive = skewOf(c.seriesByShard()), archiveOf(t, c.Nodes)
 
 	for shard := range t.Shards {
 		var waits []string

@@ -51,6 +51,9 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	if c.Map != nil {
 		fmt.Fprintln(&text, printable(c.Map.describe()))
 	}
+	if c.Archive != nil {
+		text.WriteString(c.Archive.describe())
+	}
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))

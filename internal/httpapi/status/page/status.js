@@ -38,10 +38,11 @@ function renderAttention(cluster) {
   const silent = new Set(machines.filter((m) => m.unreachable === m.replicas + m.learners + m.spares).map((m) => m.host));
   const explained = (n) => (n.state !== "ready" && lost.some((s) => s.shard === n.shard)) || (n.state === "unreachable" && silent.has(n.host));
   const ready = new Set(cluster.nodes.filter((n) => n.state === "ready").map((n) => n.name));
-  const { map, remedy } = cluster;
+  const { archive, map, remedy } = cluster;
   const rows = [
     ...(remedy ? [row("the cluster", "needs an operator", true, remedy)] : []),
     ...(map?.quorum === false ? [row("the map", "no quorum", true, map.absent ? `waits for ${map.absent.join(" or ")}` : "too many of its disks are empty")] : []),
+    ...(archive?.failing ? [row("the archive", `fails for ${count(archive.failing.length)} of the replicas`, true, `${archive.failing[0]}: ${archive.failure}`)] : []),
     ...lost.map((s) => row(`shard ${s.shard}`, "no quorum", true, s.waits_for.join("\n"))),
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
@@ -128,6 +129,8 @@ function renderTree(cluster) {
   }
 
   show($("#placers"), cluster.map ? `The map's placers: ${cluster.map.placers.join(", ")}.` : "");
+  const { archive } = cluster;
+  show($("#archive"), archive ? `Archived days: ${count(archive.days)}, with ${size(archive.bytes)}, in ${archive.url}. Due to move: ${count(archive.days_due ?? 0)}.` : "");
   $("#tree").className = cluster.shards > denseAboveShards ? "dense" : "";
   $("#tree").replaceChildren(...children.get("").map(server));
 }
