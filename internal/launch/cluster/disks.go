@@ -2,13 +2,11 @@ package cluster
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -102,14 +100,6 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 		return err
 	}
 	return state.save(f.path)
-}
-
-// drawArchiveHolder is for a cluster that may be a copy of another, and so have the same id.
-// Its backups must not remove the files that the other one reads.
-func drawArchiveHolder(t *topology.Topology) {
-	if t.Archive.IsOn() {
-		t.Archive.Holder = t.Cluster + "-" + strings.ToLower(rand.Text()[:8])
-	}
 }
 
 // bring returns a path under the folder's present name, if it lies in the folder or in its earlier place, by any name.

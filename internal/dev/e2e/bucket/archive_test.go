@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -124,6 +128,71 @@ func TestAHungArchiveStopsNothingLocal(t *testing.T) {
 	r.AwaitIdle()
 }
 
+// trickle answers a request for chunks just fast enough that it does not time out.
+func trickle(w http.ResponseWriter, request *http.Request, pass func()) {
+	if !readsDayFile(request) {
+		pass()
+		return
+	}
+	w.Header().Set("Content-Range", strings.Replace(request.Header.Get("Range"), "=", " ", 1))
+	for w.WriteHeader(http.StatusPartialContent); timing.Sleep(request.Context(), time.Second/2); {
+		_, _ = w.Write([]byte{0})
+		_ = http.NewResponseController(w).Flush()
+	}
+}
+
+func (r *rig) status() (cluster status.Cluster) {
+	must(r.t, json.Unmarshal([]byte(r.run("status", "--json").Succeeded().Stdout), &cluster))
+	return cluster
+}
+
+func TestQueriesThatWaitForASlowArchiveLeaveTheirPlacesAndMemory(t *testing.T) {
+	const crowd, places = 100, 40
+	r, first, _ := newArchive(t, "--memory", "128MiB", "--leaves", "2")
+	ask := func(at int64) e2e.Reply {
+		return e2e.Post(t, fmt.Sprintf("%s/api/v1/query?query=m1&time=%d", r.URL, at/1000), nil, nil)
+	}
+	r.intercept(trickle)
+	var readers sync.WaitGroup
+	var ended, refused atomic.Int64
+	for range crowd {
+		readers.Go(func() {
+			if strings.Contains(ask(first+oneDay/2).Text, "are waiting for the archive") {
+				refused.Add(1)
+			}
+			ended.Add(1)
+		})
+	}
+	var waiting []status.Query
+	e2e.Eventually(t, func() error {
+		waiting = slices.DeleteFunc(r.status().Queries, func(q status.Query) bool { return q.WaitsFor != "archive" })
+		if len(waiting) < places || len(waiting)+int(ended.Load()) < crowd || refused.Load() == 0 {
+			return fmt.Errorf("%d queries wait for the archive, %d have ended, and %d were refused for it", len(waiting), ended.Load(), refused.Load())
+		}
+		return nil
+	})
+	if reply := ask(today() - oneDay/2); reply.Status != http.StatusOK {
+		t.Errorf("a query of a local day gets %+v", reply)
+	}
+	r.Down()
+	readers.Wait()
+}
+
+func TestTheStatusAndTheMetricsShowAnArchiveThatNobodyCanRead(t *testing.T) {
+	r, _, _ := newArchive(t)
+	if text := r.run("status").Succeeded().Stdout; !strings.Contains(text, "Archive: 8 days") || strings.Contains(text, "fails for") {
+		t.Errorf("the status is:\n%s", text)
+	}
+	r.intercept(func(w http.ResponseWriter, _ *http.Request, _ func()) { w.WriteHeader(http.StatusForbidden) })
+	r.review(8)
+	e2e.Eventually(t, func() error {
+		if text := r.run("status").Stdout; !strings.Contains(text, "The archive fails for 6 replicas") || r.Metric("storage-0-a", "sluice_archive_failing") != 1 {
+			return fmt.Errorf("the status is:\n%s", text)
+		}
+		return nil
+	})
+}
+
 func TestANewClusterAttachesTheArchive(t *testing.T) {
 	r, first, saved := newArchive(t)
 	original := r.Cluster
@@ -142,17 +211,48 @@ func TestANewClusterAttachesTheArchive(t *testing.T) {
 	attached.RequireHolds(0, saved.With(earlier))
 }
 
-func TestACopyOfAFolderReleasesNothingOfItsOriginal(t *testing.T) {
-	r, first, saved := newArchive(t)
-	original, copied := r.Cluster, e2e.New(t)
+// newCopy returns two stopped clusters with the same stubs. The rig has the original.
+func newCopy(t *testing.T) (_ *rig, copied *e2e.Cluster, _ e2e.Samples) {
+	r, _, saved := newArchive(t)
+	copied = e2e.New(t)
 	r.Down()
-	must(t, os.CopyFS(copied.Dir, os.DirFS(original.Dir)))
-	r.archiving(copied)
-	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(first), "--end", moment(today()), "--yes").Succeeded()
+	must(t, os.CopyFS(copied.Dir, os.DirFS(r.Dir)))
+	copied.Environment = r.Environment
+	return r, copied, saved
+}
+
+// abandonFiles starts the cluster, has it need none of its backup's files, and makes a backup that removes what it can.
+func (r *rig) abandonFiles() e2e.Outcome {
+	r.t.Helper()
 	r.review(0, "--keep-local", "1y")
-	r.backUp("--keep", "0s").Exited(0, "another cluster may read them")
+	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(0), "--end", moment(today()), "--yes").Succeeded()
+	return r.backUp("--keep", "0s")
+}
+
+func TestACopyOfAFolderReleasesNothingOfItsOriginal(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	original := r.Cluster
+	r.archiving(copied)
+	r.abandonFiles().Exited(0, "another cluster may read them")
 	original.Up()
 	original.RequireHolds(0, saved)
+}
+
+func TestACopyOfAFolderKeepsItsDaysFromItsFirstStart(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	copied.Up()
+	r.abandonFiles().Succeeded()
+	copied.RequireHolds(0, saved)
+}
+
+// Nothing can know of such a copy, and an erasure must not wait for it.
+func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
+	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
+		r, copied, saved := newCopy(t)
+		r.abandonFiles().Succeeded()
+		copied.Up()
+		copied.RequireHolds(0, saved)
+	})
 }
 
 func TestBothHalvesOfASplitShardKeepTheirParentsFiles(t *testing.T) {
