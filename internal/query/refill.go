@@ -127,6 +127,9 @@ func (in *input) poll(a *attempt) error {
 	if err == nil {
 		return nil
 	}
+	if in.rest.Version && fault.ReasonOf(err) == fault.TooNew {
+		return err // the node is sound, and the query that waits for this answer can do without it
+	}
 	if fault.ReasonOf(err) == fault.Split {
 		in.run.cfg.Topology.LagsBehind(a.node)
 	}
