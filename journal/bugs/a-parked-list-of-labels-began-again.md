@@ -1,6 +1,6 @@
 # A parked list of labels did its work again for each frame
 
-**Class:** speed. **State:** fixed.
+**Class:** slow. **State:** fixed.
 
 **Found by** a model that timed Grafana's requests beside VictoriaMetrics.
 

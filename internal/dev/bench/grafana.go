@@ -99,11 +99,11 @@ func (g *Grafana) newSenders(r *Rig, s *system) (*senders, error) {
 
 // time measures one case on one system, and then checks all its answers. Each system gets the same questions for a seed.
 func (g *Grafana) time(ctx context.Context, r *Rig, s *system, c grafanaCase, seed uint64) (speed float64, f Figures, err error) {
+	defer s.transport.CloseIdleConnections()
 	if g.Cold {
 		if err := s.restartCold(ctx); err != nil {
 			return 0, nil, err
 		}
-		s.transport.CloseIdleConnections()
 	}
 	data, stopWriting := r.data, func() (*sending, error) { return nil, nil }
 	if g.Rate > 0 {

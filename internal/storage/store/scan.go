@@ -147,6 +147,7 @@ func (s *scan) open() (err error) {
 	}
 	s.census = census{reader: s.reader}
 	s.walk = newWalk(s.reader, &s.req)
+	s.walk.isStepwise = s.listing.IsShort()
 	if err := s.walk.seek(s.tableCursors(files), after.Key, s.req.Through); err != nil {
 		return err
 	}

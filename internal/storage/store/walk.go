@@ -31,6 +31,8 @@ type walk struct {
 	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
+	// isStepwise says that each series decides which is wanted next, so none is worth prefetching.
+	isStepwise bool
 	// isRowUnused has the next batch begin with the table's current row.
 	isRowUnused    bool
 	hasJudgedFirst bool // see prefetchFirst
@@ -117,7 +119,7 @@ func (w *walk) next() error {
 
 // lookAhead sets w.ahead to the next batch, if there is one.
 func (w *walk) lookAhead() error {
-	if w.reader.cold() {
+	if w.reader.cold() && !w.isStepwise {
 		w.coldBatches = maxColdBatches
 	}
 	first, second, third := &w.batches[0], &w.batches[1], &w.batches[2]

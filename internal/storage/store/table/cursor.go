@@ -182,7 +182,7 @@ func (c *fileCursor) advanceInGroup(ordinal int64) (atEnd bool, _ error) {
 // prefetch asks for the pages of the selected series from ordinal on, as far as those are known.
 func (c *fileCursor) prefetch(ordinal int64) error {
 	g := &c.group
-	if c.selection != nil && (g.last < 0 || ordinal < g.first) {
+	if c.selection != nil && (g.last < 0 || ordinal < g.first || c.selection.listing.IsShort()) {
 		return nil
 	}
 	if len(c.through) > 0 { // only a cursor that waits for the disk gains by this search

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // A Listing lets cursors pass over the series that would add nothing to a list of label names, or of
@@ -55,7 +56,10 @@ func (s *Selection) listLacking(l *Listing, selected *bitmap) error {
 	s.target = append(append(s.target[:groupNameBytes], l.Label...), l.From...)
 	prefix := len(s.target) - len(l.From)
 	found, err := s.read(s.postings.Seek(s.target), s.target[:prefix])
-	for found {
+	for walked := 0; found; walked++ {
+		if walked%(prefetchPostings/2) == longWalk && s.postings.Cold() {
+			s.prefetchPostings()
+		}
 		field, _ := series.Key(s.key[prefix:]).CutEncodedField()
 		if len(l.Before) > 0 && bytes.Compare(field, l.Before) >= 0 {
 			break
@@ -86,3 +90,16 @@ func (s *Selection) listLacking(l *Listing, selected *bitmap) error {
 	}
 	return err
 }
+
+// A walk of longWalk postings that waits for the disk asks it for the next prefetchPostings.
+const longWalk, prefetchPostings = 64, 4096
+
+func (s *Selection) prefetchPostings() {
+	const mostLeaves = 32
+	p, at := tree.Prefetcher{File: s.file.Disk}, s.postings.Ordinal()
+	_ = s.postings.PrefetchLeaves(&p, at, at+prefetchPostings, mostLeaves) // the walk meets any damage itself
+	p.Flush()
+}
+
+// IsShort reports whether l lists metrics or names. One series then stands for thousands, so to look ahead would be a waste.
+func (l *Listing) IsShort() bool { return l != nil && l.followsShapes() }
