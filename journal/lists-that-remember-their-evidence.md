@@ -44,6 +44,18 @@ That is three times the floor. We did not profile the rest. A name travels as a 
   On that layout with 50,000 series, the inventory then takes the list from 7.4 ms to 1.4.
 - **Evidence reached beyond what its reader knew.** See [the bug](bugs/a-list-showed-a-value-whose-samples-were-deleted.md).
 
+## From a cold disk
+
+After a restart, one user's first list of 6,000 devices, 750 feeders and 13 metrics ran at 0.61, 0.54 and 0.43 of the speed of VictoriaMetrics's cluster. That reads only its index, and we also read the keys and the segments' pages.
+
+| Attempt | Devices | Feeders | Metrics |
+|---|---|---|---|
+| Before, on another layout; medians of five | 0.69 | 0.43 | 0.36 |
+| No looking ahead in a list of metrics, where one series stands for thousands; and postings fetched ahead once reads are slow | 0.53 | 0.68 | 1.06 |
+| Postings always fetched ahead. Not kept. | 0.66 | 0.55 | |
+
+Single runs vary by a third, so only the gain for metrics is sure, and a last run gave 0.75 there. We did not find out how the rest divides between waiting for the disk and a new process's page faults.
+
 ## What it costs
 
 A value without samples in the range is still looked up in all its series, by every list. Such values now also take room in a pass, so a table with many ended series needs more passes. We have not timed that.

@@ -50,3 +50,16 @@ The profile is flat: no function has 3%. An instant query's CPU is about half on
 - **A hand-written codec for requests** would save about 6%, but each field would be declared three times. Not built.
 - **Always the same two replicas** would batch better on one machine, and waste a third of a real cluster. Not built.
 - **The cache began as a `sync.Map`,** which took 13% of a storage node's CPU in cache misses. It now has plain buckets. That, and a root that does not decode its own stage, were not timed apart.
+
+## What it costs elsewhere
+
+The night of 800,000 series on one shard, on a fresh machine of 32 cores, three times in turn with all these changes switched off and on. Medians and ranges, in seconds:
+
+| | Off | On |
+|---|---|---|
+| The first night | 0.74 (0.67 to 0.77) | 0.77 (0.74 to 0.78) |
+| A later night | 0.25 (0.21 to 0.25) | 0.25 (0.25 to 0.26) |
+| The same through the root, which uses the caches | 0.14 (0.14 to 0.14) | 0.14 (0.14 to 0.14) |
+| Writing the files, now with gaps in their rows | 5.2 (4.9 to 5.8) | 5.2 (5.1 to 5.3) |
+
+With every node capped at 64 MiB, 150,000 series and twelve users, no node was killed, and storage nodes ended with 25 to 29 MiB of anonymous memory. Lists are parked there, so the 7,500 devices take 280 ms of CPU.
