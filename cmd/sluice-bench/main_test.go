@@ -105,7 +105,7 @@ func TestGrafanaBesideAPeer(t *testing.T) {
 func TestYearsBesideAPeer(t *testing.T) {
 	t.Parallel()
 	e2e.Tool(t, "victoria-metrics")
-	figures, err := run(t, "years --shards 1 --leaves 0 --mids 0 --stored-series 400 --stored-days 3 --rate 2000 --cases all_raw,daily_peaks,again")
+	figures, err := run(t, "years --shards 1 --leaves 0 --mids 0 --stored-series 1200 --stored-days 3 --rate 2000 --cases all_raw,feeders_month,again")
 	if err != nil || figures["geometric_mean_speed_ratio"] <= 0 {
 		t.Errorf("got %v, %v", figures, err)
 	}

@@ -47,7 +47,7 @@ func newYearCase(name string, data *dataset, random *rand.Rand) yearCase {
 	}
 	variables := strings.NewReplacer("$device", `device="`+devices[0]+`"`, "$substation", `device=~"`+strings.Join(devices, "|")+`"`)
 	asked := yearQuestions[slices.Index(YearCases(), name)]
-	q := question{text: variables.Replace(asked.text), step: asked.stepMinutes * minute, devices: deviceRange{first, first + count}}
+	q := question{text: variables.Replace(asked.text), step: asked.stepMinutes * minute, devices: data.allDevices()}
 	q.start, q.end = data.start+q.step, data.end+1
 	if asked.days > 0 {
 		q.end = min(q.end, data.start+asked.days*dayMinutes*minute)
