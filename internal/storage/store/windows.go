@@ -19,7 +19,10 @@ type window struct {
 // windows cover all time, in order.
 type windows []window
 
-// newWindows begins one on each day on which a segment does.
+// Once segmentsPerWindow have started in a window, the next day begins another. So the two days that a night
+// cuts mostly share one. Beyond manySegments most days are one segment, and each gets a window of its own.
+const segmentsPerWindow, manySegments = 6, 24
+
 func newWindows(segments []*segmentFile) (all windows) {
 	byStart := make([]int32, len(segments))
 	for i := range byStart {
@@ -35,11 +38,17 @@ func newWindows(segments []*segmentFile) (all windows) {
 		all = append(all, window{end, slices.Clone(members)})
 		members = slices.DeleteFunc(members, func(i int32) bool { return segments[i].Times.End <= end })
 	}
+	started, enough := 0, segmentsPerWindow
+	if len(segments) > manySegments {
+		enough = 1
+	}
 	for n, i := range byStart {
-		if n > 0 && firstDay(i) > firstDay(byStart[n-1]) {
+		if started >= enough && firstDay(i) > firstDay(byStart[n-1]) {
 			closeAt(firstDay(i) - 1)
+			started = 0
 		}
 		members = append(members, i)
+		started++
 	}
 	closeAt(math.MaxInt64)
 	return all
