@@ -92,7 +92,6 @@ func (r *Rig) awaitDailySegments(ctx context.Context) error {
 			}
 		}
 	}
-	r.sluice().awaitRest(ctx)
 	return nil
 }
 

@@ -164,6 +164,7 @@ func (c *cluster) change() (sequel func()) {
 	late := t + 1 + c.Int64N(hour-1)
 	write := func() { samples[late], c.changed = 1000+c.Float64(), append(c.changed, t) }
 	lose := func() { delete(samples, late); c.changed = append(c.changed, t) }
+	editAnother := func() { c.edits, c.changed = c.edits+1, append(c.changed, t) } // so the next query is computed, with tallies
 	switch c.IntN(12) {
 	case 0:
 		write()
@@ -179,14 +180,15 @@ func (c *cluster) change() (sequel func()) {
 		c.lagging = maps.Clone(c.last)
 		write()
 	case 5: // a sample comes during a query, and is lost later
-		c.edits++
+		editAnother()
 		c.before = write
 		return lose
 	case 6: // it is deleted before that query ends
-		c.edits++
+		editAnother()
 		c.before, c.after = write, func() { lose(); c.edits++ }
 	case 7:
-		c.edits, c.failsMidway = c.edits+1, true
+		editAnother()
+		c.failsMidway = true
 	default:
 		c.pass(1 + c.IntN(5))
 	}
@@ -249,17 +251,21 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 	ledger := cache.ledger
 	var req stream.Request
 	var length, age int64
+	var sequel func()
 	byID := make(map[ID]string)
 	for i := range modelQueries {
 		if i == 0 || r.IntN(12) == 0 { // a dashboard mostly keeps its settings
 			req = stream.Request{Query: expression, Step: pick(r, hour, 3*hour, 3*hour, day, 0), Zone: pick(r, "", "", "", "Europe/Oslo")}
 			length, age = pick(r, 3*day, 5*day+1), pick(r, 0, 0, day, -day)
 		}
-		var sequel func()
-		if r.IntN(2) == 0 {
-			sequel = c.change()
+		if sequel != nil { // and then the same query again
+			happen(&sequel)
+		} else {
+			if r.IntN(2) == 0 {
+				sequel = c.change()
+			}
+			req.Lookback, req.End = pick(r, 2*hour, 2*hour, 2*hour, 2*hour, 1), time.Now().UnixMilli()-age-pick(r, 0, 0, 0, 3*hour)
 		}
-		req.Lookback, req.End = pick(r, 2*hour, 2*hour, 2*hour, 2*hour, 1), time.Now().UnixMilli()-age-pick(r, 0, 0, 0, 3*hour)
 		if req.Start = req.End - length; req.Step == 0 || strings.HasSuffix(expression, "]") {
 			req.Start, req.Step = req.End, 0
 		}
@@ -284,7 +290,6 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 		if ledger.Reserved() != 0 || ledger.Lent() > ledger.Size()/cacheShare {
 			t.Fatalf("the ledger has %d bytes reserved and %d lent", ledger.Reserved(), ledger.Lent())
 		}
-		happen(&sequel)
 		c.lagging, c.before, c.after, c.failsMidway = nil, nil, nil, false
 	}
 	return cache
