@@ -19,7 +19,7 @@ Unless it says otherwise, a figure here is for 200 of 2,000 series and a year of
 |---|---|---|---|
 | Its age | Free | Not noticed, nor one of its own | Wrong |
 | Writers tell the cache | Free | | No. Writes come through any server, and losses through none. |
-| A tally of the selected series | A sixth more CPU, and 45% more time for one series | 5 ms | Built first: "Remember the results of long queries, and confirm them by tallies" |
+| A tally of the selected series | A sixth of its CPU | 5 ms | Built first: "Remember the results of long queries, and confirm them by tallies" |
 | The *version* of its days: which open store answers, and its last entry that changed them | One round trip | All is computed again. In a fleet some sample is always late. | |
 | A version at first, and tallies once that has changed | One round trip | 250 ms once, and then 5 ms | Chosen |
 | A tally of the very pieces that were used | Free | 5 ms | Not built. It needs a new record through every tier, and a rule for streams that were opened again. The second query would pay for the scan. |
