@@ -40,6 +40,6 @@ seals and tables 5%, and Go's scheduler and collector 22%. Fewer tasks gained no
 
 | Cut | Lines | Result |
 |---|---|---|
-| The note on an export that ran across an edit | 35 | Done. It changed no sample, and the manual's rule covers the case. |
+| The note on an export that ran across an edit | 35 | Done, and taken back. It changes no sample, but the released manual promises it, and it is the only sign that a restore of exports has repeated a mistake. |
 | Working out which series lay in a missing shard | About 50 | Tried, and taken back. A partial export beside an older whole one then had no right answer: one flag revives what sound shards deleted, and the other loses the missing shard. |
 | Asking about samples that a loss has revived; ordering by the logs | About 100 | Not tried. Each brings deleted samples back with exit status 0. |

@@ -8,6 +8,6 @@
 
 **Cause.** The manual's rule was wrong. An export is no snapshot, so it may show any edit from before its end.
 
-**Fix.** The rule is now to leave out the backups that finished after the mistake. `sluice restore --as-of` applies that rule by itself. While exports were the only backups, `import` also named one that had run across an edit; [it no longer does](../restoring-through-the-log.md#exports-as-backups).
+**Fix.** The rule is now to leave out the backups that finished after the mistake. A manifest also shows whether some shard's last edit lies after the backup's start. If so, the restore counts the samples that this backup deletes or replaces, and names it with both of its times. It does not stop, as only the operator knows whether the edit was meant. `sluice restore --as-of` applies the rule by itself.
 
-**Test.** `TestTheManualsBackupAndItsRunbookForALostSite` in `internal/dev/e2e/bucket`.
+**Test.** `TestARestoreNamesABackupThatRanAcrossAnEdit` in `internal/transfer/upload`.

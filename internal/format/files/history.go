@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -39,4 +40,9 @@ func (h *History) Placement(shardCount int) series.Placement {
 		return series.Placement{}
 	}
 	return series.Placement{Shards: shardCount, First: first, By: h.ShardBy}
+}
+
+// MayBeEdited reports whether a deletion or a replacement may have fallen inside the export.
+func (h *History) MayBeEdited() bool {
+	return slices.ContainsFunc(h.Shards, func(s ShardHistory) bool { return s.LastEdit > s.From })
 }

@@ -24,6 +24,8 @@ type backup struct {
 	manifest *files.Manifest
 	filter   selector.Filter
 	span
+	// mayBeEdited says that an edit may have fallen between its start and its end.
+	mayBeEdited bool
 	// lineage is the latest that any manifest shows to have begun before it ended.
 	lineage int64
 	// forks counts the times that its cluster's logs have diverged from those of an earlier backup.
@@ -43,7 +45,7 @@ func newBackup(in *input, m *files.Manifest, times span) (*backup, error) {
 	if m.Query.Step != 0 || m.Query.PromQL != "" {
 		return nil, nil
 	}
-	b := &backup{input: in, manifest: m, span: times}
+	b := &backup{input: in, manifest: m, span: times, mayBeEdited: m.History != nil && m.History.MayBeEdited()}
 	if in.hasManifest && !b.isDated() {
 		return b, nil
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -60,7 +62,7 @@ func (j *job) checkBackups(ctx context.Context) error {
 				if !slices.Contains(advice, choices) {
 					advice = append(advice, choices)
 				}
-			case t.finding == revived:
+			case t.finding == revived || t.finding == editedLate:
 				j.notes.add(earlier.Name, t.describe())
 			}
 		}
@@ -103,7 +105,7 @@ func (j *job) compare(ctx context.Context, earlier *backup) (tallies []*tally, _
 // leavesDoubt reports whether b's manifest may not tell what the lack of a sample means.
 func (b *backup) leavesDoubt() bool {
 	from, sureFrom := b.wholeFrom()
-	return from < sureFrom || b.lacksShards() && !b.placesSeries()
+	return from < sureFrom || b.lacksShards() && !b.placesSeries() || b.mayBeEdited
 }
 
 // differenceAt returns zero if nothing about the present series' sample at t is worth a word.
@@ -112,10 +114,22 @@ func (s *sieve) differenceAt(t int64, value float64, hasDoubt bool) difference {
 	switch {
 	case found == lacking || found == differing:
 		return difference{found, later.successor, later.doubtAt(t)}
-	case found == covered && hasDoubt:
-		return s.revival(series.Cursor{Key: s.key, Time: t})
+	case found != covered:
+		return difference{}
 	}
-	return difference{}
+	sample := series.Cursor{Key: s.key, Time: t}
+	if hasDoubt {
+		if d := s.revival(sample); d.later != nil {
+			return d
+		}
+	}
+	if !later.mayBeEdited {
+		return difference{}
+	}
+	if bits, has := later.valueOf(sample); has && bits == math.Float64bits(value) {
+		return difference{}
+	}
+	return difference{finding: editedLate, later: later.successor}
 }
 
 // revival finds a sample that one later backup lacks, and the next of the same cluster has again for no sure reason.
@@ -147,7 +161,7 @@ func (j *job) choices(d difference) string {
 	laterWins := j.Lost == Skip && !d.later.cannotDecide
 	choosesValue := j.Duplicates == First || j.Duplicates == Last || j.Replace && d.later.isForeign
 	switch {
-	case laterWins, d.finding == differing && choosesValue, d.finding != differing && j.Lost == Restore:
+	case laterWins, d.finding == editedLate, d.finding == differing && choosesValue, d.finding != differing && j.Lost == Restore:
 		return ""
 	case j.Mapping.NamesColumns() && d.finding == lacking:
 		return "without the flags for columns the later backup decides; with them, --lost restore brings back all that any backup has"
@@ -171,6 +185,10 @@ func (t *tally) describe() string {
 		return fmt.Sprintf("the backup %s has another value for %s; %s", t.later.Name, samples, t.doubt)
 	case revived:
 		return fmt.Sprintf("the backup %s brings back %s; %s", t.later.Name, samples, t.doubt)
+	case editedLate:
+		m := t.later.manifest
+		return fmt.Sprintf("the backup %s deletes or replaces %s. It ran from %s to %s, and may show an edit from that time; "+
+			"to undo one, leave that backup out", t.later.Name, samples, m.Began.Format(time.RFC3339), m.Finished.Format(time.RFC3339))
 	default:
 		return fmt.Sprintf("the backup %s lacks %s; %s", t.later.Name, samples, t.doubt)
 	}

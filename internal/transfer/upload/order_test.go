@@ -241,3 +241,15 @@ func TestAnExportWithoutItsManifestIsComparedWithTheLastBackup(t *testing.T) {
 	cfg.Paths = append(cfg.Paths, exported(t, 20, "b@1=1", nil))
 	requireAsks(t, cfg, "no manifest says", "--lost skip")
 }
+
+func TestARestoreNamesABackupThatRanAcrossAnEdit(t *testing.T) {
+	for lastEdit, want := range map[uint64]int{6: 0, 7: 1} {
+		edited := func(m *files.Manifest) { m.History.Shards[0].LastEdit = lastEdit }
+		paths := []string{exported(t, 10, "a@1=1 b@1=1 c@1=1", idleAt(5)), exported(t, 20, "a@1=1 b@1=2", all(logged(7, [2]uint64{6, 9}), edited))}
+		var notes []string
+		got, _ := restored(t, Config{Paths: paths, Note: func(note string) { notes = append(notes, note) }})
+		if got != "a@1=1 b@1=2" || len(notes) != want || strings.Count(strings.Join(notes, ""), "deletes or replaces 2 of") != want {
+			t.Errorf("with an edit at %d, got %s, and the notes %q", lastEdit, got, notes)
+		}
+	}
+}

@@ -133,6 +133,7 @@ const (
 	lacking                   // one lacks it, which may or may not be a deletion
 	differing                 // one has another value, which may or may not be a correction
 	revived                   // one shows it as deleted, and one from after a loss has it again
+	editedLate                // one shows it as deleted or replaced, perhaps by an edit from after it began
 )
 
 // A sieve takes the samples that later backups have superseded out of one backup.
