@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
@@ -13,9 +14,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/transfer/backup"
 	"kestrelgrid.example/sluice/internal/transfer/driver"
+	"kestrelgrid.example/sluice/internal/transfer/export"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
@@ -65,8 +66,8 @@ An interrupted backup goes on where it was when it is run again.`,
 
 func (f *backupFlags) resolve() error {
 	if f.keep != "" {
-		keep, err := params.ParseDuration(f.keep)
-		if f.job.Keep = &keep; err != nil {
+		keep, err := model.ParseDuration(f.keep) // which takes no bare number for seconds
+		if f.job.Keep = new(time.Duration(keep)); err != nil {
 			return usagef("--keep: %q is not a duration such as 35d", f.keep)
 		} else if f.job.TakeOver {
 			return usagef("--take-over does not go with --keep: in a job that recurs, it would let a loss replace the last good backup")
@@ -95,6 +96,9 @@ func checkTasks(parallel int) error {
 func openRepository(cmd *cobra.Command, place string, servers *serverFlags) (*repository.Repository, error) {
 	if place == "" {
 		return nil, usagef("the place of the backups is empty")
+	}
+	if err := export.CheckPath(place); err != nil && !s3.IsURL(place) {
+		return nil, usagef("%v", err)
 	}
 	return repository.Open(cmd.Context(), place, s3.Link{Patience: servers.config.RetryFor})
 }

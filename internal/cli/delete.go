@@ -73,18 +73,18 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 
 	form := url.Values{"match[]": f.match, "start": {rfc3339(start)}, "end": {rfc3339(end)}}
 	found, err := countSamples(cmd, conn, form)
-	// A contested sample ends every read of it, and deleting it is one of the cures.
-	isContested := fault.ReasonOf(err) == fault.Contested
-	if err != nil && !isContested {
+	// A sample that is contested, or lost from the archive, ends every read of it. Deleting it is one of the cures.
+	isUnreadable := fault.ReasonOf(err) == fault.Contested || fault.ReasonOf(err) == fault.ArchiveUnreadable
+	if err != nil && !isUnreadable {
 		return fmt.Errorf("nothing was deleted, since counting failed: %w", err)
 	}
 	amount := fmt.Sprintf("%s %s of %s series", humanize.Comma(found.Samples),
 		english.PluralWord(int(found.Samples), "sample", ""), humanize.Comma(found.Series))
 	fmt.Fprintf(cmd.OutOrStdout(), "%s would be deleted, from %s to %s\n", amount, rfc3339(start), rfc3339(end))
-	if isContested {
+	if isUnreadable {
 		fmt.Fprintf(cmd.OutOrStdout(), "and so would any number of others, since counting has stopped here: %v\n", err)
 	}
-	if isNothing := found.Samples == 0 && !isContested; f.dryRun || isNothing && !f.yes {
+	if isNothing := found.Samples == 0 && !isUnreadable; f.dryRun || isNothing && !f.yes {
 		return nil
 	}
 	if !f.yes && !confirm(cmd, "Delete them for good?") {

@@ -55,7 +55,13 @@ Exit status: 0 complete, 1 failed or some samples refused, 2 wrong usage,
 	return cmd
 }
 
-func (f *restoreFlags) resolve() (err error) {
+func (f *restoreFlags) resolve(cmd *cobra.Command) (err error) {
+	// An unset variable in a script must not widen a restore, which revives deleted samples.
+	for _, name := range []string{"as-of", "day", "start", "end"} {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return usagef("--%s is empty", name)
+		}
+	}
 	job, now := &f.job, time.Now()
 	if _, err := selector.Parse(job.Match...); err != nil {
 		return usagef("--match: %v", err)
@@ -74,7 +80,7 @@ func (f *restoreFlags) resolve() (err error) {
 }
 
 func (f *restoreFlags) run(cmd *cobra.Command, _ []string) (err error) {
-	if err := f.resolve(); err != nil {
+	if err := f.resolve(cmd); err != nil {
 		return err
 	}
 	job := f.job

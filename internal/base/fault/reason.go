@@ -38,6 +38,8 @@ const (
 	Split Reason = "split"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
 	ArchiveUnreadable Reason = "archive_unreadable"
+	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.
+	ObjectLost Reason = "object_lost"
 	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
 	Contested Reason = "contested"
 )

@@ -42,7 +42,7 @@ func (l Link) ReadSigned(ctx context.Context, signed func() (string, error), p [
 		}
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1))
 		if err = link.readRange(request, p, offset); errors.Is(err, fs.ErrNotExist) {
-			return fault.New(fault.BadRequest, "the store has no such object")
+			return fault.New(fault.BadRequest, "the store has no such object").Because(fault.ObjectLost)
 		}
 		return err
 	})

@@ -2,12 +2,14 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/format/envelope"
 )
@@ -26,6 +28,19 @@ type Reader struct {
 	Prefix  string
 }
 
+// IsLost reports whether err says that one object of the backups is missing or damaged.
+func IsLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, dayfile.ErrDamaged) || fault.ReasonOf(err) == fault.ObjectLost
+}
+
+// MarkLost returns err in a form of which IsLost says the same in another process.
+func MarkLost(err error) error {
+	if !IsLost(err) {
+		return err
+	}
+	return fault.New(fault.Internal, "%v", err).Because(fault.ObjectLost)
+}
+
 // Encode returns the bytes of an object.
 func Encode[T Head | Manifest | List](object T) ([]byte, error) {
 	return envelope.Marshal(Version, object)
@@ -37,7 +52,7 @@ func (r Reader) read(ctx context.Context, name string, object any) (tag string, 
 		return "", err
 	}
 	if err := envelope.Unmarshal(text, Version, object); err != nil {
-		return "", fmt.Errorf("%s: %w", name, err)
+		return "", fault.New(fault.Internal, "%s: %v", name, err).Because(fault.ObjectLost)
 	}
 	return tag, nil
 }

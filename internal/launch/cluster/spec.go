@@ -99,6 +99,10 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
+			if url, _ := given.GetString(archiveFlag); has.Name == archiveFlag && given.Changed(archiveFlag) && url == "" && existing.Archive != "" {
+				errs = append(errs, SpecError{errors.New(`old days may lie only in the archive; to leave it, raise --keep-local ` +
+					`until sluice_archive_days is 0 everywhere, and then remove "archive" from the topology file`)})
+			}
 			if slices.Contains([]string{lookbackFlag, healAfterFlag, colocateFlag, exportToFlag, archiveFlag, keepLocalFlag}, has.Name) {
 				return // These amend the cluster, so they contradict nothing.
 			}

@@ -171,7 +171,7 @@ func (m *Machine) giveUp(now time.Time) error {
 		case m.Barred(node):
 		case err != nil && !node.Is(m.primary.node):
 			causes = append(causes, node.Name+": "+err.Message)
-			if err.Reason == fault.TooNew { // a plainer request may be served
+			if err.Reason == fault.TooNew || err.Reason == fault.ArchiveUnreadable { // another request may be served
 				reason = err.Reason
 			}
 		default:

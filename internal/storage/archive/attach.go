@@ -64,7 +64,7 @@ func attachShard(
 				return *counts, nil
 			}
 		}
-		if fault.Is(failure, fault.BadRequest) || !timing.Sleep(ctx, attachPause) {
+		if fault.Is(failure, fault.BadRequest) || catalog.IsLost(failure) || !timing.Sleep(ctx, attachPause) {
 			break
 		}
 	}
@@ -81,7 +81,7 @@ func (a *Archiver) answerAttach(ctx context.Context, _ *topology.Node, encoded [
 	}
 	counts, err := a.attach(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, catalog.MarkLost(err)
 	}
 	return json.Marshal(counts)
 }

@@ -27,7 +27,7 @@ func (r *run) backUpDays(ctx context.Context) error {
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("%s: %w", catalog.Date(start), err)
+			return err // which may be that of another day's task
 		}
 		r.draft.finishDay(start, entry)
 		return nil

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
 // requestsAtOnce is for each of the days that are swept at once.
@@ -137,4 +138,21 @@ func (s *sweep) remove(ctx context.Context, names []string) error {
 		}
 		return err
 	})
+}
+
+// daysOf returns the distinct entries that backups have for each day.
+func daysOf(ctx context.Context, from *repository.Repository, backups []catalog.Backup) (map[int64][]catalog.Day, error) {
+	days := make(map[int64][]catalog.Day)
+	for _, b := range backups {
+		m, err := from.Manifest(ctx, b.Manifest)
+		if err != nil {
+			return nil, err
+		}
+		for _, day := range m.Days {
+			if !slices.Contains(days[day.Start], day) {
+				days[day.Start] = append(days[day.Start], day)
+			}
+		}
+	}
+	return days, nil
 }

@@ -3,8 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -19,71 +19,83 @@ import (
 )
 
 // Verify reads every byte that the backups need, each once, and decodes every chunk. progress is told of more bytes read.
+// It goes on after a lost object, or one that only old backups need would hide all others until those are removed.
 func Verify(ctx context.Context, from *repository.Repository, backups []catalog.Backup, runner repository.Runner, progress func(bytes int64)) error {
-	days, err := daysOf(ctx, from, backups)
+	v := verifier{from, runner, progress, make(map[string]bool)}
+	var failures []error
+	for i, b := range slices.Backward(backups) {
+		var losses repository.Losses
+		if err := losses.Note(v.backup(ctx, b, &losses)); err != nil {
+			return errors.Join(append(failures, losses.Err(), err)...)
+		}
+		if lost := losses.Err(); lost != nil && i == len(backups)-1 {
+			failures = append(failures, fmt.Errorf("the latest backup is damaged:\n%w", lost))
+		} else if lost != nil {
+			failures = append(failures, fmt.Errorf("backup %d is damaged, though it is not the latest:\n%w", b.Run, lost))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// A verifier skips the lists, parts and files that it has met in another backup.
+type verifier struct {
+	from     *repository.Repository
+	runner   repository.Runner
+	progress func(bytes int64)
+	met      map[string]bool
+}
+
+func (v verifier) meetsAgain(name string) bool {
+	was := v.met[name]
+	v.met[name] = true
+	return was
+}
+
+func (v verifier) backup(ctx context.Context, b catalog.Backup, losses *repository.Losses) error {
+	m, err := v.from.Manifest(ctx, b.Manifest)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runner.AtOnce())
-	for _, start := range slices.Sorted(maps.Keys(days)) {
-		checks, err := checksOf(ctx, from, days[start])
-		if err != nil || ctx.Err() != nil {
+	group.SetLimit(v.runner.AtOnce())
+	for _, day := range m.Days {
+		checks, err := v.checksOf(ctx, day)
+		if err = losses.Note(err); err != nil || ctx.Err() != nil {
 			return cmp.Or(group.Wait(), err, context.Cause(ctx))
 		}
 		for _, check := range checks {
-			group.Go(func() error {
-				name := fmt.Sprintf("check of %s, shard %d", catalog.Date(start), check.Part.Remainder)
-				_, err := runner.Do(ctx, driver.Order{Name: name, Day: check, Query: fetch.AllWritten()})
-				for _, f := range check.Part.Files {
-					if !f.ReadBack {
-						progress(f.Bytes)
-					}
-				}
-				return err
-			})
+			group.Go(func() error { return losses.Note(v.run(ctx, check)) })
 		}
 	}
 	return group.Wait()
 }
 
-// daysOf returns the distinct entries that backups have for each day.
-func daysOf(ctx context.Context, from *repository.Repository, backups []catalog.Backup) (map[int64][]catalog.Day, error) {
-	days := make(map[int64][]catalog.Day)
-	for _, b := range backups {
-		m, err := from.Manifest(ctx, b.Manifest)
-		if err != nil {
-			return nil, err
-		}
-		for _, day := range m.Days {
-			if !slices.Contains(days[day.Start], day) {
-				days[day.Start] = append(days[day.Start], day)
-			}
+func (v verifier) run(ctx context.Context, check task.Day) error {
+	name := fmt.Sprintf("check of %s, shard %d", catalog.Date(check.Start), check.Part.Remainder)
+	_, err := v.runner.Do(ctx, driver.Order{Name: name, Day: check, Query: fetch.AllWritten()})
+	for _, f := range check.Part.Files {
+		if !f.ReadBack {
+			v.progress(f.Bytes)
 		}
 	}
-	return days, nil
+	return err
 }
 
-// checksOf returns a task for each distinct part in the lists of one day. Only the first that has a file decodes it.
-func checksOf(ctx context.Context, from *repository.Repository, entries []catalog.Day) (checks []task.Day, _ error) {
-	seen := make(map[string]bool)
-	isSeen := func(name string) bool {
-		was := seen[name]
-		seen[name] = true
-		return was
+// checksOf returns a task for each new part of a day. Only the first that has a file decodes it.
+func (v verifier) checksOf(ctx context.Context, day catalog.Day) (checks []task.Day, _ error) {
+	if v.meetsAgain(fmt.Sprintf("%#v", day)) {
+		return nil, nil
 	}
-	for _, entry := range entries {
-		list, err := from.List(ctx, entry)
-		if err != nil {
-			return nil, err
-		} else if entry.Unfinished {
-			return nil, fmt.Errorf("%s does not cover every series exactly once", entry.List)
-		}
-		for _, part := range list.Parts {
-			if !isSeen(fmt.Sprintf("%#v", part)) {
-				part = part.WithReadBack(func(f catalog.File) bool { return isSeen(f.Name) })
-				checks = append(checks, task.Day{Action: task.Check, Start: list.Start, ShardBy: list.ShardBy, Part: part})
-			}
+	list, err := v.from.List(ctx, day)
+	if err != nil {
+		return nil, err
+	} else if day.Unfinished {
+		return nil, fmt.Errorf("%s does not cover every series exactly once", day.List)
+	}
+	for _, part := range list.Parts {
+		if !v.meetsAgain(fmt.Sprintf("%#v", part)) {
+			part = part.WithReadBack(func(f catalog.File) bool { return v.meetsAgain(f.Name) })
+			checks = append(checks, task.Day{Action: task.Check, Start: list.Start, ShardBy: list.ShardBy, Part: part})
 		}
 	}
 	return checks, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -20,10 +21,7 @@ func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 			outcome.Tally = outcome.Tally.Plus(tally)
 			return nil
 		})
-	} else {
-		outcome.Tally, err = j.patch(ctx, w)
-	}
-	if errors.Is(err, errNeedsWhole) {
+	} else if outcome.Tally, err = j.patch(ctx, w); errors.Is(err, errNeedsWhole) || catalog.IsLost(err) {
 		return task.DayOutcome{NeedsWhole: true}, nil
 	}
 	if err == nil {

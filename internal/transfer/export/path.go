@@ -14,7 +14,7 @@ var remotePath = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+._-]*:([A-Za-z][^/:]*)
 func CheckPath(path string) error {
 	switch {
 	case remotePath.MatchString(path):
-		return fmt.Errorf("%q is a URL or a remote path, and only an export can go to one: s3://BUCKET/PREFIX "+
+		return fmt.Errorf("%q is a URL or a remote path, and only an export or a backup can go to one: s3://BUCKET/PREFIX "+
 			"(a local path of this name starts with ./)", path)
 	case path == "~" || strings.HasPrefix(path, "~/"):
 		return fmt.Errorf("no shell has expanded the ~ in %q; give the whole path", path)

@@ -3,9 +3,13 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"path"
+	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/objects"
@@ -54,13 +58,41 @@ func (f folderObjects) ReadAt(ctx context.Context, name string, p []byte, offset
 	return err
 }
 
+// ErrHeadLost comes with a head that has only the backups, as their manifests describe them.
+var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the backups can still be restored, " +
+	"but new ones need a copy of that file, or another place")
+
 // Backups returns the head, and fails if it lists no backup.
 func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
-	head, _, err := r.Head(ctx)
+	head, tag, err := r.Head(ctx)
+	if tag == "" && (err == nil || catalog.IsLost(err)) {
+		if found, err := r.findBackups(ctx); err != nil || len(found) > 0 {
+			return catalog.Head{Backups: found}, cmp.Or(err, ErrHeadLost)
+		}
+	}
 	if err == nil && len(head.Backups) == 0 {
 		err = fault.New(fault.BadRequest, "%v holds no finished backup; exports go in with `sluice import`", r)
 	}
 	return head, err
+}
+
+// findBackups does without the head. It cannot tell when a backup began, nor its sizes.
+func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _ error) {
+	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
+	for _, entry := range entries {
+		name := path.Join(catalog.ManifestsFolder, entry)
+		run, isManifest := catalog.RunOf(name)
+		if !isManifest {
+			continue
+		}
+		if m, err := r.Manifest(ctx, name); err != nil {
+			return nil, err
+		} else if m.Cluster != "" { // a draft names none
+			found = append(found, catalog.Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC()})
+		}
+	}
+	slices.SortFunc(found, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })
+	return found, err
 }
 
 // Update changes the head in one step, and returns the result. change is called again if another write

@@ -27,7 +27,7 @@ func (r *run) takeAttachable(ctx context.Context, days []catalog.Day) (attachabl
 			others = append(others, day)
 		}
 	}
-	if len(attachable) == 0 || r.cluster.Shards == 0 {
+	if len(attachable) == 0 || r.cluster.Shards == 0 || r.lacksHead {
 		return nil, days, nil
 	}
 	holder, err := r.Client.ArchiveHolder(ctx, r.From.String())
@@ -47,7 +47,7 @@ func (r *run) takeAttachable(ctx context.Context, days []catalog.Day) (attachabl
 	return attachable, others, nil
 }
 
-// attach begins with the newest day. It returns those in which some series has other samples, so that they must be written too.
+// attach begins with the newest day. It returns those that must be written too: some series has other samples, or a file is lost.
 func (r *run) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(attachedAtOnce)
@@ -55,9 +55,9 @@ func (r *run) attach(ctx context.Context, days []catalog.Day) (left []catalog.Da
 		calls.Go(func() error {
 			counts, err := r.Client.Attach(ctx, catalog.Attachment{Run: r.report.Backup.Run, Day: day})
 			switch {
-			case err != nil:
+			case err != nil && !catalog.IsLost(err):
 				return fmt.Errorf("attaching %s: %w", catalog.Date(day.Start), err)
-			case counts.Left == 0:
+			case err == nil && counts.Left == 0:
 				r.note(day.Samples, task.Restored{Saved: day.Samples})
 			default:
 				r.mu.Lock()

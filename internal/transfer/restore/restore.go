@@ -7,6 +7,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -61,6 +62,9 @@ type run struct {
 	cluster task.Shape
 	cutoff  int64
 	runner  repository.Runner
+	losses  repository.Losses
+	// lacksHead says that nothing may be recorded there, since a new head would disown the backups.
+	lacksHead bool
 
 	mu          sync.Mutex
 	report      Report
@@ -76,7 +80,7 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 	if r.selectors, err = selector.Parse(r.Match...); err != nil {
 		return Report{}, err
 	}
-	if r.report.Backup, err = j.choose(ctx); err != nil {
+	if r.report.Backup, err = r.choose(ctx); err != nil {
 		return Report{}, err
 	}
 	manifest, err := j.From.Manifest(ctx, r.report.Backup.Manifest)
@@ -86,24 +90,30 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if err = r.restore(ctx, manifest); err == nil {
-		r.record(ctx)
+	if err = r.restore(ctx, manifest); err != nil {
+		return r.report, err
 	}
-	return r.report, err
+	if lost := r.losses.Err(); lost != nil {
+		return r.report, fmt.Errorf("%w\nnothing else was left out; another copy, or an earlier backup (--as-of), may have those days", lost)
+	}
+	r.record(ctx)
+	return r.report, nil
 }
 
-func (j Job) choose(ctx context.Context) (catalog.Backup, error) {
-	head, err := j.From.Backups(ctx)
-	if err != nil {
+func (r *run) choose(ctx context.Context) (catalog.Backup, error) {
+	head, err := r.From.Backups(ctx)
+	if r.lacksHead = errors.Is(err, repository.ErrHeadLost); r.lacksHead {
+		r.Notify(fmt.Sprintf("warning: %v", err))
+	} else if err != nil {
 		return catalog.Backup{}, err
 	}
 	for _, b := range slices.Backward(head.Backups) {
-		if b.Finished.UnixMilli() <= j.AsOf {
+		if b.Finished.UnixMilli() <= r.AsOf {
 			return b, nil
 		}
 	}
 	return catalog.Backup{}, fault.New(fault.BadRequest, "no backup in %v had finished by %s; the oldest did at %s",
-		j.From, result.FormatTime(j.AsOf), result.FormatTime(head.Backups[0].Finished.UnixMilli()))
+		r.From, result.FormatTime(r.AsOf), result.FormatTime(head.Backups[0].Finished.UnixMilli()))
 }
 
 func (r *run) meetCluster(ctx context.Context) (err error) {
@@ -158,7 +168,7 @@ func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
 
 func (r *run) startDays(ctx context.Context, tasks *errgroup.Group, days []catalog.Day) error {
 	for _, day := range slices.Backward(days) {
-		if err := cmp.Or(r.startDay(ctx, tasks, day), context.Cause(ctx)); err != nil {
+		if err := cmp.Or(r.losses.Note(r.startDay(ctx, tasks, day)), context.Cause(ctx)); err != nil {
 			return err
 		}
 	}
@@ -199,7 +209,7 @@ func (r *run) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.D
 			if err == nil {
 				note(part.Samples, done.Restored)
 			}
-			return err
+			return r.losses.Note(err)
 		})
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/transfer/daytask"
 )
@@ -66,7 +67,7 @@ func (r *runningTask) doDay(ctx context.Context, t task.Task, size daySize, job 
 		r.written.Samples, r.written.Bytes = r.written.Samples+int64(samples), r.written.Bytes+int64(bytes)
 	}
 	if outcome.Day, err = job.Do(ctx); err != nil || outcome.Day.File.Bytes == 0 {
-		return outcome, err
+		return outcome, catalog.MarkLost(err)
 	}
 	outcome.Parts, err = parts.Finish()
 	return outcome, blameStore(err)

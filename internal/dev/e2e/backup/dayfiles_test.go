@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -127,4 +128,41 @@ func TestABackupOfVersion1Restores(t *testing.T) {
 		want[e2e.Point{Name: name, Time: midnight}] = float64(i + 1)
 	}
 	c.RequireHolds(0, want)
+}
+
+func TestASlipOfTheKeyboardRemovesAndRevivesNothing(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	c.Save(meters())
+	c.Sluice("backup", "--to", dir).Succeeded()
+	for command, want := range map[string]string{
+		`backup --to . --keep 35`:               "such as 35d",
+		`backup --to gs://lake/backup`:          "s3://BUCKET/PREFIX",
+		`backup --to nas:/backup`:               "remote path",
+		`backup --to=~/backup`:                  "no shell",
+		`restore --from . --as-of "" --replace`: "--as-of is empty",
+		`restore --from . --day "" --replace`:   "--day is empty",
+		`restore --from . --start "" --end ""`:  "--start is empty",
+	} {
+		e2e.Shell(t, dir, "sluice "+command, "SLUICE_SERVER="+c.URL).Exited(2, want)
+	}
+}
+
+func TestBackupsAreRestoredWithoutTheirCatalog(t *testing.T) {
+	t.Parallel()
+	c, dir, later := up(t), t.TempDir(), sample("m1", midnight+1)
+	c.Save(meters())
+	c.Sluice("backup", "--to", dir).Succeeded()
+	between := time.Now().Format(time.RFC3339Nano)
+	c.Save(later)
+	c.Sluice("backup", "--to", dir).Succeeded()
+
+	restored, head := up(t), filepath.Join(dir, "catalog.json")
+	must(t, os.Truncate(head, 100))
+	restored.Sluice("restore", "--from", dir, "--as-of", between).Exited(0, "catalog.json is missing or damaged")
+	restored.RequireHolds(0, meters())
+	must(t, os.Remove(head))
+	restored.Sluice("restore", "--from", dir).Exited(0, "catalog.json is missing or damaged")
+	restored.RequireHolds(0, meters().With(later))
+	restored.Sluice("backup", "--to", dir, "--keep", "0s").Exited(1, "but no catalog.json")
 }

@@ -1,0 +1,73 @@
+package bucket_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+)
+
+// lose has the store deny the day files that the first backup wrote for some days.
+func (r *rig) lose(days ...int64) {
+	r.intercept(func(w http.ResponseWriter, request *http.Request, pass func()) {
+		isAsked := func(day int64) bool { return strings.Contains(request.URL.Path, catalog.FolderOf(day)+"/000001-") }
+		if !readsDayFile(request) || !slices.ContainsFunc(days, isAsked) {
+			pass()
+			return
+		}
+		w.WriteHeader(http.StatusNotFound)
+		_, _ = io.WriteString(w, "<Error><Code>NoSuchKey</Code></Error>")
+	})
+}
+
+func outside(days ...int64) func(e2e.Point) bool {
+	return func(p e2e.Point) bool { return !slices.Contains(days, p.Time-p.Time%oneDay) }
+}
+
+func TestALostFileHidesNoOtherDay(t *testing.T) {
+	r, first := newRig(t), today()-10*oneDay
+	saved, older, newer := meterDays(first, 10, 40, 48), first+oneDay, first+9*oneDay
+	r.save(saved)
+	r.backUp().Succeeded()
+	r.lose(older, newer)
+	both := []string{catalog.FolderOf(older), catalog.FolderOf(newer)}
+	for _, into := range []*e2e.Cluster{r.other(1), e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")} { // the client reads for the second
+		r.restore(into).Exited(1, both...)
+		into.RequireHolds(0, saved.Only(outside(older, newer)))
+	}
+	r.run("verify", r.url("backup")).Exited(1, append(both, "the latest backup is damaged")...)
+
+	late := e2e.Samples{{Name: "m1", Time: newer + 1}: 1}
+	r.Save(late)
+	r.backUp().Succeeded() // whose patch has nothing to build on
+	r.backUp("--rewrite", catalog.Date(older), "--rewrite", catalog.Date(newer)).Succeeded()
+	if said := r.run("verify", "--server", r.URL, r.url("backup")).Exited(1, both...).Stderr; strings.Contains(said, "the latest backup is damaged") {
+		t.Errorf("after a rewrite, verify says:\n%s", said)
+	}
+	r.requireRestores(saved.With(late), 1)
+}
+
+func TestADayThatTheArchiveHasLostComesBackFromASecondBackup(t *testing.T) {
+	r, first, saved := newArchive(t, "--leaves", "2")
+	original, second, lost := r.Cluster, t.TempDir(), first+7*oneDay
+	r.run("backup", "--to", second).Succeeded()
+	r.lose(lost)
+	r.archiving(e2e.New(t), "--shards", "1")
+	r.restore(r.Cluster).Exited(1, catalog.FolderOf(lost), "nothing else was left out")
+	r.RequireHolds(0, saved.Only(outside(lost)))
+
+	r.use(original)
+	r.run("delete", "--match", "*", "--day", catalog.Date(lost), "--yes").Succeeded()
+	r.backUp().Succeeded()
+	r.run("restore", "--from", second, "--day", catalog.Date(lost)).Succeeded()
+	r.backUp().Succeeded()
+	r.review(8)
+	r.RequireEveryPairHolds(0, saved)
+
+	r.Down()
+	e2e.Run(t, "up", "--dir", r.Dir, "--archive", "").Exited(2, "raise --keep-local")
+}
