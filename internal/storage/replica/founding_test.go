@@ -115,7 +115,7 @@ func TestOnlyAnOperatorGivesAShardToAnotherFounding(t *testing.T) {
 	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, firstWant values) {
 		c.mount(first, first, A, B, C)
 		for _, c.keep = range []override.Choice{"", override.KeepLast} { // of the last, no disk is left
-			if c.pass(time.Minute); !strings.Contains(c.status(A).Waiting, "founding") || c.read(A, 0) != nil || c.override() {
+			if c.pass(time.Minute); !c.status(A).Blocked || !strings.Contains(c.status(A).Waiting, "founding") || c.read(A, 0) != nil || c.override() {
 				c.t.Fatalf("the shard does not wait:\n%s", c.describe())
 			}
 		}
