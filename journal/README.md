@@ -31,6 +31,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Pools in place of classes](pools-in-place-of-classes.md): each use of memory owns some bytes, and has one queue.
 - [Forty queries at once](forty-queries-at-once.md): why memory alone let an overloaded cluster answer nothing.
 - [A herd waits for its answers](a-herd-waits-for-its-answers.md): keeping probes quick behind thousands of senders.
+- [A query keeps its count of shards](a-query-keeps-its-count-of-shards.md): how reads, writes and clients follow a split, and what else stopped at twice the size.
 
 ## PromQL
 
@@ -43,6 +44,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Telling a user that the look-back is too short](a-lookback-that-is-too-short.md): meters that report seldom must not silently drop out of a sum.
 - [A look-back for the cluster, and meters that move](a-look-back-for-the-cluster.md): a default that clients pin, a warning in queries, and what it costs to count a moved meter once.
 - [No request is half understood](parameters-that-would-be-ignored.md): refusing bodies and parameters that would be ignored, and renamed metrics that would count twice.
+- [Remembering results, and no roll-ups](remembering-results.md): what shows that a cached result still holds, and why versions come before tallies.
+- [A year of minutes](long-ranges.md): what each change gave a long range's first query, and where the rest goes.
 
 ## Samples and storage
 
@@ -68,6 +71,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Matching with a table](matching-with-a-table.md): why patterns compile to a bounded DFA, and not to Prometheus's matcher or to a bitmap of series.
 - [Excerpts](excerpts.md): a copy of a nightly job's series, how the cluster learns the job, and what each range of keys still costs.
 - [A memtable of lines](a-memtable-of-lines.md): samples stay integers from the log to the day's chunk, seals come half as often, and they rest.
+- [Stubs for archived days](stubs-for-archived-days.md): why archiving is a local merge that compares each series, how a scout batches reads, and how attaching goes through the log.
 
 ## Writes and recovery
 
@@ -114,6 +118,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Acknowledging writes during a copy](acknowledging-during-a-copy.md): an attempt that worked, and why it was taken out.
 - [Long runs of version 5](long-runs-of-version-5.md): a simulation at half the cost, and what it found.
 - [Where a live sample waits](where-a-live-sample-waits.md): why cheaper stages made a shard slower, and what a round's system calls are.
+- [Splitting a shard](splitting-a-shard.md): why the leader waits for three whole copies and then deletes by hash, and what 800 cuts in a row cost.
+- [An id for each founding](an-id-for-each-founding.md): how a shard that was formatted again is told from the first, and why an operator chooses.
+- [A root's first seconds](a-roots-first-seconds.md): why a root first dials only the likely leaders, and keeps rented links between writes.
+- [A line before a full link](a-line-before-a-full-link.md): requests wait before any part is sent, so an overloaded link stays useful.
 
 ## Clients and files
 
@@ -157,6 +165,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Checking a guessed label](checking-a-guessed-label.md) †: it must tell rows apart or never change, judged on all the input.
 - [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md): why import asks, and no longer guesses.
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
+- [Backups of day files](backups-of-day-files.md): patches found by digests, a catalog of three levels, and what tallies cost live writes.
+- [Restoring through the log](restoring-through-the-log.md): workers write chunks back at 49 to 84 ns a sample, and why the ordering of old exports stays.
 
 ## Running nodes
 
@@ -173,6 +183,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The collector stays at its default pace](collector-at-its-default-pace.md): why `GOGC` is not tuned.
 - [One switch for security](one-switch-for-security.md): TLS, node certificates and tokens come together.
 - [Status through the tree](status-through-the-tree.md): asking thousands of nodes, some of them frozen.
+- [Tokens that can be revoked](tokens-that-can-be-revoked.md): a set that is only united, two leases, and counting new series where a leader asks for keys.
 
 ## Speed and scale
 
@@ -196,6 +207,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Many short series](many-short-series.md): what an export costs for each series, and where that goes.
 - [Yielding to late writes](yielding-to-late-writes.md): who knows that an export harms writes, and how it then slows down.
 - [The true night](the-true-night.md): 1.5 billion stored series beside 25 million samples a second, with each stage beside its floor.
+- [Lists that remember their evidence](lists-that-remember-their-evidence.md): exact lists of labels beside live writes, without reading chunks.
+- [What a small query costs](what-a-small-query-costs.md): caches on loan from the ledger, and each change timed by itself.
+- [A task that resamples](a-task-that-resamples.md): why a night with steps of a minute skips the leaves.
+- [A fifth of the night, on all 800 shards](a-fifth-of-the-night-on-all-shards.md): short series, small queries, a midnight and a doubling, on a fleet.
 
 ## Checking
 

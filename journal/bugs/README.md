@@ -1,16 +1,15 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 11 are open in whole or in part, and 582 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 599 are fixed or closed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md) (loss)
+- [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
-- [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
@@ -24,6 +23,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup in a bucket never noted the logs at its start](backups-in-buckets-noted-no-start.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
+- [A backup to another kind of URL stayed on the client's disk](a-backup-to-a-url-stayed-on-the-client.md)
 - [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
@@ -46,6 +46,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
 - [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
@@ -59,6 +60,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
 - [A second override set aside the store that it was adopting](a-second-override-set-a-mended-store-aside.md)
+- [A shard deleted half of its series on hearsay](a-shard-cut-itself-on-hearsay.md)
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
@@ -86,6 +88,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
+- [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
@@ -117,6 +120,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
+- [`--keep 35` removed every backup older than 35 seconds](keep-took-a-bare-number-for-seconds.md)
 - [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
 - [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
@@ -160,6 +164,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
+- [A list showed a value whose samples were deleted](a-list-showed-a-value-whose-samples-were-deleted.md)
 - [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
@@ -209,6 +214,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
 - [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
 - [An override's loss went unsaid on some routes](a-loss-went-unsaid-on-some-routes.md)
+- [An unset variable widened a restore](an-empty-flag-widened-a-restore.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
@@ -298,6 +304,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that had missed 300 deletions was killed at each start](missed-deletions-killed-a-replica.md)
 - [A replica whose store was stuck outgrew its memory](a-stuck-store-let-its-log-outgrow-memory.md)
 - [A selector of commas killed the root](a-malformed-selector-killed-roots.md)
+- [A selector panicked at the end of a column](a-selector-panicked-at-the-end-of-a-column.md)
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
@@ -316,6 +323,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
+- [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
@@ -361,6 +369,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
 - [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
+- [An empty log made sound disks pass for old](an-empty-log-made-sound-disks-pass-for-old.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
@@ -377,6 +386,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
+- [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
@@ -431,6 +441,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
+- [A parked list of labels did its work again for each frame](a-parked-list-of-labels-began-again.md)
 - [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
 - [A placer was ready with an old map](a-placer-was-ready-with-an-old-map.md)
@@ -469,6 +480,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
+- [A year cost three times its twelve months](a-year-cost-three-times-its-months.md)
 - [After a loss, `--overwrite` was needed again and again](overwrite-once-was-not-once.md)
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
@@ -504,6 +516,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
+- [Long queries waited for old nodes during an upgrade](long-queries-waited-for-old-nodes.md)
 - [Long tables with text under an unknown name needed a flag](long-tables-needed-a-flag.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
@@ -518,9 +531,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One fault in each shard cost the map its quorum](two-empty-disks-of-two-shards-stopped-the-map.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
+- [One lost object kept the rest of a backup from being restored or verified](one-lost-object-hid-a-whole-backup.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
 - [One root's expired certificate failed commands that named a sound spare](one-expired-root-failed-its-spares.md)
 - [Ordinary names and titles stopped sound tables](names-and-titles-stopped-sound-tables.md)
+- [Overlapping ranges were searched anew at every step](overlapping-ranges-were-searched-at-every-step.md)
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
 - [Periods were refused beside `CET` in summer](periods-refused-a-zones-winter-name.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
@@ -530,6 +545,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
+- [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
