@@ -56,6 +56,9 @@ func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
 
 func (p *place) flags(r *rand.Rand, q wire.Query) []string {
 	flags := append(q.Flags(), "--out", p.out, "--resume", "--min-series=0")
+	if longest := slices.Max(slices.Collect(maps.Keys(p.audits))) - q.Start; 4*(q.End-q.Start) <= 3*longest {
+		flags = append(flags, "--overwrite") // or it could not replace that much longer export
+	}
 	if !filepath.IsAbs(p.out) && r.IntN(4) > 0 {
 		flags = append(flags, "--in-cluster")
 	}
