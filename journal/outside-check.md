@@ -158,3 +158,30 @@ These runs were on four unreleased builds between commits 3d8839f and 4bb6dd0, w
 | The fourth | 6 | SeaweedFS, 128 MiB, four shards | 7 | 953, of which 414 in the store | 0 |
 
 All ran on 8 cores of a shared machine.
+
+## Splits, caches, tokens and backups
+
+**Problem.** The checker knew a fixed number of shards, asked no long question twice, and restored only exports.
+
+It now learns each series' shard anew for each count, and splits a shard during a storm. Only that shard's three spares are started, so the checker knows the replicas without reading the map.
+Editors repeat a dashboard around their edits. With results that never go stale, a run of 15 s had 4,224 violations. With lists that ignore edits it had 17.
+
+| Seed | Cluster | Splits | Minutes | Faults | Violations |
+|---|---|---|---|---|---|
+| 502 | Two shards | 5 | 3 | 161 | 0 |
+| 503 | One shard, by `group`, with wrong clocks | 5 | 5 | 557 | 0 |
+| 504 | Two shards, and MinIO | 5 | 3 | 696, with those of the store | 1, the checker's own: it replaced a much longer export without `--overwrite` |
+| 504 | The same, with that corrected | 5 | 4 | 863 | 0 |
+
+Scripts outside the repository added what the checker lacks: machines whose disks lose power, healing, TLS, the archive and an upgrade from fd531f7c.
+Their 13 whole runs had 89 splits, 82 faults and 23,857 reads that were compared with an exact model, and no wrong answer. All ran on unreleased builds, on a shared machine.
+
+**Found.** No storm found a bug. Each came from one plain procedure, or from a comparison:
+
+| Bug | How |
+|---|---|
+| A shard deleted half its series on hearing of a split that its disks did not have. | The manual's way back to copies of all disks, with spares that were added later and so had no copy. |
+| [A selector panicked](bugs/a-selector-panicked-at-the-end-of-a-column.md). | Random queries beside the last release, on 80 days of evenly spaced samples. |
+| [Long queries waited for old nodes](bugs/long-queries-waited-for-old-nodes.md). | Every answer was right, but the clients slowed down during an upgrade. |
+
+So after a new feature, go through the manual's old procedures before running longer storms.
