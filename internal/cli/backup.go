@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/transfer/backup"
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -55,6 +56,8 @@ An interrupted backup goes on where it was when it is run again.`,
 	flags.StringArrayVar(&f.job.Release, "release", nil, "stop keeping files for the archiving cluster with this `id`, which is gone for good")
 	flags.StringArrayVar(&f.rewrite, "rewrite", nil, "write this `date` anew, as after damage to its files; may repeat")
 	flags.IntVar(&f.job.Parallel, "parallel", 0, "`number` of shards' days to work on at once (default: what there are cores for)")
+	f.job.SliceBytes = backup.DefaultSliceBytes
+	flags.Var(cluster.SizeFlag(&f.job.SliceBytes), "file-size", "cut each shard's day into files of about this size; a deletion rewrites those that it touches")
 	flags.StringVar(&f.name, "name", "", "`name` under which the cluster notes each run, so that an alert fires if they stop")
 	flags.BoolVar(&f.quiet, "quiet", false, "print only warnings and errors")
 	_ = cmd.MarkFlagRequired("to") // the flag exists

@@ -142,7 +142,8 @@ type List struct {
 type Part struct {
 	series.Residue
 	stream.Tally
-	// Files has the oldest first. Each series comes whole from the last that has it.
+	// Files has the slices, which divide the keys among them, and then the patches, the oldest first.
+	// Each series comes whole from the last that has it.
 	Files []File `json:"files,omitempty"`
 }
 
@@ -150,8 +151,29 @@ type Part struct {
 type File struct {
 	Name string `json:"name"`
 	dayfile.Info
+	// Continues marks each slice but the first.
+	Continues bool `json:"continues,omitempty"`
 	// ReadBack says that it was fetched from the store after its upload, and that all its chunks were decoded.
 	ReadBack bool `json:"read_back,omitempty"`
+}
+
+// Slices returns how many of p's files are slices.
+func (p Part) Slices() (n int) {
+	for n < len(p.Files) && (n == 0 || p.Files[n].Continues) {
+		n++
+	}
+	return n
+}
+
+// ReaderBytes is the most that a dayfile.Index holds for p's files.
+func (p Part) ReaderBytes() (bytes int64) {
+	for _, f := range p.Files[:p.Slices()] {
+		bytes = max(bytes, f.ReaderBytes())
+	}
+	for _, f := range p.Files[p.Slices():] {
+		bytes += f.ReaderBytes()
+	}
+	return bytes
 }
 
 // IsReadBack reports whether all of p's files are.
@@ -173,7 +195,7 @@ func (p Part) Open(shardBy string, reader func(i int) io.ReaderAt) []dayfile.Fil
 	placement, files := series.Placement{By: shardBy}, make([]dayfile.File, len(p.Files))
 	keeps := func(key series.Key) bool { return p.Holds(placement.Hash(key)) }
 	for i, f := range p.Files {
-		files[i] = dayfile.File{Name: f.Name, Info: f.Info, ReaderAt: reader(i), Keeps: keeps}
+		files[i] = dayfile.File{Name: f.Name, Info: f.Info, ReaderAt: reader(i), Keeps: keeps, Continues: f.Continues}
 	}
 	return files
 }

@@ -22,9 +22,11 @@ type File struct {
 	io.ReaderAt
 	// Keeps, if not nil, picks the series that count as being in it.
 	Keeps func(series.Key) bool
+	// Continues says that its series all come after those of the file before it. One cursor then reads both in turn.
+	Continues bool
 }
 
-// ReaderBytes is the most that an Index holds for the file.
+// ReaderBytes is the most that an Index holds for the file, while it reads that.
 func (i Info) ReaderBytes() int64 {
 	return int64(min(max(i.TailBytes, 0), maxTailBytes)) + min(max(i.Bytes, 0), maxSectionIndexBytes) + 2*maxBlockBytes
 }
@@ -40,10 +42,11 @@ func (f File) read(p []byte, offset int64) error {
 	}
 }
 
-// A cursor walks through the rows of one file.
+// A cursor walks through the rows of one file, and then of the later ones that continue it.
 type cursor struct {
 	File
-	day int64
+	later []File
+	day   int64
 
 	// row has no key before the first and after the last.
 	row Row
@@ -154,6 +157,8 @@ func (c *cursor) step(decompressor *zstd.Decoder) (err error) {
 			err = c.nextBlock(decompressor)
 		case len(c.sections) > 0:
 			err = c.nextSection()
+		case len(c.later) > 0:
+			c.File, c.later, c.row.File, c.tail, c.nextSectionAt = c.later[0], c.later[1:], c.row.File+1, nil, 0
 		default:
 			c.row.Key = nil
 			return nil

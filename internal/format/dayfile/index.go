@@ -14,6 +14,7 @@ const IndexBytes = 512 << 10
 // An Index yields the rows of a day's files, in order, and reads no chunk.
 // Each series comes whole from the last file that has it.
 type Index struct {
+	files        []File
 	cursors      []cursor
 	keeps        func(series.Key) bool
 	decompressor *zstd.Decoder
@@ -24,10 +25,14 @@ type Index struct {
 
 // NewIndex returns the Index of files, which are given oldest first. If keeps is not nil, it picks the series.
 func NewIndex(day int64, files []File, keeps func(series.Key) bool) *Index {
-	x := &Index{keeps: keeps}
+	x := &Index{files: files, keeps: keeps}
 	x.decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes)) // the options are valid
 	for i, f := range files {
-		x.cursors = append(x.cursors, cursor{File: f, day: day, row: Row{File: i}})
+		if last := len(x.cursors) - 1; f.Continues && last >= 0 {
+			x.cursors[last].later = append(x.cursors[last].later, f)
+		} else {
+			x.cursors = append(x.cursors, cursor{File: f, day: day, row: Row{File: i}})
+		}
 	}
 	return x
 }
@@ -48,6 +53,16 @@ func (x *Index) Next() (*Row, error) {
 			return &x.current.row, nil
 		}
 	}
+}
+
+// AppendFiles appends all files that have the series of the last row, also those that a later one overrides.
+func (x *Index) AppendFiles(files []int) []int {
+	for i := range x.cursors {
+		if row := &x.cursors[i].row; bytes.Equal(row.Key, x.key) {
+			files = append(files, row.File)
+		}
+	}
+	return files
 }
 
 func (x *Index) nextSeries() error {

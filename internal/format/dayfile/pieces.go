@@ -42,7 +42,7 @@ type read struct {
 // EachPiece shows visit each further row with its chunk, which has been decoded and found to be as the row says.
 // Both are valid during the call.
 func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
-	b := batch{open: make([]int, len(x.cursors))}
+	b := batch{open: make([]int, len(x.files))}
 	var decoder chunk.Decoder
 	for {
 		if err := b.fill(x); err != nil || len(b.rows) == 0 {
@@ -52,7 +52,7 @@ func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
 			row, from := &b.rows[i].Row, b.reads[b.rows[i].read]
 			encoded := from.data[row.Offset-from.start:][:row.Size]
 			if found, err := decoder.Summarize(encoded); checksum(encoded) != row.Checksum || err != nil || found != row.Summary {
-				return x.cursors[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
+				return x.files[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
 			}
 			if err := visit(row, encoded); err != nil {
 				return err
@@ -80,8 +80,8 @@ func (b *batch) fill(x *Index) error {
 	for i := range b.reads {
 		r := &b.reads[i]
 		r.data, free = free[:r.end-r.start], free[r.end-r.start:]
-		if err := x.cursors[r.file].read(r.data, r.start); err != nil {
-			return x.cursors[r.file].blame(err)
+		if err := x.files[r.file].read(r.data, r.start); err != nil {
+			return x.files[r.file].blame(err)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/dayfile"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -20,6 +21,8 @@ type Action string
 const (
 	// Write makes a day file of the task's query. If the part has files, it gets only the series that differ from them.
 	Write Action = "write"
+	// Rewrite makes one of the query's series from the first key of the part's files to their last.
+	Rewrite Action = "rewrite"
 	// Check decodes the part's files that are not marked as read back, and compares their indexes with its tally.
 	Check Action = "check"
 	// Count counts the part's samples that the task's query selects.
@@ -30,6 +33,9 @@ const (
 	Replace Action = "replace"
 )
 
+// MakesFile reports whether the action writes a day file.
+func (a Action) MakesFile() bool { return a == Write || a == Rewrite }
+
 // Saves reports whether the action writes to the cluster.
 func (a Action) Saves() bool { return a == Restore || a == Replace }
 
@@ -39,6 +45,9 @@ type Day struct {
 	Start   int64        `json:"start_ms"`
 	ShardBy string       `json:"shard_by,omitempty"`
 	Part    catalog.Part `json:"part"`
+	// A Write without files makes a slice. That begins after the key After, and ends with the series that reaches SliceBytes.
+	After      series.Key `json:"after,omitempty"`
+	SliceBytes int64      `json:"slice_bytes,omitempty"`
 	// Sources has a signed URL from which to read each of the part's files. Polls bring new ones.
 	Sources []string `json:"sources,omitempty"`
 	// Attempt is the name under which the driver can withdraw the task's writes.
@@ -50,8 +59,12 @@ type DayOutcome struct {
 	// File is zero if Write has found nothing to write. Tally is the part's, with that file.
 	File  dayfile.Info `json:"file,omitzero"`
 	Tally stream.Tally `json:"tally,omitzero"`
-	// NeedsWhole says that Write has given up, since samples have been deleted or most series differ.
+	// Through is the last key of a slice that more may follow.
+	Through series.Key `json:"through,omitempty"`
+	// NeedsWhole says that Write has given up a patch, since most series differ.
 	NeedsWhole bool `json:"needs_whole,omitempty"`
+	// Stale, if set, says that it has, since these of the part's files hold samples that have been deleted.
+	Stale []int `json:"stale,omitempty"`
 
 	Restored Restored `json:"restored,omitzero"`
 	// Epoch, if set, says that the task has stopped, and needs an Attempt of that epoch.

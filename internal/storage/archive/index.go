@@ -32,9 +32,7 @@ type index struct {
 func indexBytes(parts []catalog.Part) int64 {
 	held := int64(dayfile.IndexBytes + maxFragments*fragmentBytes)
 	for _, p := range parts {
-		for _, f := range p.Files {
-			held += f.ReaderBytes()
-		}
+		held += p.ReaderBytes()
 	}
 	return held
 }

@@ -36,6 +36,8 @@ type Job struct {
 	Release []string
 	// Parallel is how many tasks run at once. Zero means what there are cores for.
 	Parallel int
+	// SliceBytes, if set, takes the place of DefaultSliceBytes.
+	SliceBytes int64
 
 	// Notify and Progress are called from any goroutine. The latter is told of more bytes written.
 	Notify   func(message string)

@@ -79,14 +79,12 @@ func (d dayRun) update(ctx context.Context, latest, drafted catalog.Day, tallies
 		}
 	}
 	parts := make([]catalog.Part, len(plans))
-	if err := d.carryOut(ctx, plans, parts); err != nil {
-		return nil, err
+	for ; len(plans) > 0; plans = orphans(parts, placement, published, unpublished) {
+		if err := d.carryOut(ctx, plans, parts); err != nil {
+			return nil, err
+		}
 	}
-	plans = nil
-	for _, shard := range orphans(published, placement, parts) {
-		plans = append(plans, plan{Part: catalog.Part{Residue: placement.Residue(shard)}})
-	}
-	return parts, d.carryOut(ctx, plans, parts)
+	return parts, nil
 }
 
 func (d dayRun) list(ctx context.Context, day catalog.Day) (catalog.List, error) {
@@ -105,7 +103,7 @@ func (d dayRun) carryOut(ctx context.Context, plans []plan, parts []catalog.Part
 		defer d.slots.Release(1)
 		part := p.Part
 		if !p.isCurrent {
-			part, err = d.write(ctx, part)
+			part, err = d.write(ctx, part, p.stale)
 		}
 		if err == nil && d.archive.holder != "" {
 			part, err = d.readBack(ctx, part)
@@ -125,25 +123,6 @@ func (d dayRun) order(action task.Action, part catalog.Part) driver.Order {
 		Name: fmt.Sprintf("backup of %s, shard %d", catalog.Date(d.start), part.Remainder), Query: query,
 		Day: task.Day{Action: action, Start: d.start, ShardBy: d.cluster.ShardBy, Part: part},
 	}
-}
-
-// write adds to a part's files all that they lack, or replaces them.
-func (d dayRun) write(ctx context.Context, part catalog.Part) (catalog.Part, error) {
-	order := d.order(task.Write, part)
-	order.NewName = func() string { return catalog.NewFileName(d.start, d.claim.run) }
-	done, err := d.runner.Do(ctx, order)
-	if err != nil {
-		return part, err
-	}
-	if done.NeedsWhole {
-		return d.write(ctx, catalog.Part{Residue: part.Residue})
-	}
-	if part.Tally = done.Tally; done.File.Bytes > 0 {
-		part.Files = append(slices.Clip(part.Files), catalog.File{Name: done.Name, Info: done.File})
-		d.draft.written.Add(done.File.Bytes)
-		d.Progress(done.File.Bytes)
-	}
-	return part, nil
 }
 
 // readBack has a part's files fetched and decoded, since they may soon be the only copy.

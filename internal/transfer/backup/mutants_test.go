@@ -20,7 +20,7 @@ func TestBackupsCatchMutants(t *testing.T) {
 	t.Setenv("SLUICE_TEST_STORE", s3test.MinIO)
 	// Paths are below internal.
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
-		"a patch keeps a deleted series": {tasks, patches, tasks + "/earlier.go", "if e.row != nil && (", "if false && ("},
+		"a patch keeps a deleted series": {tasks, patches, tasks + "/earlier.go", "; e.row != nil && (", "; false && ("},
 		"a doubted series is unchanged":  {tasks, patches, tasks + "/patch.go", "was != now {", "was != now && now != doubted {"},
 		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "was.Samples > now.Samples", "false"},
 		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},

@@ -1,17 +1,16 @@
 package backup
 
 import (
+	"cmp"
+	"slices"
+
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-const (
-	// maxFiles bounds what a reader of one part must merge. The next patch then replaces the earlier ones.
-	maxFiles = 8
-	// A part is written whole if it has grown by a wholeShare-th, or if its patches have reached two of those.
-	wholeShare = 4
-)
+// A part is written whole if it has grown by a wholeShare-th, or if its patches have reached two of those.
+const wholeShare = 4
 
 // A plan says how one shard's day gets into a backup.
 type plan struct {
@@ -19,6 +18,8 @@ type plan struct {
 	catalog.Part
 	// isCurrent says that they hold all that the shard does, so nothing need be written.
 	isCurrent bool
+	// stale lists those that must go all the same.
+	stale []int
 }
 
 // inherit returns, for each of a cluster's shards, the part of an earlier list that has all its hashes, or nil.
@@ -51,50 +52,47 @@ func planDay(earlier catalog.List, cluster series.Placement, tallies []*stream.T
 		switch now, isConfirmed := stream.SumTallies(heirs[part]); {
 		case isConfirmed && now == part.Tally:
 			p.Tally, p.Files, p.isCurrent = *tallies[shard], part.Files, true
-		case !isConfirmed || part.Samples <= now.Samples && now.Samples <= part.Samples+part.Samples/wholeShare:
-			p.Files = filesToPatch(part.Files)
+		case (!isConfirmed || now.Samples <= part.Samples+part.Samples/wholeShare) && hasSmallPatches(*part):
+			p.Files = part.Files
 		}
 	}
 	return plans
 }
 
-// filesToPatch returns those of a part's files that stay below its next patch.
-func filesToPatch(files []catalog.File) []catalog.File {
-	if len(files) == 0 {
-		return nil
-	}
-	var patches int64
-	for _, f := range files[1:] {
-		patches += f.Bytes
-	}
-	switch {
-	case patches > 2*files[0].Bytes/wholeShare:
-		return nil
-	case len(files) >= maxFiles:
-		return files[:1]
-	}
-	return files
+func hasSmallPatches(p catalog.Part) bool {
+	return sizeOf(p.Files[p.Slices():]) <= 2*sizeOf(p.Files[:p.Slices()])/wholeShare
 }
 
-// orphans returns the shards whose parts still begin with a file from before a split, which another half has given up.
-// They are written whole too, or that file would stay for their sake, with all that the other half has deleted.
-func orphans(earlier catalog.List, cluster series.Placement, parts []catalog.Part) (shards []int) {
-	base := func(p *catalog.Part) string {
-		if p == nil || len(p.Files) == 0 {
-			return ""
-		}
-		return p.Files[0].Name
+func sizeOf(files []catalog.File) (bytes int64) {
+	for _, f := range files {
+		bytes += f.Bytes
 	}
+	return bytes
+}
+
+// orphans returns plans for the parts that still have a file from before a split, which another half has given up.
+// Otherwise that file would stay for their sake, with all that the other half has deleted.
+func orphans(parts []catalog.Part, cluster series.Placement, earlier ...catalog.List) (plans []plan) {
 	givenUp := make(map[string]bool)
-	for shard, was := range inherit(earlier, cluster) {
-		if base(was) != "" && base(was) != base(&parts[shard]) {
-			givenUp[base(was)] = true
+	for _, list := range earlier {
+		for shard, was := range inherit(list, cluster) {
+			for _, old := range cmp.Or(was, new(catalog.Part)).Files {
+				if !slices.ContainsFunc(parts[shard].Files, func(f catalog.File) bool { return f.Name == old.Name }) {
+					givenUp[old.Name] = true
+				}
+			}
 		}
 	}
-	for shard := range parts {
-		if givenUp[base(&parts[shard])] {
-			shards = append(shards, shard)
+	for _, part := range parts {
+		p := plan{Part: part}
+		for i, f := range part.Files {
+			if givenUp[f.Name] {
+				p.stale = append(p.stale, i)
+			}
+		}
+		if len(p.stale) > 0 {
+			plans = append(plans, p)
 		}
 	}
-	return shards
+	return plans
 }

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -37,16 +37,16 @@ func TestPlans(t *testing.T) {
 		"a new day":                     {nil, series.Placement{Shards: 3}, []int64{5, 0, unconfirmed}, "+,,+"},
 		"late readings":                 {two, series.Placement{Shards: 2}, []int64{101, 100}, "ab+,c"},
 		"a write is on its way":         {two, series.Placement{Shards: 2}, []int64{100, unconfirmed}, "ab,c+"},
-		"deletions":                     {two, series.Placement{Shards: 2}, []int64{99, 0}, "+,"},
+		"deletions":                     {two, series.Placement{Shards: 2}, []int64{99, 0}, "ab+,"},
 		"the day was still open":        {two, series.Placement{Shards: 2}, []int64{126, 125}, "+,c+"},
 		"a split alone":                 {two, grown, []int64{40, 100, 60}, "ab,c,ab"},
 		"a split and late readings":     {two, grown, []int64{40, 100, 61}, "ab+,c,ab+"},
-		"the new half has been emptied": {two, grown, []int64{40, 100, 0}, "+,c,"},
+		"the new half has been emptied": {two, grown, []int64{40, 100, 0}, "ab+,c,"},
 		"another cluster's shards":      {two, series.Placement{Shards: 3}, []int64{100, 100, 1}, "+,+,+"},
 		"another label":                 {two, series.Placement{Shards: 2, By: "device"}, []int64{100, 100}, "+,+"},
 		"fewer shards":                  {two, series.Placement{Shards: 1}, []int64{100}, "+"},
 		"many patches, and large ones": {
-			[]catalog.Part{partOf(0, 2, 100, "abcdefgh", 1), partOf(1, 2, 100, "ijk", 26)}, series.Placement{Shards: 2}, []int64{101, 101}, "a+,+",
+			[]catalog.Part{partOf(0, 2, 100, "abcdefgh", 1), partOf(1, 2, 100, "ijk", 26)}, series.Placement{Shards: 2}, []int64{101, 101}, "abcdefgh+,+",
 		},
 	} {
 		tallies := make([]*stream.Tally, len(c.samples))
@@ -73,11 +73,14 @@ func TestPlans(t *testing.T) {
 }
 
 func TestBothHalvesGiveUpTheirParentsFileTogether(t *testing.T) {
-	earlier := catalog.List{Parts: []catalog.Part{partOf(0, 2, 100, "a", 0), partOf(1, 2, 100, "b", 0)}}
-	for childs, want := range map[string][]int{"ac": nil, "c": {0}, "": {0}} {
-		parts := []catalog.Part{partOf(0, 4, 50, "a", 0), partOf(1, 2, 100, "b", 0), partOf(2, 4, 49, childs, 1)}
-		if got := orphans(earlier, series.Placement{Shards: 3, First: 2}, parts); !slices.Equal(got, want) {
-			t.Errorf("if the new half has the files %q, the shards %v are written again, want %v", childs, got, want)
+	earlier := catalog.List{Parts: []catalog.Part{partOf(0, 2, 100, "ap", 1), partOf(1, 2, 100, "b", 0)}}
+	for childs, want := range map[string]string{"apc": "", "ac": "0:[1]", "c": "0:[0 1]", "": "0:[0 1]"} {
+		parts, got := []catalog.Part{partOf(0, 4, 50, "ap", 1), partOf(1, 2, 100, "b", 0), partOf(2, 4, 49, childs, 1)}, ""
+		for _, p := range orphans(parts, series.Placement{Shards: 3, First: 2}, earlier) {
+			got += fmt.Sprintf("%d:%v", p.Remainder, p.stale)
+		}
+		if got != want {
+			t.Errorf("if the new half has the files %q, the shards give up %q, want %q", childs, got, want)
 		}
 	}
 }

@@ -39,11 +39,8 @@ type Job struct {
 
 // Bytes returns the most that Do holds.
 func (j *Job) Bytes() int64 {
-	bytes := int64(dayfile.IndexBytes)
-	for _, f := range j.Part.Files {
-		bytes += f.ReaderBytes()
-	}
-	if j.Action == task.Write {
+	bytes := dayfile.IndexBytes + j.Part.ReaderBytes()
+	if j.Action.MakesFile() {
 		return bytes + dayfile.WriterBytes + maxStretchBytes + changedBytes
 	}
 	return bytes + dayfile.PiecesBytes + selector.Cost(j.Selectors) + int64((j.Batches+1)*(j.BatchBytes+stream.MaxRecordBytes))
@@ -52,7 +49,7 @@ func (j *Job) Bytes() int64 {
 // Do carries out the job's action.
 func (j *Job) Do(ctx context.Context) (outcome task.DayOutcome, err error) {
 	switch j.Action {
-	case task.Write:
+	case task.Write, task.Rewrite:
 		return j.write(ctx)
 	case task.Check:
 		return outcome, j.check()

@@ -2,26 +2,27 @@ package daytask
 
 import (
 	"bytes"
-	"errors"
+	"maps"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// errNeedsWhole ends a patch. A patch cannot remove a series. It must not hide deleted samples either,
-// which would then stay in the earlier file for as long as their day is kept.
-var errNeedsWhole = errors.New("the day must be written whole")
-
 // earlier walks through the series of a part's files, beside a scan of the shard.
 type earlier struct {
 	index *dayfile.Index
 	row   *dayfile.Row // the first that has not been passed
 	err   error
+	// stale has the files with a series that has lost samples. A patch cannot remove a series. It must not hide
+	// deleted samples either, which would then stay in the earlier file for as long as their day is kept.
+	stale map[int]bool
+	files []int // for filesOfRow
 }
 
 func (j *Job) openEarlier() *earlier {
-	e := &earlier{index: dayfile.NewIndex(j.Start, j.Files, nil)}
+	e := &earlier{index: dayfile.NewIndex(j.Start, j.Files, nil), stale: make(map[int]bool)}
 	e.advance()
 	return e
 }
@@ -36,19 +37,42 @@ func (e *earlier) skipThrough(key series.Key) {
 
 // take returns the tally that the scan's next series has in the files, given the one that it has now.
 func (e *earlier) take(key series.Key, now stream.Tally) (was stream.Tally, _ error) {
+	for ; e.row != nil && bytes.Compare(e.row.Key, key) < 0; e.advance() {
+		e.noteStale(e.filesOfRow())
+	}
+	files := e.filesOfRow()
 	for ; e.row != nil && bytes.Equal(e.row.Key, key); e.advance() {
 		was.Add(key, e.row.Summary)
 	}
 	if was.Samples > now.Samples {
-		return was, errNeedsWhole
+		e.noteStale(files)
 	}
-	return was, e.checkEndsAfter(key)
+	return was, e.err
 }
 
-// checkEndsAfter fails if the files have a further series up to key, which the scan has not. An empty key is the end.
-func (e *earlier) checkEndsAfter(key series.Key) error {
-	if e.row != nil && (len(key) == 0 || bytes.Compare(e.row.Key, key) <= 0) {
-		return errNeedsWhole
+// endAt says that the scan has no further series up to key. An empty key is the end.
+func (e *earlier) endAt(key series.Key) error {
+	for ; e.row != nil && (len(key) == 0 || bytes.Compare(e.row.Key, key) <= 0); e.advance() {
+		e.noteStale(e.filesOfRow())
+	}
+	if e.err == nil && len(e.stale) > 0 {
+		return staleError(slices.Sorted(maps.Keys(e.stale)))
 	}
 	return e.err
 }
+
+func (e *earlier) filesOfRow() []int {
+	e.files = e.index.AppendFiles(e.files[:0])
+	return e.files
+}
+
+func (e *earlier) noteStale(files []int) {
+	for _, file := range files {
+		e.stale[file] = true
+	}
+}
+
+// A staleError ends a patch, and lists the stale files.
+type staleError []int
+
+func (staleError) Error() string { return "some files hold samples that have been deleted" }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,6 +22,8 @@ const (
 	// maxChanged is how many series a patch may have. A set of so many hashes takes changedBytes.
 	maxChanged, changedBytes = 1 << 18, 3 << 20
 )
+
+var errNeedsWhole = errors.New("the day must be written whole")
 
 // changes are what a scan of digests has found.
 type changes struct {
@@ -63,7 +66,7 @@ func (j *Job) findChanges(ctx context.Context) (*changes, error) {
 		}
 		return err
 	})
-	if err := cmp.Or(err, files.checkEndsAfter(nil)); err != nil {
+	if err := cmp.Or(err, files.endAt(nil)); err != nil {
 		return nil, err
 	}
 	if c.superseded > c.before.Samples/2 {
@@ -100,7 +103,7 @@ func (j *Job) patch(ctx context.Context, w *fileWriter) (stream.Tally, error) {
 	}
 	for _, stretch := range changed.stretches {
 		files.skipThrough(stretch.After.Key)
-		if err := cmp.Or(j.eachSeries(ctx, stream.Samples, stretch, add, end), files.checkEndsAfter(stretch.Through)); err != nil {
+		if err := cmp.Or(j.eachSeries(ctx, stream.Samples, stretch, add, end), files.endAt(stretch.Through)); err != nil {
 			return tally, err
 		}
 	}

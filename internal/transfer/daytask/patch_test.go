@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,6 +34,7 @@ type backedUp struct {
 	t     *testing.T
 	now   shard
 	files []dayfile.File
+	stale []int // of the last patch that was given up
 	// doubted is a key on which the replicas differ. between changes the shard after a scan of digests.
 	doubted       string
 	between       func()
@@ -47,7 +49,7 @@ func (b *backedUp) scan(_ context.Context, content stream.Content, keys stream.B
 	for _, name := range slices.Sorted(maps.Keys(b.now)) {
 		key := series.Key(name)
 		switch {
-		case bytes.Compare(key, keys.After.Key) <= 0 || len(keys.Through) > 0 && bytes.Compare(key, keys.Through) > 0:
+		case keys.After.Covers(series.Cursor{Key: key}) || len(keys.Through) > 0 && bytes.Compare(key, keys.Through) > 0:
 			continue
 		case content == stream.Samples:
 			b.fetchedSeries++
@@ -76,13 +78,13 @@ func (b *backedUp) scan(_ context.Context, content stream.Content, keys stream.B
 // backUp reports whether a patch was enough. It checks that the outcome's tally is that of the files.
 func (b *backedUp) backUp() (isPatched bool) {
 	var out bytes.Buffer
-	job := Job{Day: task.Day{Action: task.Write}, Files: b.files, Progress: func(int, int) {}, Scan: b.scan, Out: &out}
+	job := Job{Day: task.Day{Action: task.Write, SliceBytes: math.MaxInt64}, Files: b.files, Progress: func(int, int) {}, Scan: b.scan, Out: &out}
 	outcome, err := job.Do(b.t.Context())
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	if outcome.NeedsWhole {
-		b.files = nil
+	if outcome.NeedsWhole || len(outcome.Stale) > 0 {
+		b.files, b.stale = nil, outcome.Stale
 		b.backUp()
 		return false
 	}
@@ -161,5 +163,18 @@ func TestAPatchFetchesLittleAndHidesNoDeletedSample(t *testing.T) {
 	}
 	if b.now[keyOf(7)] = (run{9, 0}); b.backUp() {
 		t.Error("a deleted sample stays in the first file")
+	}
+}
+
+func TestADeletionMakesJustTheFilesWithItsSeriesStale(t *testing.T) {
+	for meter, want := range map[int][]int{1: {0, 1}, 2: {2}, 3: {0}, 19: {0}} {
+		b := newBackedUp(t, 10)
+		for _, late := range []int{1, 2} {
+			b.now[keyOf(late)] = run{11, 0}
+			b.backUp()
+		}
+		if delete(b.now, keyOf(meter)); b.backUp() || !slices.Equal(b.stale, want) {
+			t.Errorf("deleting meter %d makes the files %v stale, want %v", meter, b.stale, want)
+		}
 	}
 }

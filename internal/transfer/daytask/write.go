@@ -13,21 +13,59 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// write makes a whole file in one scan. A patch takes one of digests, and then one of each stretch of keys that differ.
+// write makes a slice in one scan. A patch takes one of digests, and then one of each stretch of keys that differ.
 func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 	w := &fileWriter{job: j, file: dayfile.NewWriter(j.Out, j.Start)}
-	if len(j.Files) == 0 {
-		err = j.eachSeries(ctx, stream.Samples, stream.Bounds{}, w.add, func(_ series.Key, tally stream.Tally) error {
-			outcome.Tally = outcome.Tally.Plus(tally)
-			return nil
-		})
-	} else if outcome.Tally, err = j.patch(ctx, w); errors.Is(err, errNeedsWhole) || catalog.IsLost(err) {
+	switch {
+	case j.Action == task.Rewrite:
+		outcome, err = j.rewrite(ctx, w)
+	case len(j.Files) == 0:
+		outcome, err = j.slice(ctx, w, stream.Bounds{After: series.After(j.After, nil)}, j.SliceBytes)
+	default:
+		outcome.Tally, err = j.patch(ctx, w)
+	}
+	if stale, ok := errors.AsType[staleError](err); ok {
+		return task.DayOutcome{Stale: stale}, nil
+	} else if errors.Is(err, errNeedsWhole) || len(j.Files) > 0 && catalog.IsLost(err) {
 		return task.DayOutcome{NeedsWhole: true}, nil
 	}
 	if err == nil {
 		outcome.File, err = w.finish()
 	}
 	return outcome, err
+}
+
+var errFull = errors.New("the slice is full")
+
+// slice writes the series of some keys, until the file has reached a size.
+func (j *Job) slice(ctx context.Context, w *fileWriter, keys stream.Bounds, size int64) (outcome task.DayOutcome, _ error) {
+	err := j.eachSeries(ctx, stream.Samples, keys, w.add, func(key series.Key, tally stream.Tally) error {
+		if outcome.Tally = outcome.Tally.Plus(tally); w.file.Size() < size {
+			return nil
+		}
+		outcome.Through = bytes.Clone(key)
+		return errFull
+	})
+	if errors.Is(err, errFull) {
+		return outcome, nil
+	}
+	return outcome, err
+}
+
+// rewrite finds the keys of a slice in its index, so that the catalog need not have them.
+func (j *Job) rewrite(ctx context.Context, w *fileWriter) (task.DayOutcome, error) {
+	old := j.openEarlier()
+	if old.row == nil {
+		return task.DayOutcome{}, old.err
+	}
+	keys := stream.Bounds{After: series.Cursor{Key: bytes.Clone(old.row.Key), Time: j.Start - 1}}
+	for ; old.row != nil; old.advance() {
+		keys.Through = append(keys.Through[:0], old.row.Key...)
+	}
+	if old.err != nil {
+		return task.DayOutcome{}, old.err
+	}
+	return j.slice(ctx, w, keys, math.MaxInt64)
 }
 
 // doubted is the tally of a series on whose digests the replicas differ. It equals no other, and has lost no sample.

@@ -40,7 +40,7 @@ func (s daySize) bytes(job *daytask.Job) int64 {
 func sizeDay(ledger *flow.Ledger, job *daytask.Job) daySize {
 	s := daySize{partBytes: s3.PartBytes, socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes)}
 	for atOnce := 4; ; atOnce, s.partBytes = atOnce-1, s3.MinPartBytes {
-		if job.Action == task.Write {
+		if job.Action.MakesFile() {
 			s.parts = atOnce
 		} else if job.Action.Saves() {
 			job.Batches, job.BatchBytes = atOnce, 64<<10<<atOnce

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +115,36 @@ func TestPatchesStayFewAndADeletionLeavesNoEarlierFile(t *testing.T) {
 	if now := objects(t, dir, ".day"); len(now) != 1 || now[0] == files[0] {
 		t.Errorf("after a deletion, the folder has %v", now)
 	}
+}
+
+func TestADeletionRewritesOnlyTheFilesWithItsSeries(t *testing.T) {
+	t.Parallel()
+	c, dir, saved := up(t), t.TempDir(), meters()
+	backUp := func() []string {
+		c.Sluice("backup", "--to", dir, "--keep", "0s", "--file-size", "300").Succeeded()
+		return objects(t, dir, ".day")
+	}
+	var before []string
+	for _, more := range []e2e.Samples{saved, sample("m50", midnight+1), sample("m51", midnight+1)} {
+		saved = saved.With(more)
+		c.Save(more)
+		before = backUp()
+	}
+	// The first series and the last end their slices, and m50 has a patch.
+	for name, want := range map[string]int{"m0": 1, "m99": 1, "m50": 2} {
+		c.Sluice("delete", "--match", name, "--day", "2027-01-03", "--yes").Succeeded()
+		saved = saved.Only(func(p e2e.Point) bool { return p.Name != name })
+		after := backUp()
+		gone := slices.DeleteFunc(slices.Clone(before), func(file string) bool { return slices.Contains(after, file) })
+		if len(before) < 6 || len(gone) != want || len(after) != len(before)-want+1 {
+			t.Errorf("deleting %s has removed %d of %d files, and left %d", name, len(gone), len(before), len(after))
+		}
+		before = after
+	}
+	c.Sluice("verify", dir).Succeeded()
+	restored := up(t, "--shards", "2")
+	restored.Sluice("restore", "--from", dir).Succeeded()
+	restored.RequireHolds(0, saved)
 }
 
 // The folder was written by the first release that had day files. It must never be made again.

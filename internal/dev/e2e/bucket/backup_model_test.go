@@ -105,13 +105,16 @@ func (h *history) delete() {
 
 func (h *history) note() { h.kept = append(h.kept, keptBackup{now(), maps.Clone(h.model)}) }
 
+// fileSize cuts a shard's day into up to about six files.
+func (h *history) fileSize() string { return fmt.Sprint(256 << h.random.IntN(4)) }
+
 func (h *history) backUpWhole() {
-	h.backUp("--keep", "1h").Succeeded()
+	h.backUp("--keep", "1h", "--file-size", h.fileSize()).Succeeded()
 	h.note()
 }
 
 func (h *history) backUpAndPrune() {
-	h.backUp("--keep", "0s").Succeeded()
+	h.backUp("--keep", "0s", "--file-size", h.fileSize()).Succeeded()
 	h.kept = nil
 	h.note()
 }
