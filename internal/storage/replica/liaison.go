@@ -56,8 +56,8 @@ func (l *liaison) step() {
 	}
 	status := l.node.Status()
 	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
-	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Obstacle() == raft.PartnerAway}
-	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours && l.node.Excluded() == raft.None // a pair's writes wait
+	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Excluded() != raft.None}
+	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
 	if status.Role == raft.Leader && status.Roster.Term > 0 && status.Roster.Index > l.mark {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}

@@ -48,7 +48,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"rosters are not reported": {"liaison.go",
 			"status.Role == raft.Leader && status.Roster.Term > 0", "false"},
 		"nobody stands in": {"session.go",
-			"	s.standIn.step(s.syncTime) // it times the round\n", ""},
+			"	s.standIn.step(s.syncTime, s.decided.StandIn) // it times the round\n", ""},
 		"a seed's old disk asks no map": {"raft/recovery.go",
 			" && !r.asked && (isCold", " && false && (isCold"},
 		"terms do not leap": {"raft/recovery.go",

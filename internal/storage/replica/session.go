@@ -131,8 +131,10 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.room.check()
 	s.messenger.forgetLeavers()
 	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.ctx), errRestart) {
+		joined := before.liaison.reseed
+		isStandIn := joined.Lossless && joined.History.ID != before.view.Load().History.ID
 		for _, peer := range raft.Peers(s.self) {
-			if before.contacts[peer].isAway() { // recovery would wait for another call to fail
+			if before.contacts[peer].isAway() || isStandIn && peer == joined.Roster.Out() { // recovery would wait for another call to it
 				s.node.Unreachable(peer)
 			}
 		}
@@ -205,7 +207,7 @@ func (s *session) step(event func()) {
 	s.liaison.step()
 	s.sweep()
 	s.startRound()
-	s.standIn.step(s.syncTime) // it times the round
+	s.standIn.step(s.syncTime, s.decided.StandIn) // it times the round
 	if !s.persistAndPublish() {
 		return
 	}

@@ -43,8 +43,8 @@ type standIn struct {
 	commit uint64
 }
 
-// step takes the time of this replica's last sync.
-func (s *standIn) step(syncTime time.Duration) {
+// step takes the time of this replica's last sync, and leadership.Actions.StandIn.
+func (s *standIn) step(syncTime time.Duration, isUrgent bool) {
 	status := s.node.Status()
 	learner := s.node.Excluded()
 	if learner == raft.None || learner == s.self || status.Role == raft.Recovering || status.Version < raft.NamesNodes {
@@ -58,7 +58,7 @@ func (s *standIn) step(syncTime time.Duration) {
 		s.node.Greet(partner)
 		s.loop.due(s.greeted.Add(pairGreetEvery))
 	}
-	isStuck := s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
+	isStuck := isUrgent || s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
 	switch {
 	case !isStuck:
 		s.stuck = time.Time{}
@@ -66,7 +66,7 @@ func (s *standIn) step(syncTime time.Duration) {
 	case s.stuck.IsZero() || s.commit != status.Commit.Index:
 		s.stuck, s.commit = s.loop.now, status.Commit.Index
 	}
-	if s.node.StandIn() != raft.None && s.loop.due(s.stuck.Add(standInAfter+standInSyncs*syncTime)) {
+	if s.node.StandIn() != raft.None && (isUrgent || s.loop.due(s.stuck.Add(standInAfter+standInSyncs*syncTime))) {
 		s.loop.start(&s.job, "a reseed", func() error { return s.reseed(s.loop.ctx, learner) })
 	}
 }
@@ -96,6 +96,7 @@ func (s *standIn) reseed(ctx context.Context, learner int) error {
 	if err == nil && recorded.Row.IsCurrent(record.Reseed.History.ID) {
 		// This ends the session, and with it any request of the liaison's, which may be waiting at the absent one.
 		s.loop.tell(func() {
+			l.reseed = recorded.Row.Reseed
 			l.stopBorrowing()
 			s.node.Placed(raft.Question{}, recorded.Row.Row)
 		})

@@ -26,6 +26,23 @@ func TestASlowLinkBesideAFenceHoldsUpNoWrite(t *testing.T) {
 	}
 }
 
+// Each answer that trickles through makes the pair look sound again.
+func TestAPairsLeaderOnASlowLinkGivesWayToTheReplicaThatIsBack(t *testing.T) {
+	for seed := range uint64(10) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			s.save(x.with(1))
+			slow, _, paused := s.leader()
+			s.isolate(paused)
+			s.awaitFence(paused)
+			s.setDistance(s.machines[slow].node, time.Duration(4+seed)*100*time.Millisecond)
+			s.healAll()
+			if took := s.save(y.with(2)); took > 4*time.Second {
+				s.t.Errorf("two sound replicas have waited %v for the slow one", took)
+			}
+		})
+	}
+}
+
 func TestAWriteThatMeetsAStopAfterADeletionIsSaved(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.save(x.with(1))

@@ -84,7 +84,7 @@ type Report struct {
 	LacksArchive bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay
-	// Slow is a leader's finding about its shard, or the complaint of a pair's follower.
+	// Slow is a leader's finding about its shard, or the complaint of a pair's follower or learner.
 	Slow Slowness
 }
 
@@ -98,6 +98,8 @@ type Actions struct {
 	Greet, Miss [raft.Size]bool
 	// Hurry says that those exchanges must not wait for the pause after an earlier one.
 	Hurry bool
+	// StandIn says that a pair's learner should take the partner's place without any more waiting.
+	StandIn bool
 	// ProbeDisk asks for a sync, only to time it.
 	ProbeDisk bool
 	// Pause says that a leader must append nothing, and MayStop that a replica which is leaving is done.
@@ -137,6 +139,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	m.noteTenure()
 	m.compare()
 	m.watchLeader()
+	m.missLeader()
 	m.elect()
 	m.leave()
 	m.second()
@@ -156,9 +159,12 @@ func (m *Machine) Report(now time.Time) Report {
 		Leaving: m.isLeaving(), Absent: m.absent(), Benched: now.Before(m.handOver.benchedUntil),
 		Sync: m.pace.sync.at(now), Apply: m.pace.apply.at(now),
 	}
-	if m.leads() {
+	switch {
+	case m.leads():
 		report.Slow = m.pace.slow
-	} else {
+	case m.shard.Excluded == m.Self && now.Before(m.watch.missedUntil):
+		report.Slow = Slowness{m.watch.missed, SlowLink}
+	default:
 		report.Slow = m.complaint(now)
 	}
 	return report

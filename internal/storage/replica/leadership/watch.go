@@ -50,6 +50,9 @@ type watch struct {
 	wantsProbe  bool
 	// complains says that a pair's follower has a complaint now, and hasComplained that it has had one in this pair.
 	complains, hasComplained bool
+	// A pair's leader, missed, counts as silent or slow until missedUntil, though answers trickle through or it hands over.
+	missed      int
+	missedUntil time.Time
 }
 
 // Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
@@ -240,6 +243,22 @@ func (m *Machine) watchLeader() {
 		m.actions.Greet[m.shard.Leader] = true
 	}
 	w.complains, w.hasComplained = complains, m.needsBoth() && (complains || w.hasComplained)
+}
+
+// missLeader has a pair's follower and its learner do without a leader that they both miss, as two voters would.
+func (m *Machine) missLeader() {
+	w, leader, learner := &m.watch, m.shard.Leader, m.shard.Excluded
+	if !m.needsBoth() {
+		w.missedUntil = time.Time{}
+		return
+	}
+	if leader != raft.None && !m.leads() && (m.peer(leader).isAway() || m.now.Before(w.distrustedUntil)) {
+		if learner == m.Self && !m.now.Before(w.missedUntil) {
+			m.actions.Greet[raft.Third(m.Self, leader)] = true
+		}
+		w.missed, w.missedUntil = leader, m.now.Add(distrustFor)
+	}
+	m.actions.StandIn = learner != m.Self && m.now.Before(w.missedUntil) && m.peer(learner).Slow == Slowness{w.missed, SlowLink}
 }
 
 func (m *Machine) trustsLeader() bool { return m.Trusts(m.now) && !m.peer(m.shard.Leader).isAway() }
