@@ -69,7 +69,7 @@ var (
 		Overdraft:  {1, 1, 50},
 		Background: {0, 3, 65},
 		Calls:      {5, 10, 75},
-		Archive:    {0, 0, 40},
+		Archive:    {0, 0, 50},
 		Elastic:    {0, 0, 25},
 	}
 )

@@ -90,9 +90,9 @@ func (b *Batch) want(block Block) {
 	}
 	b.wanted, b.planned = append(b.wanted, block), b.planned+int64(block.Size)+blockOverhead
 	if b.planned > b.granted {
-		// What the batch holds now gives way to the plan. That leaves a third of what is free to others.
+		// What the batch holds now gives way to the plan. That leaves a quarter of what is free to others.
 		b.granted = b.planned + planningStep
-		room := (b.client.ledger.Free(flow.Archive) + b.memory.Bytes()) * 2 / 3
+		room := (b.client.ledger.Free(flow.Archive) + b.memory.Bytes()) * 3 / 4
 		b.isFull = b.granted > min(room, firstBatchBytes+b.fetched, maxBatchBytes) || b.memory.Resize(max(b.memory.Bytes(), b.granted)) != nil
 	}
 }

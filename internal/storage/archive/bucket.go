@@ -21,9 +21,9 @@ import (
 const (
 	// patience is how long a request that keeps failing is tried. A query then tries the other replicas.
 	patience = 4 * time.Second
-	// A node has one request under way for each memoryPerRequest, whose connection takes about a tenth of that.
-	// With the most, all days of three years take one round trip.
-	memoryPerRequest, maxRequests = 512 << 10, 1100
+	// A node has one request under way for each memoryPerRequest, whose connection takes about a seventh of that.
+	// So a year takes the smallest node two round trips. With the most, three years take one.
+	memoryPerRequest, maxRequests = 368 << 10, 1100
 )
 
 // A Bucket is a storage node's way to the archive.
