@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -72,6 +73,8 @@ func (f *backupFlags) resolve() error {
 		keep, err := model.ParseDuration(f.keep) // which takes no bare number for seconds
 		if f.job.Keep = new(time.Duration(keep)); err != nil {
 			return usagef("--keep: %q is not a duration such as 35d", f.keep)
+		} else if strings.Contains(f.keep, "m") {
+			return usagef("--keep: %q would count minutes, and not months; give days, such as 180d", f.keep)
 		} else if f.job.TakeOver {
 			return usagef("--take-over does not go with --keep: in a job that recurs, it would let a loss replace the last good backup")
 		}
@@ -128,7 +131,7 @@ func (f *backupFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	began := time.Now()
 	report, err := job.Run(cmd.Context())
 	_ = bar.Clear()
-	if report.Run > 0 && !f.quiet {
+	if report.Run > 0 && !f.quiet && fault.ReasonOf(err) != fault.ArchiveUnreadable {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s; %s written\n", describeBackup(report.Backup), byteSize(report.Written))
 		if job.Keep != nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "removed %s and %s\n", count(report.Backups, "backup"), count(report.Objects, "object"))

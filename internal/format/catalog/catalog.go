@@ -25,8 +25,9 @@ const Version = 1
 
 // The Head lists the backups. It is replaced only on the condition that it has not changed.
 type Head struct {
-	// Cluster is the id of the one that may add backups.
+	// Cluster is the id of the one that may add backups, and Copy is its topology's.
 	Cluster string `json:"cluster"`
+	Copy    string `json:"copy,omitempty"`
 	// Run is the number of the last run of `sluice backup` to begin, and RunID is random. No other run may publish.
 	Run   int    `json:"run"`
 	RunID string `json:"run_id"`
@@ -98,6 +99,8 @@ type Manifest struct {
 	// Lineage is the cluster's, at a time after all that the manifest names had been read.
 	Lineage result.Lineage `json:"lineage"`
 	Days    []Day          `json:"days"`
+	// Behind has the dates that are as in the backup before, since the cluster could not read them from its archive.
+	Behind []string `json:"behind,omitempty"`
 }
 
 // Starts returns that of each day.

@@ -15,6 +15,7 @@ const (
 // A Shape says how a cluster's series are placed now.
 type Shape struct {
 	Cluster     string `json:"cluster"`
+	Copy        string `json:"copy,omitempty"`
 	Shards      int    `json:"shards"`
 	FirstShards int    `json:"first_shards"`
 	ShardBy     string `json:"shard_by,omitempty"`

@@ -41,7 +41,7 @@ func (s *server) serveInventory(answer func(context.Context, stream.Request, que
 
 func (s *server) shape(context.Context, stream.Request, query.Client) (any, error) {
 	t := s.Topology.Snapshot()
-	return task.Shape{Cluster: t.Cluster, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy}, nil
+	return task.Shape{Cluster: t.Cluster, Copy: t.Copy, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy}, nil
 }
 
 func (s *server) occupied(ctx context.Context, req stream.Request, who query.Client) (any, error) {

@@ -91,7 +91,7 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 		return nil
 	}
 	if !f.hasRunningNode() {
-		drawArchiveHolder(t)
+		t.Copy = randomName()
 		if err := f.drawToken(t, state); err != nil {
 			return err
 		}

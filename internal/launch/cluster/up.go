@@ -101,7 +101,7 @@ func Up(ctx context.Context, opts Options) (_ *State, failure error) {
 	if err != nil {
 		return nil, errors.Join(err, f.stop(context.WithoutCancel(ctx), state))
 	}
-	if err := holdArchive(ctx, t.Archive); err != nil {
+	if err := holdArchive(ctx, t); err != nil {
 		opts.Warn(fmt.Errorf("the archive may not keep this cluster's files, until it is started or backed up with the right to write there: %w", err))
 	}
 	return state, nil

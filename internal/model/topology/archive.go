@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -20,7 +21,7 @@ type Archive struct {
 	URL string `json:"url"`
 	// KeepLocal is how long after its end a day stays on the disks.
 	KeepLocal string `json:"keep_local,omitempty"`
-	// Holder, if set, takes the place of the cluster's id where the backups record who reads them. A copy of a folder gets another.
+	// Holder, if set, takes the place of the cluster's id where the backups record who reads them.
 	Holder string `json:"holder,omitempty"`
 }
 
@@ -40,7 +41,9 @@ func (a Archive) LocalTime() time.Duration {
 }
 
 // ArchiveHolder returns the name under which the backups keep what the cluster reads.
-func (t *Topology) ArchiveHolder() string { return cmp.Or(t.Archive.Holder, t.Cluster) }
+func (t *Topology) ArchiveHolder() string {
+	return strings.TrimSuffix(cmp.Or(t.Archive.Holder, t.Cluster)+"-"+t.Copy, "-")
+}
 
 func (a Archive) validate() error {
 	if a == (Archive{}) {

@@ -29,6 +29,7 @@ type file struct {
 	Colocate   []string       `json:"colocate,omitempty"`
 	ExportTo   []string       `json:"export_to,omitempty"`
 	Archive    Archive        `json:"archive,omitzero"`
+	Copy       string         `json:"copy,omitempty"`
 	NoRacks    bool           `json:"no_racks,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
@@ -67,7 +68,7 @@ func Parse(text []byte) (*Topology, error) {
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
 		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
-		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive,
+		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive, Copy: f.Copy,
 		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
@@ -97,7 +98,7 @@ func (t *Topology) Format() ([]byte, error) {
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
 		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
-		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive,
+		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive, Copy: t.Copy,
 		NoRacks: t.NoRacks,
 	}, "", "  ")
 	if err != nil {

@@ -91,6 +91,8 @@ type Topology struct {
 	// ExportTo holds the addresses below which query servers may write exports.
 	ExportTo []string
 	Archive  Archive
+	// Copy tells a cluster from the one whose disks it has copied, and whose id it therefore has.
+	Copy string
 	// HealAfter, unless it is zero, is how long a replica is away before a spare replaces it.
 	HealAfter time.Duration
 	// NoRacks says that the machines fail independently, so that no replica needs a Move.

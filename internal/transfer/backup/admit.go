@@ -55,6 +55,9 @@ func (r *run) admit(head catalog.Head) error {
 			"if it takes that one's place for good, add --take-over once", r.To, head.Cluster)
 	case len(head.Backups) == 0:
 		return nil
+	case head.Copy != r.cluster.Copy:
+		return fault.New(fault.BadRequest, "%v holds the backups of another copy of this cluster, since its folder was copied or moved; "+
+			"choose another place, or if this one takes that one's place for good, add --take-over once", r.To)
 	}
 	if err := r.began.CheckContinues(r.latest.Lineage); fault.Is(err, fault.Unavailable) {
 		return err

@@ -62,8 +62,9 @@ type run struct {
 
 	runner repository.Runner
 	// slots bounds the shards' days that are being worked on.
-	slots *semaphore.Weighted
-	draft *draft
+	slots  *semaphore.Weighted
+	draft  *draft
+	unread unreadDays
 }
 
 // Run makes a backup.
@@ -85,8 +86,8 @@ func (j Job) Run(ctx context.Context) (report Report, err error) {
 	if err := r.draft.keepSaved(ctx, r.backUpDays); err != nil {
 		return report, err
 	}
-	if report.Backup, err = r.publish(ctx); err != nil || j.Keep == nil {
-		return report, err
+	if report.Backup, err = r.publish(ctx); err != nil || r.unread.err() != nil || j.Keep == nil {
+		return report, cmp.Or(err, r.unread.err())
 	}
 	if report.Removed, err = r.prune(ctx, report.Finished); err != nil {
 		err = fmt.Errorf("the backup is whole, but --keep has not removed all that it should: %w", err)
@@ -131,7 +132,7 @@ func (r *run) publish(ctx context.Context) (catalog.Backup, error) {
 	if err != nil {
 		return catalog.Backup{}, err
 	}
-	manifest := catalog.Manifest{Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays()}
+	manifest := catalog.Manifest{Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays(), Behind: r.unread.dates}
 	if err := r.review(manifest); err != nil {
 		return catalog.Backup{}, err
 	}
@@ -149,7 +150,7 @@ func (r *run) publish(ctx context.Context) (catalog.Backup, error) {
 		if last, _ := head.Latest(); last.Manifest != b.Manifest {
 			head.Backups = append(head.Backups, b)
 		}
-		head.Cluster, head.Draft = b.Cluster, ""
+		head.Cluster, head.Copy, head.Draft = b.Cluster, r.cluster.Copy, ""
 		head.Restores = slices.DeleteFunc(head.Restores, func(restore catalog.Restore) bool { return restore.Cluster == b.Cluster })
 		for _, id := range r.Release {
 			head.Release(id)

@@ -26,7 +26,9 @@ func (r *run) backUpDays(ctx context.Context) error {
 			entry, err = dayRun{r, start, q}.backUp(ctx)
 			return err
 		})
-		if err != nil {
+		if r.unread.note(start, err) {
+			entry = r.latest.Day(start)
+		} else if err != nil {
 			return err // which may be that of another day's task
 		}
 		r.draft.finishDay(start, entry)

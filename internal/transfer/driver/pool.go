@@ -103,7 +103,7 @@ func (p *Pool) Close(ctx context.Context) error {
 }
 
 // Do returns once a worker has done an order, and its file is an object. Any goroutine may call it.
-// If the order cannot be done, all others fail with it, unless its time has expired or one of its files is lost.
+// If the order cannot be done, all others fail with it, unless its time has expired, one of its files is lost, or the archive fails.
 func (p *Pool) Do(ctx context.Context, o Order) (Done, error) {
 	pending := &order{o, make(chan *dayAttempt, 1)}
 	p.send(p.ctx, func() error {
@@ -197,7 +197,7 @@ func (p *Pool) settle(d *dayAttempt) (hasWon bool, fatal error) {
 		p.schedule.excuse(a)
 		return false, nil
 	case d.err != nil && fault.From(d.err).EarliestStart == nil: // expired time is the caller's to deal with
-		if fatal := p.fail(d.call, d.err); fault.ReasonOf(fatal) != fault.ObjectLost {
+		if fatal := p.fail(d.call, d.err); fault.ReasonOf(fatal) != fault.ObjectLost && fault.ReasonOf(fatal) != fault.ArchiveUnreadable {
 			return false, fatal
 		}
 	}

@@ -15,11 +15,22 @@ const attachLimit = 20 * time.Minute
 // ArchiveHolder returns the name under which the backups at a place must keep what the cluster reads.
 // It is empty unless those are the cluster's archive.
 func (c *Client) ArchiveHolder(ctx context.Context, place string) (string, error) {
-	var archive catalog.Archive
-	if err := c.doJSON(ctx, answerLimit, Request{Method: http.MethodGet, Path: catalog.ArchivePath}, &archive); archive.URL != place {
+	archive, err := c.archive(ctx)
+	if archive.URL != place {
 		return "", err
 	}
 	return archive.Holder, nil
+}
+
+// HasArchive reports whether the cluster has one.
+func (c *Client) HasArchive(ctx context.Context) (bool, error) {
+	archive, err := c.archive(ctx)
+	return archive.URL != "", err
+}
+
+func (c *Client) archive(ctx context.Context) (archive catalog.Archive, _ error) {
+	err := c.doJSON(ctx, answerLimit, Request{Method: http.MethodGet, Path: catalog.ArchivePath}, &archive)
+	return archive, err
 }
 
 // HeldLists returns the names of the lists in the archive whose files the cluster reads.

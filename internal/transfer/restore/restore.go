@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,6 +65,8 @@ type run struct {
 	cutoff  int64
 	runner  repository.Runner
 	losses  repository.Losses
+	// hasArchive says that the cluster has one.
+	hasArchive bool
 	// lacksHead says that nothing may be recorded there, since a new head would disown the backups.
 	lacksHead bool
 
@@ -97,7 +101,16 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 		return r.report, fmt.Errorf("%w\nnothing else was left out; another copy, or an earlier backup (--as-of), may have those days", lost)
 	}
 	r.record(ctx)
+	if behind := slices.DeleteFunc(manifest.Behind, r.leavesOut); len(behind) > 0 {
+		return r.report, fmt.Errorf("all is restored, but the backup has %.200s only as the one before had it, "+
+			"since its cluster could not read the archive", strings.Join(behind, ", "))
+	}
 	return r.report, nil
+}
+
+func (r *run) leavesOut(date string) bool {
+	day, _ := time.Parse(time.DateOnly, date)
+	return day.UnixMilli() > r.End || day.UnixMilli()+calendar.Day <= r.Start
 }
 
 func (r *run) choose(ctx context.Context) (catalog.Backup, error) {
@@ -124,6 +137,9 @@ func (r *run) meetCluster(ctx context.Context) (err error) {
 		return nil
 	} else if err == nil {
 		r.cutoff, err = r.Client.RetainedFrom(ctx)
+	}
+	if err == nil {
+		r.hasArchive, err = r.Client.HasArchive(ctx)
 	}
 	return err
 }

@@ -197,3 +197,7 @@ func TestBackupsAreRestoredWithoutTheirCatalog(t *testing.T) {
 	restored.RequireHolds(0, meters().With(later))
 	restored.Sluice("backup", "--to", dir, "--keep", "0s").Exited(1, "but no catalog.json")
 }
+
+func TestKeepTakesNoMinutesForMonths(t *testing.T) {
+	e2e.Run(t, "backup", "--to", t.TempDir(), "--keep", "6m").Exited(2, "not months")
+}

@@ -233,6 +233,8 @@ func TestACopyOfAFolderReleasesNothingOfItsOriginal(t *testing.T) {
 	r, copied, saved := newCopy(t)
 	original := r.Cluster
 	r.archiving(copied)
+	r.backUp().Exited(1, "another copy of this cluster")
+	r.backUp("--take-over").Succeeded()
 	r.abandonFiles().Exited(0, "another cluster may read them")
 	original.Up()
 	original.RequireHolds(0, saved)
@@ -257,13 +259,12 @@ func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
 
 func TestBothHalvesOfASplitShardKeepTheirParentsFiles(t *testing.T) {
 	r, first, saved := newArchive(t, "--spares", "3")
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if pass(); readsDayFile(request) {
-			t.Errorf("growing reads %s", request.URL.Path)
-		}
-	})
 	r.run("grow", "--shards", "3").Succeeded()
-	r.stopIntercepting()
+	for _, n := range r.State().WithRole(topology.Storage) { // an heir that has replayed the log reads indexes, to archive for itself
+		if requests := r.Metric(n.Name, "sluice_archive_requests_total"); requests != 0 {
+			t.Errorf("growing has made %s fetch %v chunks", n.Name, requests)
+		}
+	}
 	r.run("delete", "--match", `{__name__=~"m1.*"}`, "--start", moment(first), "--end", moment(today()), "--yes").Succeeded()
 	saved = saved.Only(func(p e2e.Point) bool { return !strings.HasPrefix(p.Name, "m1") })
 	r.backUp("--keep", "0s").Succeeded()

@@ -71,3 +71,29 @@ func TestADayThatTheArchiveHasLostComesBackFromASecondBackup(t *testing.T) {
 	r.Down()
 	e2e.Run(t, "up", "--dir", r.Dir, "--archive", "").Exited(2, "raise --keep-local")
 }
+
+func TestAChangedDayThatTheArchiveHasLostKeepsNoOtherOutOfTheBackups(t *testing.T) {
+	r, lost, saved := newArchive(t)
+	places, date := []string{t.TempDir(), r.url("backup")}, catalog.Date(lost)
+	r.run("backup", "--to", places[0]).Succeeded()
+	r.lose(lost)
+	live := e2e.Samples{{Name: "m1", Time: today()}: 1}
+	r.Save(live)
+	r.save(e2e.Samples{{Name: "m2", Time: lost}: -1}, "--replace")
+	for _, place := range places {
+		r.run("backup", "--to", place, "--keep", "0s", "--retry-for", "2s").Exited(1, "lacks the changes to "+date, "is missing")
+	}
+	into := r.other(1)
+	r.restore(into, "--day", catalog.Date(today())).Succeeded()
+	into.RequireHolds(0, live)
+	into.Sluice("restore", "--from", places[0]).Exited(1, date+" only as the one before")
+	into.RequireHolds(0, saved.With(live))
+}
+
+func TestRestoringADayThatTheArchiveHasLostDoesNotPassForARepair(t *testing.T) {
+	r, lost, _ := newArchive(t)
+	second := t.TempDir()
+	r.run("backup", "--to", second).Succeeded()
+	r.lose(lost)
+	r.run("restore", "--from", second, "--day", catalog.Date(lost), "--retry-for", "2s").Exited(1, "is missing")
+}
