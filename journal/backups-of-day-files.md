@@ -14,7 +14,7 @@ A worker reads one shard's day as any query does, from two replicas, and uploads
 | Who writes? | The night's workers, with its schedule and signatures | A replica, after an entry in the log that closes the day. A prototype took 14 CPU-s for a full shard's day, against 27 through a query. But it lost the writes and deletions that came between closing and dropping, and needed three new kinds of entry. |
 | Where is the index? | In sections of 1 MiB between the chunks | At the end: a full shard's is 47 MB, and a worker may have 64 MiB. After every block of 128 KiB: 375 requests to read it, and not 47. |
 | Late readings | A *patch* with those series, whole. One scan of digests finds them, and only their stretches of keys are then read. | Writing the day again: some reading is late on every shard, so a night would write 15 days. Only the new samples: the archive could then point to no chunk. |
-| Deletions | The shard's day is written anew. | A patch that hides series: the deleted samples would stay in the first file for as long as the day is kept. |
+| Deletions | The [slices](slices-of-a-day.md) with those series are written anew. | A patch that hides series: the deleted samples would stay in the first file for as long as the day is kept. |
 | The catalog | A small head, a manifest with a line for each day, and a list for each day that backups share | One object: 1.8 million entries, which every storage node would read. |
 | Which days exist? | Ask whether each gap between known days has a series, and halve those that have. | Halving by tallies: each costs a scan of all its days. Asking one replica for its segments: that is not confirmed. |
 | Two runs at once | The newer takes the next number. Objects bear that number, and `--keep` removes none of a later run. | A lease, which needs a clock and a wait after each kill |
@@ -53,7 +53,6 @@ Alone it was 8 to 29. My guess was the number of tasks, but with one task it sta
 
 ## What remains
 
-- Deleting one meter's three years rewrites them on each shard that it touches: 4 TB a shard. Smaller objects would cut that, for a catalog about sixty times as large. So gather such deletions.
 - If one series loses samples and gains at least as many on one day between two backups, that counts as a correction. The old ones are never restored from the later backup, but stay in its first file.
 - A replica that has restarted tallies every day once more, on one core.
 - Nothing was run on more than one machine, or on Amazon's store.

@@ -37,16 +37,26 @@ The figures are for 1,000 generated series over 365 days, 351 of them archived, 
 | The batch belongs to the stream, not the scan | A scan that is parked after every record fetches nothing twice. One that waits can give its 2 MiB back, so thirty hung scans delay no local one. |
 | Only reporting the waits as work | Not enough. Most waits end before a probe, and the rate falls with each batch: 12 to 14 spares in one scan on nodes of 64 MiB. Each frame now says that it is from the archive, and there were none. |
 | On 64 MiB, a third of 30% of the ledger and 64 requests | A substation's year took 54 s, on a busy machine. With two thirds of 40%, 128 requests and no spares it took 15 s, and the peak rose from 38 to 44 MiB. Those three were not timed apart. |
+| On 64 MiB, three quarters of 50%, and 178 requests | Each batch asks for every day once, so the time falls with the product of the two. On a busy machine a substation went from 15.6 to 9.7 s, and a meter from 1.76 to 1.39 s (medians of 5 and 3 runs, with 176 requests; not timed apart). The peak stayed at 43 MiB, without TLS. A meter's fullest shard needs about 2,300 requests, or 0.9 s. More connections than that do not fit. |
 | Signing ranged reads without the rest of AWS's library | The nodes' CPU for a meter's year fell from 3.9 to 2.4 s, and its time from 0.75 to 0.66 s, on a quiet machine. The store and the proxy take most of the remaining CPU. |
+
+That mark was lost in packed frames, and so between machines. Such frames are now not packed.
+No spare started in 18 reads of a meter. With the cluster on eight overloaded cores one did in 6 of 12, each time because a node had answered no probe for 120 ms. That rule is not the archive's, and stays.
 
 Gaps are read over, the smallest first, but never for more bytes than are wanted. A scattered 2% of a day therefore costs a request for each series.
 
 ## A dead bucket
 
-At first a query took 25 s to fail, and 75 s in a crowd: each replica waited for its timeout, and the leaf asked again until `shard_wait` was over. Such queries hold the root's places, which local ones need.
+At first a query took 25 s to fail, and 75 s in a crowd: each replica waited for its timeout, and the leaf asked again until `shard_wait` was over.
 A node now remembers an outage and gives a request 0.4 s meanwhile, and the leaf asks each replica once.
 
 A leader whose store is silent for two seconds hands over, which would not help here. So a comparison only lists the chunks that it needs, and the leader fetches them outside that watch, and compares again.
+
+| What still reached local days | Chosen | Not chosen |
+|---|---|---|
+| A slow bucket's queries held the root's 40 places. | A waiting scan answers probes with `archive`, which reaches the root as any node's name does. The query then leaves its place. Beyond 40 such, they are refused once half of the root's memory for queries is gone. | Deciding by the query's range: old days may be local, and tallies need no bucket. A second set of 40 places: a query cannot queue once it runs, and refusing the 41st would fail one large dashboard. |
+| Late writes shared a call with one that waited for a chunk. | The leader marks such items, and the server moves them to a third queue. That costs them one more round trip. | A shorter wait: a bucket that takes 2 s never counts as down. Refusing the item: one for each call. |
+| A leader that alone could not read it kept leading. | Each node reads the catalog every 15 s anyway, and tells its peers if that fails. A leader hands over once a follower has done better for 25 s. | At once: at the start and the end of each outage, most shards would change their leaders. |
 
 ## Attaching
 

@@ -27,6 +27,15 @@ We had no fleet to run it again, so which it was is not known.
 With the 18 shards on a busy host, writes stood for 3 to 16 s in eight trials before the last two changes, for 4, 4, 4 and 17 s before the last, and for 3 to 6 s in five trials after it. The third machine is still paused for the first of those seconds.
 We tried naming the absent peer to the map's client instead. A learner cannot tell which that is, and the next placer in line was the returning replica, still in a round from its absence.
 
-What is left is the 2 s, and the time that slow leaders take to [hand over](a-slow-leader-kept-the-lead-of-a-pair.md).
+On a crowded host it then stood for 4, 6, 7 and 9 s. By the logs, most shards with a sound leader were back after 2.8 s. The rest came from these:
 
-**Test.** `TestASlowLinkBesideAFenceHoldsUpNoWrite` in `internal/storage/replica`, on ten seeds; `TestARoundThatIsOvertakenWaitsForNoSlowMember` in `internal/storage/placer/register`; the scripts `slow_link` in `leadership` and `retract` in `raft`.
+| What held it up | Now |
+|---|---|
+| Where the slow replica led, each answer that trickled through began the 2 s anew. Its follower seldom got as far as [a complaint](a-slow-leader-kept-the-lead-of-a-pair.md), so the shard waited for the lift, and then for an election. | If the follower and the learner both miss the leader, the learner stands in at once. The follower's word alone would not do, since the slow one misses a sound leader too. |
+| After the reseed, both still waited for the slow one if it had lately answered, and might ask it for the map. | The one that a reseed leaves out counts as away, and a pair always asks its own machines last. |
+
+With those, it stood for 2, 3, 3, 3 and 3 s. In the simulation, with 0.4 to 1.3 s added to a leader's messages, a write takes 2.6 to 3.9 s, and took up to 6.6.
+
+One more trial stood for 27 s, while the host's load rose to over ten times its cores. Reseeds took 2.4 s each, so the 2 s ran out again. In the last shard to recover, the slow replica had twice made one itself, and left a sound one out. Nothing yet keeps it from that.
+
+**Test.** `TestASlowLinkBesideAFenceHoldsUpNoWrite` and `TestAPairsLeaderOnASlowLinkGivesWayToTheReplicaThatIsBack` in `internal/storage/replica`, on ten seeds; `TestARoundThatIsOvertakenWaitsForNoSlowMember` in `internal/storage/placer/register`; the scripts `slow_link` in `leadership` and `retract` in `raft`.
