@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 )
 
@@ -135,7 +137,11 @@ func TestRefusedWritesAreCountedAndLoggedAtABoundedRate(t *testing.T) {
 func TestAlertRules(t *testing.T) {
 	t.Parallel()
 	const deploy = "../../../../deploy/"
-	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1", "--secure")
+	store := httptest.NewServer(new(s3test.Memory)) // only a node with an archive serves its metrics
+	t.Cleanup(store.Close)
+	c := e2e.New(t)
+	c.Environment = s3test.Environment(store.URL)
+	c.Up("--shards", "1", "--leaves", "1", "--mids", "1", "--secure", "--archive", "s3://lake/backup", "--keep-local", "2d")
 	var served string
 	for _, name := range []string{"root-0", "storage-0-a"} {
 		_, text, err := send(c.HTTP, http.MethodGet, c.Node(name).URL+"/metrics", "", nil)
