@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -87,6 +88,8 @@ func (r release) unpack(t *testing.T, name string) *e2e.Cluster {
 	c := e2e.New(t)
 	r.unpackFiles(t, name, c.Dir)
 	topology := bytes.ReplaceAll(read(t, c.TopologyFile()), []byte(recordedDir+"/"), []byte(c.Dir+"/"))
+	// Another test may have claimed the recorded ports.
+	topology = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllFunc(topology, func([]byte) []byte { return []byte(e2e.FreeAddress(t)) })
 	must(t, os.WriteFile(c.TopologyFile(), topology, 0o644))
 	return c
 }
