@@ -97,7 +97,7 @@ var mutations = map[string]mutation{
 	"a task states no count of shards": {"transfer/fetch/task.go", "t.ShardCount = query.statedCount(t.Parameters)", "",
 		"TestAPartialExportKeepsItsCountOfShardsWhileTheClusterGrows", "lost export"},
 	"a resumed job counts its gaps anew": {"transfer/export/job.go", "r.Query.ShardCount = r.checkpoint.ShardCount", "",
-		"TestAPartialExportIsResumedWithTheCountOfItsGaps", "lost export"},
+		"TestAPartialExportIsResumedWithTheCountOfItsGaps", "wrong answer"},
 	"a gap states no count of shards": {"format/result/trailer.go", "gaps[i].ShardCount = shardCount", "_ = i",
 		"TestAPartialExportIsResumedWithTheCountOfItsGaps", "lost export"},
 	"a resumed job keeps what has changed": {"transfer/export/recheck.go", "if changed[i] || joined {", "if joined {",
