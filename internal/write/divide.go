@@ -49,7 +49,7 @@ func (c *call) handOver(whole span, parts map[int]span, now *table) {
 		whole.request.unsaved.Add(1)
 	}
 	for shard, part := range parts {
-		now.queue(c.queue.kind, shard).add(part)
+		now.queue(c.queue.kind, shard).resend(part)
 	}
 }
 

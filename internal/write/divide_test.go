@@ -142,3 +142,17 @@ func TestAWriteWithoutAReplyIsNotRepeatedAfterASplit(t *testing.T) {
 		}
 	})
 }
+
+// While hundreds of shards are split in a row, nearly every request meets a split.
+func TestADividedWriteWaitsForThePacerOnlyOnce(t *testing.T) {
+	withGrowingCluster(t, func(f *fakeCluster) {
+		f.pacer.windowStart = time.Now().Add(time.Hour) // so that it forgets no call
+		f.cut()
+		if _, err := f.Write(f.t.Context(), scrape(0, 50, 0, 1)); err != nil {
+			t.Fatal(err)
+		}
+		if paced := f.pacer.calls; paced != 2 {
+			t.Errorf("%d calls have asked the pacer, want only the first to each of the two old shards", paced)
+		}
+	})
+}

@@ -24,6 +24,8 @@ type queue struct {
 	pacing  bool
 	share   share
 	line    []entrant // oldest first
+	// hasWaited says that a span in it has had its wait for the pacer in another queue.
+	hasWaited bool
 	// overloadedAt is when it last refused a request while its share was used up.
 	overloadedAt time.Time
 
@@ -50,6 +52,16 @@ func (q *queue) add(s span) {
 	q.server.intake.Lock()
 	defer q.server.intake.Unlock()
 	q.push(s)
+}
+
+// resend is add for a span that has been on its way to a shard already.
+func (q *queue) resend(s span) {
+	q.server.intake.Lock()
+	defer q.server.intake.Unlock()
+	q.push(s)
+	if q.hasWaited = true; q.pacing {
+		flow.Signal(q.filled)
+	}
 }
 
 // push is add for a caller that holds the intake lock.
@@ -119,7 +131,7 @@ func (q *queue) next() *call {
 	q.server.intake.Lock()
 	defer q.server.intake.Unlock()
 	var linger time.Duration
-	if q.bytes < min(q.server.fullBytes, q.callBytes()) && len(q.waiting) > 0 && q.running == 1 {
+	if q.bytes < min(q.server.fullBytes, q.callBytes()) && len(q.waiting) > 0 && q.running == 1 && !q.hasWaited {
 		linger = q.pace()
 	}
 	if len(q.waiting) == 0 || q.bytes < q.fullBytes() && q.running > 1 {
@@ -128,7 +140,7 @@ func (q *queue) next() *call {
 	}
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
 	q.advanceLine()
-	c.isFull = len(q.waiting) > 0
+	c.isFull, q.hasWaited = len(q.waiting) > 0, false
 	return c
 }
 
