@@ -20,18 +20,30 @@ import (
 const lineagePause = 500 * time.Millisecond
 
 // lineageOf waits until two replicas of each shard have told their lineage.
-func lineageOf(ctx context.Context, client *fetch.Client) (result.Lineage, error) {
+// It also gives a root that has just started the time to hear that the cluster has grown to so many shards.
+func lineageOf(ctx context.Context, client *fetch.Client, shards int) (result.Lineage, error) {
 	for began := time.Now(); ; {
 		lineage, err := client.Lineage(ctx)
-		switch {
-		case err != nil || !lineage.Partial:
+		switch isOver := time.Since(began) >= client.RetryFor(); {
+		case err != nil || !lineage.Partial && (len(lineage.Logs) >= shards || isOver):
 			return lineage, err
-		case time.Since(began) >= client.RetryFor():
+		case isOver:
 			return lineage, fault.New(fault.ShardUnavailable, "fewer than two replicas of some shard answer, and a backup needs every shard; see `sluice status`")
 		case !timing.Sleep(ctx, lineagePause):
 			return lineage, context.Cause(ctx)
 		}
 	}
+}
+
+// earlierShards returns how many the cluster had at the backup that the run must continue, or 0.
+func (r *run) earlierShards(ctx context.Context) int {
+	head, _, _ := r.To.Head(ctx) // the claim meets the same errors
+	last, found := head.Latest()
+	if !found || r.TakeOver || last.Cluster != r.cluster.Cluster {
+		return 0
+	}
+	m, _ := r.To.Manifest(ctx, last.Manifest)
+	return len(m.Lineage.Logs)
 }
 
 // admit fails unless the run's cluster may add to the backups.

@@ -97,13 +97,23 @@ func (j Job) Run(ctx context.Context) (report Report, err error) {
 
 // look asks the cluster about itself, and changes nothing.
 func (r *run) look(ctx context.Context) (err error) {
-	if r.began, err = lineageOf(ctx, r.Client); err != nil {
+	if err := r.meet(ctx, 0); err != nil {
 		return err
 	}
-	if r.cluster, err = meet(ctx, r.Client); err != nil {
-		return err
+	if shards := r.earlierShards(ctx); shards > len(r.began.Logs) {
+		if err := r.meet(ctx, shards); err != nil {
+			return err
+		}
 	}
 	r.archive, err = findArchive(ctx, r.Client, r.To)
+	return err
+}
+
+// meet learns the lineage and the shape of a cluster that should have at least so many shards.
+func (r *run) meet(ctx context.Context, shards int) (err error) {
+	if r.began, err = lineageOf(ctx, r.Client, shards); err == nil {
+		r.cluster, err = meet(ctx, r.Client)
+	}
 	return err
 }
 
@@ -128,7 +138,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 }
 
 func (r *run) publish(ctx context.Context) (catalog.Backup, error) {
-	ended, err := lineageOf(ctx, r.Client)
+	ended, err := lineageOf(ctx, r.Client, len(r.began.Logs))
 	if err != nil {
 		return catalog.Backup{}, err
 	}

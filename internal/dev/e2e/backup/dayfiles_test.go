@@ -1,17 +1,24 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -200,4 +207,24 @@ func TestBackupsAreRestoredWithoutTheirCatalog(t *testing.T) {
 
 func TestKeepTakesNoMinutesForMonths(t *testing.T) {
 	e2e.Run(t, "backup", "--to", t.TempDir(), "--keep", "6m").Exited(2, "not months")
+}
+
+func TestABackupWaitsForARootToHearOfAGrowth(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t, "--shards", "2"), t.TempDir()
+	c.Save(meters())
+	c.Sluice("backup", "--to", dir).Succeeded()
+	root, err := url.Parse(c.URL)
+	must(t, err)
+	var asked atomic.Int64
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(root) }}
+	lagging := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == result.LineagePath && asked.Add(1)%3 != 0 {
+			_ = json.NewEncoder(w).Encode(result.Lineage{Now: time.Now().UnixMilli(), Logs: make([]result.Log, 1)})
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer lagging.Close()
+	e2e.Run(t, "backup", "--server", lagging.URL, "--to", dir).Succeeded()
 }
