@@ -75,6 +75,13 @@ func everything() stream.Request {
 	return stream.Request{Selectors: []selector.Selector{{}}, Start: series.MinTime, End: series.MaxTime, ShardWait: stream.DefaultShardWait}
 }
 
+// longAndShort returns everything, and its first day. A long range begins with larger frames.
+func longAndShort() map[string]stream.Request {
+	short := everything()
+	short.Start, short.End = 0, (24 * time.Hour).Milliseconds()
+	return map[string]stream.Request{"all time": everything(), "a day": short}
+}
+
 // read runs req as a client does, going on at its cursor when a root goes away.
 // It calls each, if set, after every frame.
 func (c *cluster) read(ctx context.Context, req stream.Request, each func(frames int)) (*reading, error) {

@@ -198,12 +198,14 @@ func TestASlowDiskIsReplaced(t *testing.T) {
 func TestASlowScanDoesNotWaitToFillItsFrames(t *testing.T) {
 	s := plain(4000, 1, 1)
 	s.rate, s.work = 100e6, func(string) time.Duration { return time.Millisecond }
-	scenario(t, "1 ms a series", s, func(t *testing.T, c *cluster) {
-		got := c.mustRead(everything(), nil)
-		if t.Logf("paused for %v", got.longestPause); got.longestPause > 150*time.Millisecond {
-			t.Errorf("the client saw a pause of %v", got.longestPause)
-		}
-	})
+	for name, req := range longAndShort() {
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			got := c.mustRead(req, nil)
+			if t.Logf("paused for %v", got.longestPause); got.longestPause > 150*time.Millisecond {
+				t.Errorf("the client saw a pause of %v", got.longestPause)
+			}
+		})
+	}
 }
 
 func TestAStalledReaderIsParkedAndBlamesNobody(t *testing.T) {

@@ -25,13 +25,15 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 	for seed := range uint64(12) {
 		s := plain(0, 1, 1)
 		s.data, s.seed = d, seed+1
-		scenario(t, fmt.Sprint(seed), s, func(_ *testing.T, c *cluster) {
-			restart := func() {}
-			c.mustRead(everything(), func(frames int) {
-				restart()
-				restart = kill(c, c.topology.Replicas(0)[frames*int(1+seed%2)%3].Name)
+		for name, req := range longAndShort() {
+			scenario(t, fmt.Sprint(seed, ", ", name), s, func(_ *testing.T, c *cluster) {
+				restart := func() {}
+				c.mustRead(req, func(frames int) {
+					restart()
+					restart = kill(c, c.topology.Replicas(0)[frames*int(1+seed%2)%3].Name)
+				})
 			})
-		})
+		}
 	}
 }
 
