@@ -55,7 +55,7 @@ type Server struct {
 	cmd         *exec.Cmd
 }
 
-// Start runs Seaweed or MinIO from the given path, and waits until it stores objects.
+// Start runs Seaweed or MinIO from the given path, and waits until it stores and serves objects.
 // SeaweedFS waits 20 s for servers that might join, so tests should share one.
 func Start(program string) (*Server, error) {
 	dir, err := os.MkdirTemp("", "sluice-store-")
@@ -134,12 +134,20 @@ func (s *Server) Start() error {
 	probe := strings.Repeat("too large to lie in the metadata", 1000)
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		s.send(http.MethodPut, "", "")
-		if s.send(http.MethodPut, "/probe", probe) && s.send(http.MethodDelete, "/probe", "") {
+		if s.send(http.MethodPut, "/probe", probe) && s.send(http.MethodGet, "/probe", "") && s.send(http.MethodDelete, "/probe", "") {
 			return nil
 		}
 	}
-	text, err := os.ReadFile(log.Name())
-	return errors.Join(fmt.Errorf("%s is not ready:\n%s", s.args[0], text), err)
+	return fmt.Errorf("%s is not ready:\n%s", s.args[0], s.Log())
+}
+
+// Log returns what it has said since its last start.
+func (s *Server) Log() string {
+	text, err := os.ReadFile(filepath.Join(s.dir, "log"))
+	if err != nil {
+		return err.Error()
+	}
+	return string(text)
 }
 
 // send reports whether a request below the bucket succeeds.

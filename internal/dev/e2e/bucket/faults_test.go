@@ -117,7 +117,12 @@ func TestTheStoreIsKilledOrFrozen(t *testing.T) {
 	t.Parallel()
 	store, err := s3test.Start(e2e.Tool(t, s3test.Program()))
 	must(t, err)
-	t.Cleanup(func() { must(t, store.Close()) })
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the store's log begins with:\n%.30000s", store.Log())
+		}
+		must(t, store.Close())
+	})
 	isCompletion := func(r *http.Request) bool { return r.Method == http.MethodPost && r.URL.Query().Has("uploadId") }
 	steps := map[*rig]func(*http.Request) bool{
 		rigOn(t, store, "--synthetic-series", "200"): isPart, rigOn(t, store, "--synthetic-series", "200"): isCompletion,
