@@ -72,6 +72,7 @@ before the loss stay protected.`,
 		"confirm that writes held only by the missing replicas may be lost")
 	cmd.Flags().StringVar((*string)(&request.KeepFounding), "keep-founding", "",
 		"if a shard was founded again by \"sluice init\", `which` founding to keep: first or last")
+	cmd.Flags().StringVar(&request.KeepMap, "keep-map", "", "if \"sluice status\" says that the map has forked, the `node` whose line to keep")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
 }

@@ -18,6 +18,8 @@ type OverrideRequest struct {
 	All    bool  `json:"all,omitempty"`
 	// KeepFounding decides for the shards that have had more than one.
 	KeepFounding override.Choice `json:"keep_founding,omitempty"`
+	// KeepMap names the node whose line of the map goes on, if that has forked.
+	KeepMap string `json:"keep_map,omitempty"`
 	// RollCall changes nothing. The client of release fd531f7c sends it.
 	RollCall bool `json:"roll_call,omitempty"`
 }
@@ -51,6 +53,9 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	}
 	if overriding.Keep = req.KeepFounding; !slices.Contains([]override.Choice{"", override.KeepFirst, override.KeepLast}, req.KeepFounding) {
 		return nil, fault.New(fault.BadRequest, "the founding to keep is first or last, not %q", req.KeepFounding)
+	}
+	if overriding.KeepMap = req.KeepMap; req.KeepMap != "" && overriding.Topology.Node(req.KeepMap) == nil {
+		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)
 	}
 	verdicts, err := override.Run(ctx, overriding, shards)
 	return append([]Overridden{}, verdicts...), err

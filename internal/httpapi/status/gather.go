@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,6 +105,8 @@ func (s *Service) Gather(ctx context.Context) *Cluster {
 	c := s.gatherNodes(ctx, t)
 	if looking.Wait(); err == nil {
 		c.Map = new(stateOf(view))
+	} else if fork, ok := errors.AsType[*placer.ForkError](err); ok {
+		c.Map = &MapState{Placers: []string{}, Lines: fork.Lines}
 	}
 	c.addMachines(t, &view.Map, c.Time)
 	c.Remedy = c.remedy()

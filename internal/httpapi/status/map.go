@@ -40,6 +40,8 @@ type MapState struct {
 	Quorum   bool     `json:"quorum"`
 	// Absent lists the placers that have not answered, if there is no quorum.
 	Absent []string `json:"absent,omitempty"`
+	// Lines is set, and nothing else, if the map has forked.
+	Lines []placer.Line `json:"lines,omitempty"`
 }
 
 func stateOf(view placer.View) MapState {
@@ -55,6 +57,8 @@ func (m *MapState) describe() string {
 	switch {
 	case m.Quorum:
 		return "The map has a quorum. Placers: " + placers + "."
+	case len(m.Lines) > 0:
+		return fmt.Sprintf("Nothing heals or moves, since %v.", &placer.ForkError{Lines: m.Lines})
 	case len(m.Absent) == 0:
 		return "The map has no quorum, since too many of its disks are empty. Placers: " + placers + "."
 	default:
@@ -107,8 +111,12 @@ func mapOf(t *topology.Topology, view placer.View) Map {
 // maxNamed is how many nodes a remedy names.
 const maxNamed = 6
 
-// remedy names the command that ends the waits for nodes which do not answer, if it would end any.
+// remedy names the command that ends a fork of the map, or the waits for nodes which do not answer, if it would end any.
 func (c *Cluster) remedy() string {
+	if c.Map != nil && len(c.Map.Lines) > 0 {
+		return "Keep the line of the map that the cluster has been using, and not that of nodes which have returned. " +
+			"Name its node: sluice override --server URL --all --accept-data-loss --keep-map NODE"
+	}
 	var gone, freed []string
 	byShard := make([][]Node, c.Shards)
 	for _, n := range c.Nodes {

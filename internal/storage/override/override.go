@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	Log      *slog.Logger
 	Random   func() uint64
 	Keep     Choice
+	// KeepMap names the node whose line goes on, if the map has forked.
+	KeepMap string
 }
 
 // A Verdict says whether a node was waiting, and has taken part in an override.
@@ -64,7 +67,7 @@ type Verdict struct {
 // MapNode stands for the placers in a Verdict.
 const MapNode = "map"
 
-// Run overrides those of the shards that need it. If the map has no quorum, it first rebuilds that.
+// Run overrides those of the shards that need it. If the map has no quorum, or has forked, it first rebuilds that.
 func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -76,10 +79,12 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	)
 	gather := cfg.gatherReports                                                 // with the layout as it is now
 	gathering.Go(func() (err error) { reports, err = gather(ctx); return err }) // the map may be waiting for the same machines
-	rebuilt, err := cfg.Placer.Rebuild(ctx, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
+	rebuilt, err := cfg.Placer.Rebuild(ctx, cfg.KeepMap, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
+	} else if errors.Is(err, register.ErrForked) { // every shard may be well
+		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Waiting: err.Error()}}}
 	}
 	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
 	return slices.Concat(verdicts...), ctx.Err()

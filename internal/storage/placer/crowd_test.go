@@ -47,6 +47,7 @@ func TestAPlacerThatStopsCallsNoQueryServer(t *testing.T) {
 		cluster := onThreeMachines(1)
 		site, placers := startPlacers(t, cluster)
 		time.Sleep(moveAfter)
+		synctest.Wait() // for the calls that the first placer makes every second
 		var calls atomic.Int32
 		site.onCall.Store("root-0", func(context.Context) { calls.Add(1) })
 		if placers["storage-0-b"].Leave(); calls.Load() > 0 {

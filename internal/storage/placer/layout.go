@@ -109,13 +109,7 @@ func (p *Placer) Accepted() (_ Map, ok bool) {
 
 // AwaitLead returns true once the node Leads, or false if ctx ends first.
 func (p *Placer) AwaitLead(ctx context.Context) bool {
-	for !p.Leads() && ctx.Err() == nil {
-		select {
-		case <-p.tender.cameToLead:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return p.tender.awaitLead(ctx, p.tender.cameToLead)
 }
 
 // Leads reports whether this node is the first placer that answers.

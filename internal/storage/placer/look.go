@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -23,11 +24,11 @@ type View struct {
 	Lack *register.QuorumError
 }
 
-// Look asks the placers for the map. Unlike Do it writes nothing, and needs no quorum.
+// Look asks the placers for the map. Unlike Do it writes nothing, and needs no quorum. It may return a ForkError.
 func (p *Placer) Look(ctx context.Context) (View, error) {
 	v, err := p.look(ctx, lookTimeout)
-	if _, isFork := errors.AsType[*register.ForkError](err); isFork {
-		return View{}, err
+	if errors.Is(err, register.ErrForked) {
+		return View{}, cmp.Or(p.canvassAll(ctx).fork(), err)
 	}
 	view := View{Revision: v.Ballot.Number, Placers: v.Members}
 	view.Lack, _ = errors.AsType[*register.QuorumError](err)
@@ -48,7 +49,7 @@ func (p *Placer) look(ctx context.Context, timeout time.Duration) (register.Valu
 	return onlooker.Look(ctx, p.order())
 }
 
-var quorumGauge = prometheus.NewDesc("sluice_map_quorum", "Whether this placer reaches a quorum of the placers.", nil, nil)
+var quorumGauge = prometheus.NewDesc("sluice_map_quorum", "Whether this placer reaches a quorum, and knows of no other map.", nil, nil)
 
 // Describe implements prometheus.Collector.
 func (*Placer) Describe(ch chan<- *prometheus.Desc) { ch <- quorumGauge }
@@ -59,7 +60,7 @@ func (p *Placer) Collect(ch chan<- prometheus.Metric) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var value float64
-	if !t.lacksQuorum {
+	if !t.lacksQuorum && len(t.rivals) == 0 {
 		value = 1
 	}
 	if t.keepsMap {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,7 +101,7 @@ func TestARebuildWaitsForNoNodeAfterAnother(t *testing.T) {
 		site.dead.Store("db1", true)
 		site.dead.Store("db2", true)
 		began := time.Now()
-		waited, err := placers["root-0"].Rebuild(t.Context(), func() ([]Request, error) { return nil, nil })
+		waited, err := placers["root-0"].Rebuild(t.Context(), "", func() ([]Request, error) { return nil, nil })
 		if took := time.Since(began); err != nil || waited == "" || took > 2*dialTimeout+3*callTimeout {
 			t.Errorf("after %v, it has waited for %q: %v", took, waited, err)
 		}
@@ -139,30 +140,46 @@ type site struct {
 	refusing sync.Map
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
+	apart  atomic.Pointer[[]string]
+	disks  map[string]*vfs.MemFS
 }
 
 func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
 	t.Helper()
 	t.Cleanup(func() { time.Sleep(requestTimeout) }) // calls to the dead outlast their rounds
-	s, placers := new(site), map[string]*Placer{}
+	s, placers := &site{disks: map[string]*vfs.MemFS{}}, map[string]*Placer{}
 	for _, n := range cluster.Nodes {
-		inject := errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if hook, ok := s.onWrite.Load(n.Name); ok && op.Kind == errorfs.OpFileWriteAt {
-				hook.(func())()
-			}
-			return nil
-		})
-		client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}}
-		p, err := Open(Config{
-			Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: errorfs.Wrap(vfs.NewMem(), inject),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(p.Close)
-		placers[n.Name] = p
+		placers[n.Name] = s.start(t, cluster, n, vfs.NewCrashableMem())
 	}
 	return s, placers
+}
+
+func (s *site) start(t *testing.T, cluster *topology.Topology, n *topology.Node, disk *vfs.MemFS) *Placer {
+	t.Helper()
+	inject := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hook, ok := s.onWrite.Load(n.Name); ok && op.Kind == errorfs.OpFileWriteAt {
+			hook.(func())()
+		}
+		return nil
+	})
+	client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}}
+	p, err := Open(Config{
+		Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: errorfs.Wrap(disk, inject),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	s.disks[n.Name] = disk
+	return p
+}
+
+// cutOff lets some nodes reach only each other, and ends any earlier such cut.
+func (s *site) cutOff(names []string) { s.apart.Store(&names) }
+
+func (s *site) separates(a, b *topology.Node) bool {
+	apart := s.apart.Load()
+	return apart != nil && slices.Contains(*apart, a.Name) != slices.Contains(*apart, b.Name)
 }
 
 // An outlet is one node's end of a site.
@@ -177,7 +194,7 @@ func (o outlet) Handle(method string, h transport.CallHandler) {
 
 func (o outlet) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
 	_, isMute := o.dead.Load(o.self.Host())
-	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf {
+	if _, isDeaf := o.dead.Load(to.Host()); isMute || isDeaf || o.separates(o.self, to) {
 		timing.Sleep(ctx, dialTimeout)
 		return nil, fault.New(fault.Unavailable, "%s does not answer", to.Name)
 	}

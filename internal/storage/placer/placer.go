@@ -58,6 +58,8 @@ type Placer struct {
 	member *register.Member
 	files  *files // nil on a query server
 	coder  coder
+	// ownedOrigin is that of the member's copy, once a layout has been found to own it.
+	ownedOrigin atomic.Uint64
 	// gathering is the batch for the next round, if any request waits.
 	gathering   *batch
 	gatheringMu sync.Mutex
@@ -83,7 +85,7 @@ func Open(cfg Config) (*Placer, error) {
 	if err := p.openMember(); err != nil {
 		return nil, err
 	}
-	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random}
+	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random, FindRivals: p.findRivals}
 	p.tender = newTender(p)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
@@ -103,6 +105,7 @@ func Open(cfg Config) (*Placer, error) {
 		return struct{}{}, err
 	})
 	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
+	wire.HandleJSON(cfg.Network, canvassCall, p.testify)
 	wire.HandleJSON(cfg.Network, tokensCall, p.answerTokens)
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
 		return struct{}{}, p.checkDisk(callTimeout)
@@ -126,6 +129,7 @@ func Open(cfg Config) (*Placer, error) {
 	p.local = p
 	p.mu.Unlock()
 	p.workers.Go(p.tender.run)
+	p.workers.Go(p.watchForRivals)
 	return p, nil
 }
 
@@ -208,7 +212,11 @@ func (m members) prepareHere(ballot, have register.Ballot) (register.Promise, er
 	if err := m.checkDisk(callTimeout); err != nil && ballot == (register.Ballot{}) {
 		return register.Promise{}, err
 	}
+	if err := m.dropDisowned(); err != nil {
+		return register.Promise{}, err
+	}
 	p, err := m.member.Prepare(ballot, have)
+	p.Rivals = m.tender.knownRivals()
 	if p.Memory == register.Lost && p.Accepted.Ballot == (register.Ballot{}) && m.cfg.IsUnused() { // it was refilled in an upgrade
 		p.Memory = register.Kept
 	}
@@ -319,7 +327,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 	}
 	for attempt := 0; ; attempt++ {
 		accepted, isSure := p.member.Accepted()
-		if c.Consult = nil; !isSure { // its members may all be retired, or on old disks
+		if c.Consult = nil; !isSure || !slices.Contains(accepted.Everyone(), p.cfg.Self.Name) { // its members may all be retired, or on old disks
 			c.Consult = p.order()
 		}
 		p.proposer.Hint(accepted)

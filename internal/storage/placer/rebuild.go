@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -17,39 +19,43 @@ const rollCallTimeout = 2500 * time.Millisecond
 
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
-func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error)) (waited string, _ error) {
+// If the map has forked, it keeps the line of the node keep.
+func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Request, error)) (waited string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var gathering sync.WaitGroup // the placers that are left may have missed a revocation
 	gathering.Go(func() { p.ShareTokens(ctx, p.Topology.Snapshot().Nodes) })
 	isServed := make(chan bool, 1)
 	go func() { isServed <- p.isServedByAnother(ctx) }()
-	_, err := p.look(ctx, rollCallTimeout)
+	canvassed := make(chan copies, 1)
+	go func() { canvassed <- p.canvassAll(ctx) }()
+	latest, err := p.look(ctx, rollCallTimeout)
 	if err == nil {
 		_, err = p.change(ctx, register.Change{}, nil)
 	}
-	if err == nil || <-isServed && !errors.Is(err, errSecondMap) {
-		return "", nil
-	}
-	waited = err.Error()
-	lack, lacksQuorum := errors.AsType[*register.QuorumError](err)
-	if errors.Is(err, errSecondMap) {
+	found, force := <-canvassed, register.Change{Force: true}
+	err = cmp.Or(found.fork(), err)
+	switch lack, lacksQuorum := errors.AsType[*register.QuorumError](err); {
+	case errors.Is(err, register.ErrForked):
+		kept, refusal := p.copyToKeep(ctx, keep)
+		if refusal != nil {
+			return "", fmt.Errorf("%w; %w", err, refusal)
+		}
+		latest, force.Keep = *kept, kept
+	case errors.Is(err, errSecondMap):
 		if _, err := p.Do(ctx, Request{}); err == nil { // the true one is alive
 			return "", nil
 		}
-		lack = new(register.QuorumError)
-	} else if !lacksQuorum {
+	case err == nil || <-isServed:
+		return "", nil
+	case !lacksQuorum:
 		return "", err
-	}
-	var running error
-	p.tender.each(ctx, lack.Absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
-		if wire.IsRunning(err) && err != nil {
-			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
+	default:
+		if err := p.requireGone(ctx, lack.Absent); err != nil {
+			return "", err
 		}
-	})
-	if running != nil {
-		return "", running
 	}
+	waited, force.Ask = err.Error(), append(p.order(), found.rivalsOf(latest)...)
 	requests, err := reports()
 	if err != nil {
 		return "", err
@@ -57,7 +63,10 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error))
 	gathering.Wait()
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
-	o, err := p.changeInTurn(ctx, register.Change{Ask: p.order(), Force: true}, func(m *Map) {
+	o, err := p.changeInTurn(ctx, force, func(m *Map) {
+		if force.Keep != nil { // the two lines may have given one revision to different layouts
+			m.Relayout(func(*topology.Layout) {})
+		}
 		for _, req := range requests {
 			m.Apply(req)
 		}
@@ -68,6 +77,16 @@ func (p *Placer) Rebuild(ctx context.Context, reports func() ([]Request, error))
 	p.Remember(o.placers)
 	p.cfg.Log.Warn("an operator has rebuilt the map", "placers", o.placers)
 	return waited, nil
+}
+
+// requireGone fails if one of some absent placers is running.
+func (p *Placer) requireGone(ctx context.Context, absent []string) (running error) {
+	p.tender.each(ctx, absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
+		if wire.IsRunning(err) && err != nil {
+			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
+		}
+	})
+	return running
 }
 
 // seizeTurn fails the rounds that are ahead, each of which would wait for the same silent placers.

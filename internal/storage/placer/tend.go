@@ -40,14 +40,17 @@ type tender struct {
 	*Placer
 	wake chan struct{}
 	// leads says that the node is the first placer that answers, and has a quorum.
-	leads      atomic.Bool
-	cameToLead chan struct{}
+	leads atomic.Bool
+	// cameToLead wakes AwaitLead, and mayWatch wakes watchForRivals.
+	cameToLead, mayWatch chan struct{}
 
 	mu sync.Mutex
 	// silent holds since when nodes have not answered, and when they were last called.
 	silent map[string]silence
 	// placers are the last that this node has accepted.
 	placers []string
+	// rivals are those that the first placer has last found, while this node is a placer.
+	rivals []string
 	// isSettled says that the node has been found to be no placer, or has accepted a value since its start.
 	isSettled bool
 	// isOpen is the map's, once this node has seen that.
@@ -59,7 +62,35 @@ type tender struct {
 type silence struct{ since, called time.Time }
 
 func newTender(p *Placer) tender {
-	return tender{Placer: p, wake: make(chan struct{}, 1), cameToLead: make(chan struct{}, 1), silent: map[string]silence{}}
+	return tender{
+		Placer: p, silent: map[string]silence{},
+		wake: make(chan struct{}, 1), cameToLead: make(chan struct{}, 1), mayWatch: make(chan struct{}, 1),
+	}
+}
+
+// awaitLead returns true once the node leads, or false if ctx ends first.
+func (t *tender) awaitLead(ctx context.Context, woken <-chan struct{}) bool {
+	for !t.leads.Load() && ctx.Err() == nil {
+		select {
+		case <-woken:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (t *tender) knownRivals() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.rivals
+}
+
+func (t *tender) noteRivals(rivals []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rivals = nil; t.keepsMap {
+		t.rivals = rivals
+	}
 }
 
 // hear says that a node runs.
@@ -166,13 +197,16 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	first := slices.IndexFunc(v.Members, func(name string) bool { _, ok := promises[name]; return ok })
 	if t.leads.Store(first >= 0 && v.Members[first] == self && v.HasQuorum(promises)); t.leads.Load() {
 		flow.Signal(t.cameToLead)
+		flow.Signal(t.mayWatch)
 	}
 	if !isPlacer {
+		t.noteRivals(nil)
 		t.noteMembers(v.Everyone())
 		return false
 	}
 	switch {
 	case first >= 0 && v.Members[first] != self && !isLeaving:
+		t.noteRivals(promises[v.Members[first]].Rivals)
 		if slices.Contains(unsure, self) {
 			t.nudge(ctx, v.Members[first])
 		}

@@ -58,7 +58,8 @@ type shard struct {
 	ledgers   []*flow.Ledger
 	trace     trace
 	// keep is the operator's choice in an override.
-	keep override.Choice
+	keep    override.Choice
+	keepMap string
 	// patience is how long a read waits for a replica.
 	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
@@ -249,7 +250,7 @@ func (s *shard) override() bool {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
-		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep,
+		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap,
 	}, s.layouts[0].Snapshot().AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })

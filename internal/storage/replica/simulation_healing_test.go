@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"maps"
 	"math/rand/v2"
@@ -257,20 +258,10 @@ func (h *healing) returnRetired() {
 			h.note("a retired node returns", letter(i))
 			m.isGone = false
 			h.start(i)
-		case h.spoiled[i] == nil && h.countSpoiledSpares() >= healingShape.Spares: // more could be a quorum of former placers
 		default:
 			h.spoilOne(i, then)
 		}
 	}
-}
-
-func (h *healing) countSpoiledSpares() (count int) {
-	for i := range h.spoiled {
-		if h.layouts[0].Snapshot().Node(h.machines[i].node.Name).IsSpare() {
-			count++
-		}
-	}
-	return count
 }
 
 // damage has a voter's store damaged, and often a learner copy from it before it knows.
@@ -316,10 +307,24 @@ func (h *healing) isBlocked() bool {
 func (h *healing) operate() {
 	h.soothe()
 	h.start(h.all()...)
-	if h.pass(noticeTime); h.isBlocked() && h.override() {
+	h.pass(noticeTime)
+	if h.isBlocked() && h.overrideKeepingMap() {
 		h.note("override")
 		h.pass(noticeTime) // until both have joined and caught up, only the seed's disk and the map have the new history whole
 	}
+}
+
+// overrideKeepingMap overrides. If the map has forked, it keeps the line with the most placers that have seats.
+func (h *healing) overrideKeepingMap() bool {
+	seated := func(l placer.Line) int {
+		return len(slices.DeleteFunc(slices.Clone(l.Placers), func(name string) bool { return h.layouts[0].Snapshot().Node(name).IsSpare() }))
+	}
+	_, err := h.roots[0].Look(h.t.Context())
+	if fork, ok := errors.AsType[*placer.ForkError](err); ok {
+		h.keepMap = slices.MaxFunc(fork.Lines, func(a, b placer.Line) int { return seated(a) - seated(b) }).Node
+		h.note("the map has forked", fork.Lines, h.keepMap)
+	}
+	return h.override()
 }
 
 func (h *healing) check() {

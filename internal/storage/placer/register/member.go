@@ -49,7 +49,7 @@ func (m *Member) Prepare(ballot, have Ballot) (Promise, error) {
 	p := Promise{Incarnation: m.incarnation, Promised: state.Promised, Accepted: state.Accepted, IsSure: m.isIn(state.Accepted)}
 	switch p.Accepted.Ballot.Compare(have) {
 	case -1:
-		p.Accepted = Value{Ballot: p.Accepted.Ballot, Descent: p.Accepted.Descent}
+		p.Accepted = p.Accepted.Outline()
 	case 0:
 		p.Accepted = Value{Ballot: have}
 	}
@@ -84,6 +84,16 @@ func (m *Member) Accept(v Value) error {
 		return ErrOvertaken
 	}
 	return m.set(State{Promised: v.Ballot, Accepted: v})
+}
+
+// Forget makes the member one with an empty disk, if it still has the value of a round.
+func (m *Member) Forget(round Ballot) error {
+	m.turn <- struct{}{}
+	defer func() { <-m.turn }()
+	if state := m.state.Load(); state.Accepted.Ballot == round {
+		return m.set(State{Promised: state.Promised, Lost: true})
+	}
+	return nil
 }
 
 func (m *Member) isIn(v Value) bool { return v.Incarnations[m.name] == m.incarnation }

@@ -41,12 +41,16 @@ type Proposer struct {
 	// Founders are the members of a register that nobody has written.
 	Founders []string
 	Random   func() uint64
+	// FindRivals, if set, returns the nodes that have something which a value lacks. A cold round asks them too.
+	FindRivals func(context.Context, Value) []string
 
 	// highest is the highest ballot number that it has seen.
 	highest uint64
 	// cached is the latest value that it has seen, and chosen the ballot of the last that it has written.
 	cached Value
 	chosen Ballot
+	// metFork says that the last round has.
+	metFork bool
 }
 
 // A Change is what a round is to do.
@@ -56,12 +60,14 @@ type Change struct {
 	// Members, if not nil, are to keep the register, if From still do. That takes two rounds,
 	// after any in which those with empty disks only get the value.
 	From, Members []string
-	// Ask names more nodes to ask and to wait for, such as one that wants to be sure.
+	// Ask names more nodes to ask and to wait for, such as one that wants to be sure. They get the value too.
 	// Consult names those that may know of later members. They are waited for like any member.
 	Ask, Consult []string
 	// Force goes on with the members that answer, whatever they lack, and makes those with a disk the only ones.
 	// The others must never form a quorum again.
 	Force bool
+	// Keep, with Force, is a value of the line that is to go on. What has forked from it is given up.
+	Keep *Value
 }
 
 // forceStep puts a forced round beyond any that absent members can have seen.
@@ -70,8 +76,15 @@ const forceStep = 1 << 32
 // Run makes one attempt, and returns the value that it has written.
 // After an error the change may yet take effect, but not behind a later round.
 func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
+	if p.metFork && !c.Force { // rounds that are bound to fail would overtake the one that ends the fork
+		look := &round{Proposer: p, change: c, have: p.cached}
+		if _, err := look.gather(ctx); errors.Is(err, ErrForked) {
+			return Value{}, err
+		}
+	}
 	v, err := p.run(ctx, c)
-	if err == nil && v.Descent.Settled != v.Descent.last() { // nobody may act on a line that its members cannot defend yet
+	p.metFork = errors.Is(err, ErrForked)
+	if err == nil && !v.Descent.isSettled() { // nobody may act on a line that its members cannot defend yet
 		_, err = p.run(ctx, Change{})
 	}
 	if err != nil {
@@ -85,8 +98,11 @@ func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
 	if c.Force {
 		p.highest += forceStep
 	}
+	if c.Keep != nil {
+		p.cached = *c.Keep
+	}
 	r := &round{Proposer: p, change: c, ballot: Ballot{p.highest, p.Random()}, have: p.cached}
-	first, err := r.prepare(ctx, nil)
+	first, err := r.gather(ctx)
 	if err != nil {
 		return Value{}, err
 	}
@@ -138,6 +154,24 @@ func (r *round) latest() Value {
 	return v
 }
 
+// gather returns the first promises. Members that are a quorum only by their disks may have been replaced long ago.
+func (r *round) gather(ctx context.Context) (map[string]Promise, error) {
+	promises, err := r.prepare(ctx, nil)
+	if err != nil || r.FindRivals == nil || r.change.Force || isReadable(r.latest(), promises, true) {
+		return promises, err
+	}
+	rivals := r.FindRivals(ctx, r.latest())
+	if len(rivals) == 0 {
+		return promises, ctx.Err()
+	}
+	r.change.Ask = union(r.change.Ask, rivals, r.latest().Everyone())
+	doubted := r.latest().Ballot
+	if promises, err = r.prepare(ctx, nil); err == nil && r.latest().Ballot == doubted {
+		return nil, &QuorumError{rivals} // they have fallen silent, but have been heard
+	}
+	return promises, err
+}
+
 // prepare gathers promises. With earlier ones, it asks only those incarnations, and keeps those that still hold theirs.
 func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[string]Promise, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -163,7 +197,7 @@ func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[st
 				return nil, err
 			}
 			if a.err == nil && (earlier == nil || a.Incarnation == earlier[a.member].Incarnation) {
-				promises[a.member] = a.Promise
+				promises[a.member], awaited = a.Promise, union(awaited, a.Rivals)
 			}
 		case <-patience:
 			cancel()
@@ -207,9 +241,12 @@ func (r *round) note(a answer) error {
 	if a.Accepted.Ballot == r.have.Ballot {
 		a.Accepted = r.have
 	}
-	if !r.change.Force && areForked(a.Accepted, r.cached) {
+	if r.change.Keep != nil && AreForked(a.Accepted, *r.change.Keep) {
+		a.Accepted = Value{}
+	}
+	if AreForked(a.Accepted, r.cached) {
 		r.cached = Value{} // it may be the one that is to go
-		return &ForkError{a.member}
+		return ErrForked
 	}
 	if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {
 		r.cached = a.Accepted
@@ -239,7 +276,7 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 		next.Members, next.Former = c.Members, latest.Members
 	}
 	next.Incarnations = map[string]uint64{}
-	for _, name := range union(next.Everyone(), latest.Everyone(), r.change.Members) { // also those that leave, or are to join
+	for _, name := range union(next.Everyone(), latest.Everyone(), r.change.Members, r.change.Ask) { // also those that leave, or are to join
 		if p, ok := promises[name]; ok {
 			next.Incarnations[name] = p.Incarnation
 		} else if incarnation, ok := latest.Incarnations[name]; ok {
@@ -265,8 +302,8 @@ func (r *round) mayMove(promises map[string]Promise) bool {
 func (r *round) descent(promises map[string]Promise) Descent {
 	latest := r.latest()
 	d := latest.Descent
-	if latest.Ballot == r.chosen {
-		d.Settled = d.last()
+	if latest.Ballot == r.chosen || hasMajority(latest, func(name string) bool { return promises[name].Accepted.Ballot == latest.Ballot }) {
+		d.Chosen = latest.Ballot
 	}
 	switch {
 	case r.change.Force: // it may lack anything
@@ -274,7 +311,7 @@ func (r *round) descent(promises map[string]Promise) Descent {
 	case isReadable(latest, promises, true):
 		return d
 	default:
-		return d.after(r.ballot)
+		return d.after(ColdRound{r.ballot, latest.Ballot})
 	}
 }
 

@@ -47,6 +47,12 @@ func (v Value) groups() [][]string {
 // Everyone returns the Members and the Former ones.
 func (v Value) Everyone() []string { return union(v.Members, v.Former) }
 
+// Outline returns all that tells where a value stands among others, and who keeps it.
+func (v Value) Outline() Value {
+	v.Incarnations, v.Data = nil, nil
+	return v
+}
+
 func union(sets ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
 }
@@ -69,10 +75,12 @@ type Promise struct {
 	Memory      Memory `json:",omitzero"`
 	// Promised is the highest ballot that it has seen. It has promised only if that is the one that was asked for.
 	Promised Ballot
-	// Accepted has only its Ballot if the asker has this value, and only that and its Descent if the asker has a later one.
+	// Accepted has only its Ballot if the asker has this value, and only its Outline if the asker has a later one.
 	Accepted Value
 	// IsSure says that this value names the member's incarnation.
 	IsSure bool
+	// Rivals are nodes that are known to have something which this value lacks. A round asks them too.
+	Rivals []string `json:",omitempty"`
 }
 
 func majority(members int) int { return members/2 + 1 }

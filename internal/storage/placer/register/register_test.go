@@ -3,6 +3,7 @@ package register
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -139,10 +140,29 @@ func TestADiskFromAnAbandonedLineUndoesNothing(t *testing.T) {
 		start(copies)
 		require('b', "ab")
 		start([3]State{disks[0], abandoned[1], disks[2]})
-		if got, err := add('c'); !errors.As(err, new(*ForkError)) {
+		if got, err := add('c'); !errors.Is(err, ErrForked) {
 			t.Fatalf("beside the abandoned disk, got %q: %v", got, err)
 		}
 		start([3]State{disks[0], {Lost: true}, disks[2]})
 		require('c', "abc")
+	})
+}
+
+// The first line has had no cold round since they parted, and the second has the higher ballot.
+func TestALineFromOldDisksOutrunsNothing(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		copies := maps.Clone(f.disks)
+		for range 3 {
+			f.mustRun(Change{From: firstFour, Members: lastFour})
+		}
+		for _, name := range firstFour {
+			f.start(name, copies[name])
+		}
+		for range 20 {
+			f.mustRun(Change{})
+		}
+		if _, err := f.run(firstFour, Change{Ask: lastFour}); !errors.Is(err, ErrForked) {
+			f.t.Errorf("when the two lines meet: %v", err)
+		}
 	})
 }

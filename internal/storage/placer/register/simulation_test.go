@@ -209,7 +209,7 @@ func (s *simulation) add(ctx context.Context, p *Proposer, c Change, random *ran
 	v, err := p.Run(ctx, c)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, isFork := errors.AsType[*ForkError](err); isFork {
+	if errors.Is(err, ErrForked) {
 		s.failure = cmp.Or(s.failure, err)
 	}
 	if err != nil {

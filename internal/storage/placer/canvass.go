@@ -1,0 +1,168 @@
+package placer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// Former placers on old disks, or those that an override has left out, are a quorum by all that they know. Only other
+// nodes can tell them better. So placers canvass: they ask nodes for their copies of the map, and for the placers that
+// those know, and then ask these. A node whose copy has something that theirs lacks is a rival, and every round asks it.
+//
+// A round that rests on disks first canvasses all storage nodes and roots. It may reach none that knows better,
+// so the first placer goes on canvassing a few at a time. See journal/asking-around-for-another-map.md.
+
+// canvassCall takes whether the layout is wanted, and returns a testimony.
+const canvassCall = "map.canvass"
+
+const (
+	canvassedAtOnce = 256
+	// canvassedInTurn is how many storage nodes the first placer asks each time, beside the roots.
+	canvassedInTurn = 3
+)
+
+// A testimony is what a node knows of the map.
+type testimony struct {
+	// Copy is the Outline of the last value that it has accepted.
+	Copy    register.Value `json:",omitzero"`
+	Placers []string       `json:",omitempty"`
+	// Revision and AddedSum are those of its layout.
+	Revision, AddedSum uint64           `json:",omitzero"`
+	Layout             *topology.Layout `json:",omitzero"`
+}
+
+func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) {
+	if err := p.checkDisk(callTimeout); err != nil { // it could not answer the round that would wait for it
+		return testimony{}, err
+	}
+	if err := p.dropDisowned(); err != nil {
+		return testimony{}, err
+	}
+	v, _ := p.member.Accepted()
+	layout := p.Topology.Snapshot().Layout()
+	t := testimony{Copy: v.Outline(), Placers: p.Placers(), Revision: layout.Revision, AddedSum: layout.AddedSum}
+	if wantsLayout {
+		t.Layout = &layout
+	}
+	return t, nil
+}
+
+func (p *Placer) question(ctx context.Context, name string, wantsLayout bool) (testimony, error) {
+	if name == p.cfg.Self.Name {
+		return p.testify(p.cfg.Self, wantsLayout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return call[testimony](ctx, p.Network, p.Topology, name, canvassCall, wantsLayout)
+}
+
+// copies holds outlines of the map, by node.
+type copies map[string]register.Value
+
+// canvass returns the copies of some nodes, and of all to which they lead. It passes over those in except.
+func (p *Placer) canvass(ctx context.Context, names, except []string) copies {
+	found, isAsked := copies{}, map[string]bool{}
+	isRepeat := func(name string) bool {
+		was := isAsked[name]
+		isAsked[name] = true
+		return was || slices.Contains(except, name)
+	}
+	for names = slices.Clone(names); len(names) > 0; {
+		heard := p.questionAll(ctx, slices.DeleteFunc(names, isRepeat))
+		p.learnOfAddedNodes(ctx, heard)
+		names = nil
+		for name, t := range heard {
+			found[name], names = t.Copy, append(append(names, t.Placers...), t.Copy.Everyone()...)
+		}
+	}
+	return found
+}
+
+func (p *Placer) questionAll(ctx context.Context, names []string) map[string]testimony {
+	var (
+		calls errgroup.Group
+		mu    sync.Mutex
+		heard = map[string]testimony{}
+	)
+	calls.SetLimit(canvassedAtOnce)
+	for _, name := range names {
+		calls.Go(func() error {
+			if t, err := p.question(ctx, name, false); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				heard[name] = t
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // none fails
+	return heard
+}
+
+// learnOfAddedNodes fetches the latest layout, if that has other nodes. All of today's placers may be among those.
+func (p *Placer) learnOfAddedNodes(ctx context.Context, heard map[string]testimony) {
+	own, source := p.Topology.Snapshot().Layout(), ""
+	for name, t := range heard {
+		if t.AddedSum != own.AddedSum && t.Revision > max(own.Revision, heard[source].Revision) {
+			source = name
+		}
+	}
+	if source == "" {
+		return
+	}
+	if t, err := p.question(ctx, source, true); err == nil && t.Layout != nil {
+		p.Adopt(*t.Layout)
+	}
+}
+
+// rivalsOf returns the nodes whose copies have something that v lacks.
+func (c copies) rivalsOf(v register.Value) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool {
+		return c[name].Ballot.Compare(v.Ballot) <= 0 && !register.AreForked(c[name], v)
+	})
+}
+
+func (p *Placer) findRivals(ctx context.Context, v register.Value) []string {
+	return p.canvassAll(ctx).rivalsOf(v)
+}
+
+func (p *Placer) canvassAll(ctx context.Context) copies {
+	t := p.Topology.Snapshot()
+	return p.canvass(ctx, slices.Concat(namesOf(t, topology.Root), namesOf(t, topology.Storage)), nil)
+}
+
+func namesOf(t *topology.Topology, role topology.Role) (names []string) {
+	for _, n := range t.Nodes {
+		if n.Role == role {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// watchForRivals canvasses a few nodes at a time while this one Leads, until it is closed.
+func (p *Placer) watchForRivals() {
+	for turn := 0; p.tender.awaitLead(p.ctx, p.tender.mayWatch) && timing.Sleep(p.ctx, p.cfg.TendEvery); {
+		t := p.Topology.Snapshot()
+		names, storage := slices.Concat(p.tender.knownRivals(), namesOf(t, topology.Root)), namesOf(t, topology.Storage)
+		for range canvassedInTurn {
+			names, turn = append(names, storage[turn%len(storage)]), turn+1
+		}
+		before, _ := p.member.Accepted()
+		found := p.canvass(p.ctx, names, before.Everyone())
+		own, _ := p.member.Accepted()
+		rivals := found.rivalsOf(own)
+		p.tender.noteRivals(rivals)
+		if len(rivals) > 0 && !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }) {
+			_, _ = p.change(p.ctx, register.Change{Ask: slices.Concat(rivals, own.Everyone())}, nil) // which retires these, or else the next does
+		}
+	}
+}

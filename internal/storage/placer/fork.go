@@ -1,0 +1,81 @@
+package placer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// A Line is one of several in which the map has gone on.
+type Line struct {
+	// Node has its latest copy.
+	Node    string   `json:"node"`
+	Placers []string `json:"placers"`
+}
+
+// A ForkError lists the lines of which an operator must keep one. Nothing else can tell which: nodes that return on
+// old disks are the mirror image of a restore that has left some nodes behind.
+type ForkError struct{ Lines []Line }
+
+func (e *ForkError) Error() string {
+	var each []string
+	for _, l := range e.Lines {
+		each = append(each, fmt.Sprintf("that of %s (placers: %s)", l.Node, strings.Join(l.Placers, ", ")))
+	}
+	return "the map has gone on in separate lines: " + strings.Join(each, ", and ")
+}
+
+func (*ForkError) Unwrap() error { return register.ErrForked }
+
+// fork returns a ForkError if the copies are of several lines.
+func (c copies) fork() error {
+	latestFirst := func(a, b string) int { return c[b].Ballot.Compare(c[a].Ballot) }
+	fork := new(ForkError)
+	for _, name := range slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(c))), latestFirst) {
+		if !slices.ContainsFunc(fork.Lines, func(l Line) bool { return !register.AreForked(c[l.Node], c[name]) }) {
+			fork.Lines = append(fork.Lines, Line{name, c[name].Members})
+		}
+	}
+	if len(fork.Lines) < 2 {
+		return nil
+	}
+	return fork
+}
+
+// copyToKeep returns that of the node which an operator has named.
+func (p *Placer) copyToKeep(ctx context.Context, node string) (*register.Value, error) {
+	if node == "" {
+		return nil, errors.New("add --keep-map NODE, and what only the other has recorded is given up")
+	}
+	kept, err := p.tender.peek(ctx, node, register.Ballot{})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(kept.Accepted.Data) == 0:
+		return nil, fmt.Errorf("%s has no copy of the map", node)
+	}
+	return &kept.Accepted, nil
+}
+
+// dropDisowned empties the node's copy of the map if its layout disowns that, so that it holds up no round of the true one.
+func (p *Placer) dropDisowned() error {
+	known := p.Topology.Snapshot().Layout()
+	if !known.Disowns(p.ownedOrigin.Load()) {
+		return nil
+	}
+	v, _ := p.member.Accepted()
+	m, err := p.coder.decode(v.Data)
+	switch {
+	case err != nil: // it has none
+	case known.Disowns(m.Origin):
+		return p.member.Forget(v.Ballot)
+	default:
+		p.ownedOrigin.Store(m.Origin)
+	}
+	return nil
+}

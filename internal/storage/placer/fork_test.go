@@ -1,0 +1,202 @@
+package placer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
+)
+
+// A wideSite has a machine for each node, and so many that the map can move to six others.
+type wideSite struct {
+	*site
+	t       *testing.T
+	cluster *topology.Topology
+	placers map[string]*Placer
+	// former are the first six placers, and copies their disks of that time.
+	former []string
+	copies map[string]*vfs.MemFS
+}
+
+func onWideSite(t *testing.T, test func(*wideSite)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := &wideSite{t: t, cluster: topology.New(topology.Shape{Shards: 5, Tiers: []int{1}}), copies: map[string]*vfs.MemFS{}}
+		for _, n := range f.cluster.Nodes {
+			n.Address = n.Name + ":9400"
+		}
+		f.site, f.placers = startPlacers(t, f.cluster)
+		time.Sleep(moveAfter)
+		f.former = f.look().Placers
+		for _, name := range f.former {
+			f.copies[name] = f.disks[name].CrashClone(vfs.CrashCloneCfg{})
+		}
+		test(f)
+	})
+}
+
+func (f *wideSite) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *wideSite) look() View {
+	f.t.Helper()
+	view, err := f.placers["root-0"].Look(f.t.Context())
+	f.must(err)
+	return view
+}
+
+// record has a node put a word into the map.
+func (f *wideSite) record(node, word string) error {
+	_, err := f.placers[node].Change(f.t.Context(), func(m *Map) { m.Drained = append(m.Drained, word) })
+	return err
+}
+
+// requireOneMap has every node run a round, whose map must have one word and lack another.
+func (f *wideSite) requireOneMap(has, lacks string) {
+	f.t.Helper()
+	for _, n := range slices.Backward(f.cluster.Nodes) {
+		f.requireAt(n.Name, has, lacks)
+	}
+}
+
+func (f *wideSite) requireAt(node, has, lacks string) {
+	f.t.Helper()
+	synctest.Wait() // calls take no time here, so rival rounds would not back off
+	m, err := f.placers[node].Change(f.t.Context(), nil)
+	if err != nil || !slices.Contains(m.Drained, has) || slices.Contains(m.Drained, lacks) {
+		f.t.Fatalf("a round of %s finds %q: %v", node, m.Drained, err)
+	}
+}
+
+// retire moves the map off some nodes, and then records "later".
+func (f *wideSite) retire(names []string) {
+	_, err := f.placers["root-0"].Change(f.t.Context(), func(m *Map) { m.Drained = slices.Clone(names) })
+	f.must(err)
+	time.Sleep(moveAfter)
+	f.must(f.record("root-0", "later"))
+	if now := f.look().Placers; slices.ContainsFunc(now, func(name string) bool { return slices.Contains(names, name) }) {
+		f.t.Fatalf("the placers are %v", now)
+	}
+}
+
+// returnFormer starts the former placers on their old disks, all at once.
+func (f *wideSite) returnFormer() {
+	for _, name := range f.former {
+		f.refusing.Store(name, true)
+		f.placers[name].Close()
+	}
+	for _, name := range f.former {
+		f.placers[name] = f.start(f.t, f.cluster, f.cluster.Node(name), f.copies[name])
+	}
+	f.refusing.Clear()
+	synctest.Wait()
+}
+
+func (f *wideSite) rebuild(keep string) error {
+	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, func() ([]Request, error) { return nil, nil })
+	return err
+}
+
+func TestFormerPlacersOnOldDisksFindTheirSuccessors(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		f.retire(f.former)
+		f.dead.Store("root-0", true)
+		f.returnFormer()
+		f.requireAt(f.former[0], "later", "")
+		f.dead.Clear()
+		f.requireOneMap("later", "")
+	})
+}
+
+func TestFormerPlacersFindSuccessorsThatTheirTopologyLacks(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		for i := range maxPlacers {
+			spare := topology.New(topology.Shape{Shards: 1, Tiers: []int{1}, Spares: 1}).Spares()[0]
+			spare.Name = fmt.Sprint("added-", i)
+			spare.Address = spare.Name + ":9400"
+			_, err := f.placers["root-0"].Do(f.t.Context(), Request{Spare: spare})
+			f.must(err)
+		}
+		grown := f.placers["root-0"].Topology.Snapshot()
+		for _, spare := range grown.Spares() {
+			f.start(f.t, grown, spare, vfs.NewCrashableMem())
+		}
+		f.retire(namesOf(f.cluster, topology.Storage))
+		f.returnFormer()
+		f.requireAt(f.former[0], "later", "")
+	})
+}
+
+func TestAnOperatorKeepsOneLineOfAForkedMap(t *testing.T) {
+	for kept, lost := range map[string]string{"later": "apart", "apart": "later"} {
+		t.Run(kept, func(t *testing.T) {
+			onWideSite(t, func(f *wideSite) {
+				f.retire(f.former)
+				nodes := map[string]string{"later": f.look().Placers[1], "apart": f.former[1]}
+				f.cutOff(f.former)
+				f.returnFormer()
+				for range 100 { // so that this line has the higher ballot
+					f.must(f.record(f.former[0], "apart"))
+				}
+				f.cutOff(nil)
+				time.Sleep(moveAfter)
+				for _, node := range nodes {
+					if err := f.record(node, "beside the other"); !errors.Is(err, register.ErrForked) {
+						f.t.Fatalf("a round of %s: %v", node, err)
+					}
+				}
+				_, err := f.placers["root-0"].Look(f.t.Context())
+				if fork, ok := errors.AsType[*ForkError](err); !ok || len(fork.Lines) != 2 || !slices.Equal(fork.Lines[0].Placers, f.former) {
+					f.t.Fatalf("the status would say: %v", err)
+				}
+				for keep, want := range map[string]string{"": "add --keep-map", "root-0": "has no copy"} {
+					if err := f.rebuild(keep); err == nil || !strings.Contains(err.Error(), want) {
+						f.t.Fatalf("keeping %q: %v", keep, err)
+					}
+				}
+				f.dead.Store(f.former[2], true) // for which the forced round waits, while others try theirs
+				ctx, stop := context.WithCancel(f.t.Context())
+				defer stop()
+				go func() {
+					for timing.Sleep(ctx, 333*time.Millisecond) {
+						_, _ = f.placers[nodes[kept]].Change(ctx, nil) // it fails until then
+					}
+				}()
+				f.must(f.rebuild(nodes[kept]))
+				f.dead.Clear()
+				time.Sleep(moveAfter)
+				f.requireOneMap(kept, lost)
+			})
+		})
+	}
+}
+
+func TestPlacersThatARebuildLeftOutRetireWhenTheyAreReachedAgain(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		_, err := f.placers["root-0"].Change(f.t.Context(), nil)
+		f.must(err)
+		leftOut := f.former[2:]
+		f.cutOff(leftOut)
+		f.must(f.rebuild(""))
+		f.must(f.record("root-0", "later"))
+		f.must(f.record(leftOut[0], "apart"))
+		time.Sleep(3 * moveAfter)
+		f.cutOff(nil)
+		time.Sleep(moveAfter)
+		f.requireOneMap("later", "apart")
+	})
+}
