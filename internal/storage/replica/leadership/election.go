@@ -114,7 +114,7 @@ func (m *Machine) reluctance() time.Duration {
 	case m.Preferred != raft.None && m.Preferred != m.Self && !m.election.hadLeader && m.peer(m.Preferred).Reachable:
 		return firstHeadStart
 	case m.handOver.motive == forSlowness && m.now.Before(m.handOver.until): // its vote may be slow to arrive
-		return m.handOver.until.Sub(m.now)
+		return handOverTimeout
 	case m.shard.Unfit || m.shard.Stuck || m.pace.apply.age(m.now) > maxLag:
 		return headStart
 	default:
