@@ -37,6 +37,20 @@ func (fs foundings) addSurvey(s *shardSurvey) {
 	}
 }
 
+// chooseFounding is choose for the operator's Choice. It gives up no founding that has split the shard, since a
+// cluster cannot shrink, and the children would go on with that one's series.
+func (cfg Config) chooseFounding(s *shardSurvey) (kept raft.Founding, others []raft.Founding, err error) {
+	kept, others, err = s.foundings.choose(cfg.Keep)
+	t := cfg.Topology
+	for child := t.FirstShards(); child < t.Shards && len(others) > 0; child++ {
+		if f := raft.Founding(t.Layout().SeatedAt[child].Founding); t.Parent(child) == s.shard && slices.Contains(others, f) {
+			return 0, nil, fmt.Errorf("its founding at %s has split off shard %d, and cannot be given up; "+
+				"keep that one, and the disks of the other are set aside", f, child)
+		}
+	}
+	return kept, others, err
+}
+
 // choose returns the founding to keep, which is 0 if none is known, and those to give up.
 func (fs foundings) choose(keep Choice) (kept raft.Founding, others []raft.Founding, _ error) {
 	switch all := slices.Sorted(maps.Keys(fs)); {

@@ -105,7 +105,7 @@ func (cfg Config) gatherReports(ctx context.Context) ([]placer.Request, error) {
 	reports, undecided := make([][]placer.Request, cfg.Topology.Shards), make([]error, cfg.Topology.Shards)
 	each(cfg.Topology.AllShards(), func(_, shard int) {
 		s := cfg.survey(ctx, shard)
-		kept, _, err := s.foundings.choose(cfg.Keep)
+		kept, _, err := cfg.chooseFounding(s)
 		if err != nil {
 			undecided[shard] = fmt.Errorf("the map is not rebuilt beside shard %d: %w", shard, err)
 		}
@@ -124,7 +124,7 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 	for began := time.Now(); mapFailure == nil && s.isBusy() && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
 		s = cfg.survey(ctx, shard)
 	}
-	if _, _, err := s.foundings.choose(cfg.Keep); err != nil {
+	if _, _, err := cfg.chooseFounding(s); err != nil {
 		return []Verdict{{fmt.Sprint("shard ", shard), wire.OverrideReply{Waiting: err.Error()}}}
 	}
 	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
@@ -190,7 +190,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 		return err
 	}
 	s.foundings.add(noted.Row.Founding)
-	kept, others, err := s.foundings.choose(cfg.Keep)
+	kept, others, err := cfg.chooseFounding(s)
 	if err != nil {
 		return err
 	}

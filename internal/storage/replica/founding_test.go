@@ -132,3 +132,18 @@ func TestAStoreOfAnotherFoundingHaltsItsShard(t *testing.T) {
 		c.await("halted", func() bool { return c.status(C).Halted })
 	})
 }
+
+// Its child would go on, and the cluster would have half of each founding's series.
+func TestAFoundingThatHasSplitItsShardIsNotGivenUp(t *testing.T) {
+	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, _ values) {
+		c.machines[H].isGone, c.machines[I].isGone = false, false
+		c.start(H, I)
+		c.must(c.grow(3))
+		c.awaitMoves("grown", func() bool { return c.areWhole(3) })
+		c.mount(first, first, A, B, C)
+		c.pass(time.Minute)
+		if c.keep = override.KeepFirst; c.override() {
+			c.t.Error("the override is taken")
+		}
+	})
+}
