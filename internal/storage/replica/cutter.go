@@ -221,6 +221,6 @@ func awaitCut(ctx context.Context, s *session, stated int) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	_ = s.await(ctx, func() bool { // the caller's checks say how that ended
-		return stated <= s.store.Load().Residue().Modulus && s.view.Load().readable
+		return stated <= s.store.Load().Residue().Modulus && s.view.Load().readable || s.bequest.lacksCut()
 	})
 }

@@ -403,6 +403,10 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 		if time.Sleep(time.Minute); f.isCut(A) || !f.status(A).Blocked || f.read(A, 0) != nil {
 			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
 		}
+		began, ofHalf := time.Now(), &reading{modulus: 2 * f.topology.Shards}
+		if err := ofHalf.scan(f.t.Context(), f.live(A), 0); err == nil || time.Since(began) > time.Second {
+			f.t.Errorf("a reader that knows of the split has waited %v: %v", time.Since(began), err)
+		}
 
 		f.mustOverride()
 		f.expect(f.half(0), A, B, C)
