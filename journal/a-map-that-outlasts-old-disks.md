@@ -73,7 +73,7 @@ If most disks go back to copies, the map goes on from those. A disk of the aband
 
 Two lines can part only at a *cold* round, whose quorum rests on disks. So a value lists its last eight cold rounds, and the last of them that is known to be part of a chosen value. A later value that lacks this one is of another line, and no round passes while both answer. A cold round is followed at once by a second, so that a majority knows it to be chosen before anybody acts on it.
 
-A forced round may lack anything, so it begins the list anew. A fork from before it, or from before those eight, is not noticed.
+A forced round may lack anything, so it begins the list anew. A fork from before it, or from before those eight, is not noticed. [A later entry](asking-around-for-another-map.md) closes a gap in this rule, and ends forks.
 
 ## What was checked
 

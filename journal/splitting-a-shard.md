@@ -39,14 +39,14 @@ Before, `grow` had also refused 600 sound spares, since it sent all of them the 
 ## What was checked
 
 `TestGrowing` is the simulation of healing, with faults that aim at five steps of a split. Of 10,020 schedules, 5,000 ran after the last change of a rule. Each takes 0.3 s of CPU.
-One failed: seed 30161 at commit 220ca025f never became whole, because the map forked after three retired placers returned on old disks. It looks like [an open bug](bugs/former-placers-can-form-a-quorum.md).
+One failed: seed 30161 at commit 220ca025f never became whole, because the map forked after three retired placers returned on old disks. That [is fixed](bugs/retired-placers-began-a-second-map.md).
 The simulation missed the one loss, since it never takes a whole shard back to copies.
 
 Of the first 27 mutants, five survived. The simulation did not notice a parent that shows the child's series too, and four scripts missed their moment. All 29 fail now.
 
 Real processes showed two faults that the simulation could not, since it asserts no speed there. An idle leader noticed its turn only at its next timer, 10 s later. And an heir that heard of the cut from the map first went through a recovery.
 
-One schedule put four former placers on old disks at once, and they formed [a second map](bugs/former-placers-can-form-a-quorum.md), which would not record the cut. The leader now compares its history with the map's first, and the simulation spoils at most three spares at a time, as that of healing does.
+One schedule put four former placers on old disks at once, and they formed [a second map](bugs/former-placers-can-form-a-quorum.md), which would not record the cut. The leader now compares its history with the map's first. For a while the simulation spoiled at most three spares at a time, which only hid [the cause](asking-around-for-another-map.md).
 
 ## Figures
 

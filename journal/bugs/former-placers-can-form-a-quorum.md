@@ -4,11 +4,11 @@
 
 **Found by** a model that read the code.
 
-**How it showed.** Only in the register's own tests. Placers that an override has left out, or retired ones of which several are on old disks, go on with the map of their time if they reach no later placer. Replicas that are cut off with them could then resume an ended history.
+**How it showed.** Only in the register's own tests. Placers that an override has left out, or retired ones of which several are on old disks, go on with the map of their time if they reach no node that knows better. Replicas that are cut off with them could then resume an ended history.
 
 **Cause.** All that they can reach is exactly in an earlier state.
 
-**Fix.** None is known. Nodes that an override gives up must be stopped, and should return while the rest can be reached.
+**Fix.** Those that reach any such node [now find the later map](../asking-around-for-another-map.md), and two lines that meet again come to one. For the time in which they are cut off, none is known. Nodes that an override gives up must be stopped, and should return while the rest can be reached.
 
 No recorded fact can help, since it would be on the other side of the cut. Three ways to narrow the case were weighed:
 

@@ -126,7 +126,7 @@ func TestASpareIsNeitherAShardNorAStore(t *testing.T) {
 	}
 }
 
-// Chance decides which of the two maps prevails.
+// The first map prevails, and with it the drain. So the spares may soon have a store again, of the founding that is kept.
 func TestAnOperatorChoosesBetweenTwoFoundings(t *testing.T) {
 	t.Parallel()
 	for _, keep := range []string{"first", "last"} {
@@ -150,8 +150,8 @@ func TestAnOperatorChoosesBetweenTwoFoundings(t *testing.T) {
 			})
 			e2e.Eventually(t, func() error {
 				said := c.Sluice("override", "--all", "--accept-data-loss", "--keep-founding", keep)
-				if slices.ContainsFunc(losers, func(name string) bool { return has(name, "store") }) {
-					return errors.New("a node that is given up still has a store, after:\n" + said.Stdout + c.Sluice("status").Stdout)
+				if slices.ContainsFunc(losers, func(name string) bool { return !has(name, "overridden/store") }) {
+					return errors.New("a node that is given up has not set its store aside, after:\n" + said.Stdout + c.Sluice("status").Stdout)
 				}
 				return nil
 			})
