@@ -21,7 +21,8 @@ const (
 	// Where all disks are slow, no other pair would do better, so it waits for so many of its own syncs too.
 	standInAfter, standInSyncs = 2 * time.Second, 4
 	// pairGreetEvery is how often a pair's follower looks whether that is so.
-	pairGreetEvery = time.Second
+	// Once it waits only for the learner to catch up, it asks that one every urgentGreetEvery.
+	pairGreetEvery, urgentGreetEvery = time.Second, 100 * time.Millisecond
 	// copyTimeout is how long the learner gets to fetch the end of the seed's log.
 	copyTimeout, copyPollEvery = 4 * time.Second, 10 * time.Millisecond
 )
@@ -36,8 +37,8 @@ type standIn struct {
 	liaison  *liaison
 	random   func() uint64
 
-	job     job
-	greeted time.Time
+	job            job
+	greeted, urged time.Time
 	// stuck is since when the pair has been unable to get past commit, or zero.
 	stuck  time.Time
 	commit uint64
@@ -57,6 +58,11 @@ func (s *standIn) step(syncTime time.Duration, isUrgent bool) {
 		s.node.Greet(learner)
 		s.node.Greet(partner)
 		s.loop.due(s.greeted.Add(pairGreetEvery))
+	}
+	if isUrgent && s.loop.due(s.urged.Add(urgentGreetEvery)) {
+		s.urged = s.loop.now
+		s.node.Greet(learner)
+		s.loop.due(s.urged.Add(urgentGreetEvery))
 	}
 	isStuck := isUrgent || s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
 	switch {
