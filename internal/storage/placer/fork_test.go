@@ -194,9 +194,17 @@ func TestPlacersThatARebuildLeftOutRetireWhenTheyAreReachedAgain(t *testing.T) {
 		f.must(f.rebuild(""))
 		f.must(f.record("root-0", "later"))
 		f.must(f.record(leftOut[0], "apart"))
+		for _, name := range namesOf(f.cluster, topology.Storage) { // so that the lines do not meet in a move
+			if slices.Contains(leftOut, name) {
+				f.must(f.record("root-0", name))
+			} else {
+				f.must(f.record(leftOut[0], name))
+			}
+		}
 		time.Sleep(3 * moveAfter)
 		f.cutOff(nil)
 		time.Sleep(moveAfter)
+		f.requireAt(leftOut[0], "later", "apart")
 		f.requireOneMap("later", "apart")
 	})
 }

@@ -404,7 +404,7 @@ func TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt(t *testing.T) {
 			f.t.Fatalf("the parent does not wait for an operator:\n%s", f.describe())
 		}
 		began, ofHalf := time.Now(), &reading{modulus: 2 * f.topology.Shards}
-		if err := ofHalf.scan(f.t.Context(), f.live(A), 0); err == nil || time.Since(began) > time.Second {
+		if err := ofHalf.scan(f.t.Context(), f.live(A), 0); err == nil || time.Since(began) >= fetchTimeout {
 			f.t.Errorf("a reader that knows of the split has waited %v: %v", time.Since(began), err)
 		}
 
