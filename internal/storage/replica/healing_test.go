@@ -97,6 +97,9 @@ func TestARetiredDiskIsEmptiedOnlyOnTheWordOfThreeWholeVoters(t *testing.T) {
 				letThrough := c.retireC()
 				end := trouble(c)
 				letThrough()
+				if name != "one is out" { // only then does a pair's word count in the end
+					c.pass(c.healAfter + otherSparesTime)
+				}
 				if c.pass(time.Minute); c.seatOf(C) == topology.NoSeat {
 					c.t.Fatal("C has emptied its disk")
 				}
