@@ -136,3 +136,14 @@ func TestACopyLeavesRoomOnADiskThatIsItsLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyWhoseDiskHasStalledRestsTooBrieflyToLoseItsSnapshot(t *testing.T) {
+	const stall = 10 * time.Second
+	var p pacer
+	now := time.Now()
+	p.restAfter(now, leastPartBytes, 0)
+	p.restAfter(now.Add(stall), leastPartBytes, stall)
+	if rest := p.restAfter(now.Add(stall), 256<<10, 0); rest <= 0 || rest > snapshotTimeout/10 {
+		t.Errorf("it rests for %v", rest)
+	}
+}

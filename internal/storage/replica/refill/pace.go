@@ -34,7 +34,8 @@ func (p *pacer) restAfter(now time.Time, bytes int, took time.Duration) time.Dur
 	p.bytes, p.busy = p.bytes+bytes, p.busy+took
 	span := now.Sub(p.from)
 	if !p.until.IsZero() {
-		span = max(span, time.Duration(float64(p.bytes)/(diskShare*p.best)*float64(time.Second)))
+		due := time.Duration(float64(p.bytes) / (diskShare * p.best) * float64(time.Second))
+		span += min(max(due-span, 0), paceSpan) // the best may be that of a stall, and a long rest would lose the snapshot
 	}
 	next := p.from.Add(span)
 	if span >= paceSpan {
