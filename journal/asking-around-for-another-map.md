@@ -38,6 +38,11 @@ Both lines stop until then, and so does healing. Shards that run go on.
 - The forced round at first asked around between its promises and its value. Rounds that were bound to fail at the fork would have overtaken it each time. It now asks before, and a proposer that has met a fork only looks until that is gone.
 - A map founded by formatted nodes would have stopped the true one too. A node now drops a copy that its layout disowns, so that case needs no choice of a map.
 
+## What was checked
+
+With only this change, seed 30161 passes at its commit. Without the limit, 3,840 new schedules of growing passed, and 1,878 of 1,880 of healing. The other two showed [another bug](bugs/a-seat-that-was-out-stayed-empty.md).
+In none did the operator meet a fork, so the way out is tested only by the scripts in `placer/fork_test.go`, and once on real processes.
+
 ## What is left
 
 - A line that was cut off can commit until its first placer next asks: about a second after the links return, or longer if no root knows better.

@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -68,7 +69,10 @@ func (m *Map) followMarks(t *topology.Topology) {
 		var names [topology.Replicas]string
 		hasMoved := false
 		for seat, node := range t.Replicas(shard) {
-			if reported := t.NodeByID(uint64(row.Mark.Nodes[seat])); reported != nil && !reported.Is(node) {
+			reported := cmp.Or(t.NodeByID(uint64(row.Mark.Nodes[seat])), node)
+			// A learner may have been given to another shard before its own has reported it, by then as out.
+			hasLeft := seat == row.Mark.Out() && !reported.IsSpare() && reported.Shard != shard
+			if !hasLeft && !reported.Is(node) {
 				node, hasMoved = reported, true
 			}
 			names[seat] = node.Name

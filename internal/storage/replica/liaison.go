@@ -58,7 +58,9 @@ func (l *liaison) step() {
 	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
 	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Excluded() != raft.None}
 	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
-	if status.Role == raft.Leader && status.Roster.Term > 0 && status.Roster.Index > l.mark {
+	// The map must know which seat to fill, also for one of a pair that cannot lead without its partner.
+	isLeftAlone := status.Role != raft.Recovering && l.node.Leader() == raft.None && l.node.Excluded() != raft.None
+	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
 	wait := l.pause

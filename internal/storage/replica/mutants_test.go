@@ -46,7 +46,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"the map's mark is ignored": {"raft/recovery.go",
 			"case best.Less(r.mark), ", "case "},
 		"rosters are not reported": {"liaison.go",
-			"status.Role == raft.Leader && status.Roster.Term > 0", "false"},
+			"status.Roster.Term > 0", "false"},
 		"nobody stands in": {"session.go",
 			"	s.standIn.step(s.syncTime, s.decided.StandIn) // it times the round\n", ""},
 		"a seed's old disk asks no map": {"raft/recovery.go",

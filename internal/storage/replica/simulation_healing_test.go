@@ -36,6 +36,16 @@ func TestHealing(t *testing.T) {
 	})
 }
 
+// Each has once left a shard with one voter for good.
+func TestHealingsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{
+		102844, // a spare got a seat in both shards
+		103935, // the map forgot which seat was out, and no leader was left to tell it
+	} {
+		simulateHealing(t, seed, false)
+	}
+}
+
 // A healing is one run of that simulation.
 type healing struct {
 	*schedule
