@@ -137,7 +137,8 @@ func TestFormerPlacersFindSuccessorsThatTheirTopologyLacks(t *testing.T) {
 		}
 		f.retire(namesOf(f.cluster, topology.Storage))
 		f.returnFormer()
-		f.requireAt(f.former[0], "later", "")
+		time.Sleep(moveAfter)
+		f.requireAt("root-0", "later", "") // it asks the founders too, and so would meet a second map
 	})
 }
 
@@ -163,7 +164,7 @@ func TestAnOperatorKeepsOneLineOfAForkedMap(t *testing.T) {
 				if fork, ok := errors.AsType[*ForkError](err); !ok || len(fork.Lines) != 2 || !slices.Equal(fork.Lines[0].Placers, f.former) {
 					f.t.Fatalf("the status would say: %v", err)
 				}
-				for keep, want := range map[string]string{"": "add --keep-map", "root-0": "has no copy"} {
+				for keep, want := range map[string]string{"": "add --keep-map", "nobody": "not in the topology"} {
 					if err := f.rebuild(keep); err == nil || !strings.Contains(err.Error(), want) {
 						f.t.Fatalf("keeping %q: %v", keep, err)
 					}
