@@ -167,6 +167,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 - [Backups of day files](backups-of-day-files.md): patches found by digests, a catalog of three levels, and what tallies cost live writes.
 - [Restoring through the log](restoring-through-the-log.md): workers write chunks back at 49 to 84 ns a sample, and why the ordering of old exports stays.
+- [Slices of a day](slices-of-a-day.md): why an erasure rewrites 256 MiB and not a shard's day, and why patches still span the shard.
 
 ## Running nodes
 

@@ -57,7 +57,9 @@ But the longest wait was 4.3 s, and three requests failed. The one that a root l
 **A destroyed machine** with 13 replicas cost that night nothing: 17.7 s, as the one before. The next took 19.1, and two during its replacement 17.5. No write waited over 1.3 s, and an export of 2% of all that had been written was right.
 Only two copies ran at once, since [one leaves a machine at a time](copies-that-yield.md), and all those shards have the same two peers.
 
-## What is still slow
+## What was still slow
+
+[A later run](a-fifth-of-the-night-on-all-shards.md) has the remedies' figures.
 
 - **The first stepped night took 58 s.** Workers and leaves spent 58 ns a sample, and twice the bytes reached their machines: storage sends to a leaf, and the leaf to a worker.
 - **Eleven minutes of all series** did not end in 100 s. A task merges about 200,000 series a second, so it would need 375 s, which is no better than before.

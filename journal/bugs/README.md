@@ -1,9 +1,10 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 10 are open in whole or in part, and 599 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 11 are open in whole or in part, and 611 are fixed or closed.
 
 ## Open
 
+- [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
@@ -121,6 +122,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
 - [`--keep 35` removed every backup older than 35 seconds](keep-took-a-bare-number-for-seconds.md)
+- [`--keep 6m` removed six months of backups](keep-took-months-for-minutes.md)
 - [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
 - [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
@@ -157,6 +159,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
 - [A follower took another history from an old disk, and then vouched for it](a-follower-took-another-history-from-an-old-disk.md)
 - [A gap counted as the start of a read, so a partial result had expired samples](a-gap-counted-as-the-start-of-a-read.md)
+- [A gap from before a growth was fetched only in part](an-old-gap-was-fetched-in-part.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
@@ -209,6 +212,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
+- [An override mixed two foundings of a grown cluster](an-override-mixed-two-foundings-of-a-grown-cluster.md)
 - [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
 - [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md)
 - [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
@@ -248,6 +252,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Retired founders served from disks of version 4](retired-founders-served-from-disks-of-version-4.md)
+- [Retired placers began a second map beside the true one](retired-placers-began-a-second-map.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
@@ -321,13 +326,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Hangs and stalls
 
 - [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
+- [A backup failed on a root that had not heard of a growth](a-backup-failed-on-a-root-that-lagged.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
+- [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
 - [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
+- [A failing bucket delayed the reads and writes of local days](a-failing-bucket-delayed-local-days.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
@@ -391,6 +399,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
+- [One lost archived file stopped all backups](one-lost-archived-file-stopped-all-backups.md)
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
@@ -421,6 +430,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
+- [A copy of a cluster took over its original's backups](a-copy-took-its-originals-backups.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
@@ -462,11 +472,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md)
 - [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
+- [A seat that was out stayed empty](a-seat-that-was-out-stayed-empty.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
 - [A second try silenced a loss](a-second-try-silenced-a-loss.md)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md)
 - [A shard that saved nothing showed a quorum](a-shard-that-saved-nothing-showed-a-quorum.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
+- [A slow leader deposed its own successor](a-slow-leader-deposed-its-successor.md)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md)
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
@@ -540,6 +552,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Periods were refused beside `CET` in summer](periods-refused-a-zones-winter-name.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
 - [Probes waited behind a herd of writers](probes-waited-behind-a-herd.md)
+- [Readers waited for a cut that was lost](readers-waited-for-a-lost-cut.md)
 - [Remarks of several lines were refused as stray quotes](remarks-of-several-lines-were-refused.md)
 - [Replaced disks lost an override's time](replaced-disks-lost-an-overrides-time.md)
 - [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
