@@ -75,7 +75,6 @@ func (f *wideSite) requireOneMap(has, lacks string) {
 
 func (f *wideSite) requireAt(node, has, lacks string) {
 	f.t.Helper()
-	synctest.Wait() // calls take no time here, so rival rounds would not back off
 	m, err := f.placers[node].Change(f.t.Context(), nil)
 	if err != nil || !slices.Contains(m.Drained, has) || slices.Contains(m.Drained, lacks) {
 		f.t.Fatalf("a round of %s finds %q: %v", node, m.Drained, err)

@@ -342,7 +342,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 			return o, err
 		}
 		// The first failure usually only shows the latest ballot. After that, a rival needs time for all of its round.
-		pause := time.Duration(p.cfg.Random() % uint64(time.Since(began)*(1<<attempt-1)*3+1))
+		pause := time.Duration(p.cfg.Random() % uint64(max(time.Since(began), time.Microsecond)*(1<<attempt-1)*3+1))
 		if !timing.Sleep(ctx, min(pause, 2*time.Second)) {
 			return o, ctx.Err()
 		}
