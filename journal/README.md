@@ -122,6 +122,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [An id for each founding](an-id-for-each-founding.md): how a shard that was formatted again is told from the first, and why an operator chooses.
 - [A root's first seconds](a-roots-first-seconds.md): why a root first dials only the likely leaders, and keeps rented links between writes.
 - [A line before a full link](a-line-before-a-full-link.md): requests wait before any part is sent, so an overloaded link stays useful.
+- [Asking around for another map](asking-around-for-another-map.md): how former placers find the later map, and how an operator ends a fork.
 
 ## Clients and files
 
