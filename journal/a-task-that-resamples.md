@@ -1,6 +1,6 @@
 # A task that resamples
 
-**Problem.** Kestrel's planners ask for 1,440 steps of each series, which is `--step 1m`. At full size [that night took 58 s](the-true-night.md#what-is-still-slow), and the raw one 17.
+**Problem.** Kestrel's planners ask for 1,440 steps of each series, which is `--step 1m`. At full size [that night took 58 s](the-true-night.md#what-was-still-slow), and the raw one 17.
 Every query that computes went through the leaves, since they shrink what they read. A step of a minute shrinks nothing. So the same machines received each byte twice, once as a leaf and once as a worker.
 
 *The rig* is 375,000 stored series on 100 shards, with 50 leaves, all on four cores of a busy machine, without TLS. Every run's checksum equals that of the old path. Three runs each:
