@@ -86,3 +86,18 @@ We then ran the final rule, with the cheaper writes, in three turns with the las
 | Commit b25a9792 | 5.0, 5.2, 4.6 | 11.7, 14.0, 11.5 | 4.4, 5.1, 2.4 | 703, 473, 600 |
 
 Our guess is the onset. The night starts at full speed, and the pace needs over a second to matter. These 1,500 senders fall behind once a write takes 1.2 s, and then have a backlog.
+
+### Three more attempts
+
+A record by the second confirmed the onset: writers' 99th percentile was 2 s after the night's first second, and 5 s after six. We then tried stricter rules on the same shape, one night each, in this order:
+
+| | Night, s (5.0 alone) | Writes' 99th percentile, s | One device's slowest, ms |
+|---|---|---|---|
+| As it is | 13.4 | 5.3 | 428 |
+| The bound's target is always 2 ms, unfiltered | 17.4 | 2.8 | 288 |
+| It is 6 ms | 15.5 | 3.9 | 183 |
+| The pace halves in 0.15 s, once 8% of calls are late, and recovers in 8 s | 19.1 | 3.7 | 166 |
+| No pace | 11.7 | 5.2 | 636 |
+
+That is the best of three runs, and some nights began with the last one's backlog. In the other two the host was busier, and the senders never caught up: they fell 23 and 65 s behind, in one of them without any night.
+So the writes alone are near that machine's limit, no rule comes near both aims, and each stricter one would cost [a fleet's night](a-fifth-of-the-night-on-all-shards.md#small-queries). We changed nothing.

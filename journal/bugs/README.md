@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 11 are open in whole or in part, and 611 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 611 are fixed or closed.
 
 ## Open
 
@@ -14,6 +14,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
+- [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
 ## Fixed
