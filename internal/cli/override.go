@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -50,19 +51,7 @@ before the loss stay protected.`,
 			if err != nil {
 				return err
 			}
-			taken := false
-			for _, r := range replicas {
-				verb := "left alone"
-				if r.Taken {
-					verb, taken = "overridden", true
-				}
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s: %s\n", r.Node, verb, r.Waiting)
-			}
-			if !taken {
-				return errors.New("nothing was overridden: " +
-					"no replica of these shards is blocked, has a peer that answers, and waits only for what is gone")
-			}
-			return nil
+			return reportOverride(cmd.OutOrStdout(), replicas)
 		},
 	}
 	servers.register(cmd)
@@ -75,6 +64,28 @@ before the loss stay protected.`,
 	cmd.Flags().StringVar(&request.KeepMap, "keep-map", "", "if \"sluice status\" says that the map has forked, the `node` whose line to keep")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
+}
+
+// reportOverride prints the verdicts. A rebuilt map, or another shard's reseed, does not make up for one that has failed.
+func reportOverride(out io.Writer, replicas []admin.Overridden) error {
+	taken, failed := false, false
+	for _, r := range replicas {
+		verb := "left alone"
+		if r.Taken {
+			verb, taken = "overridden", true
+		}
+		failed = failed || r.Failed
+		fmt.Fprintf(out, "%s: %s: %s\n", r.Node, verb, r.Waiting)
+	}
+	switch {
+	case !taken:
+		return errors.New("nothing was overridden: " +
+			"no replica of these shards is blocked, has a peer that answers, and waits only for what is gone")
+	case failed:
+		return errors.New("the override has failed for a shard that needs it; run it again")
+	default:
+		return nil
+	}
 }
 
 func acknowledgeLosses(cmd *cobra.Command, servers *serverFlags, request admin.OverrideRequest) error {

@@ -42,8 +42,9 @@ const (
 	callTimeout = 3 * time.Second
 	// A shard that is about to change by itself is looked at again every settleEvery, for up to settleTimeout.
 	settleEvery, settleTimeout = 250 * time.Millisecond, 12 * time.Second
-	// attempts is how often a reseed is tried, since a replica that starts meanwhile voids it.
-	attempts = 3
+	// attempts is how often a reseed is tried, since a replica that starts meanwhile voids it. All three may,
+	// and a request takes effect again in each round of the map that is overtaken.
+	attempts = 10
 )
 
 // Config is what an override needs.
@@ -62,6 +63,8 @@ type Config struct {
 type Verdict struct {
 	Node string `json:"node"`
 	wire.OverrideReply
+	// Failed says that its shard needs a reseed, and that none is known to be recorded.
+	Failed bool `json:"failed,omitempty"`
 }
 
 // MapNode stands for the placers in a Verdict.
@@ -82,9 +85,9 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	rebuilt, err := cfg.Placer.Rebuild(ctx, cfg.KeepMap, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
-		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
+		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
 	} else if errors.Is(err, register.ErrForked) { // every shard may be well
-		verdicts[0] = []Verdict{{MapNode, wire.OverrideReply{Waiting: err.Error()}}}
+		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Waiting: err.Error()}}}
 	}
 	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
 	return slices.Concat(verdicts...), ctx.Err()
@@ -125,7 +128,7 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 		s = cfg.survey(ctx, shard)
 	}
 	if _, _, err := cfg.chooseFounding(s); err != nil {
-		return []Verdict{{fmt.Sprint("shard ", shard), wire.OverrideReply{Waiting: err.Error()}}}
+		return []Verdict{{Node: fmt.Sprint("shard ", shard), OverrideReply: wire.OverrideReply{Waiting: err.Error()}}}
 	}
 	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
 		return refusals
@@ -152,7 +155,7 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 			reply.Waiting = s.awaited(seat).Name + " is running, and is not given up"
 		}
 		if reply.Waiting != "" {
-			verdicts = append(verdicts, Verdict{node.Name, reply})
+			verdicts = append(verdicts, Verdict{Node: node.Name, OverrideReply: reply, Failed: failure != nil})
 		}
 	}
 	return verdicts
@@ -175,7 +178,7 @@ func (cfg Config) refusals(ctx context.Context, s *shardSurvey) (refusals []Verd
 		case fault.CertificateRefused:
 			reply.Waiting = "it is running, but its certificate or this server's is refused; renew that, or stop it"
 		}
-		refusals = append(refusals, Verdict{node.Name, reply})
+		refusals = append(refusals, Verdict{Node: node.Name, OverrideReply: reply})
 	}
 	return refusals
 }
@@ -207,7 +210,8 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	record := placer.Record{Revision: noted.Row.Revision, GivesUp: others}
 	var ids [raft.Size]raft.NodeID
 	for seat, d := range disks {
-		if d.History.Founding != s.surveys[seat].Founding {
+		// An empty disk may have learned the shard's founding from the map since the survey.
+		if f := d.History.Founding; f != s.surveys[seat].Founding && f != history.Founding {
 			return errVoided
 		}
 		if ids[seat] = raft.NodeID(s.nodes[seat].ID()); d.Node != 0 {

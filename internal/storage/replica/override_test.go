@@ -443,3 +443,31 @@ func TestAnOverrideGivesUpNoReplicaThatRuns(t *testing.T) {
 		})
 	}
 }
+
+// loseAllDisks leaves the three replicas blocked.
+func (s *story) loseAllDisks() {
+	s.crash(A, B, C)
+	s.wipe(A, B, C)
+	s.start(A, B, C)
+	time.Sleep(noticeTime)
+}
+
+func TestAnOverrideTakesEmptyDisksThatLearnTheirFoundingMeanwhile(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.loseAllDisks()
+		s.mustOverride()
+		s.awaitReady(A, B, C)
+		time.Sleep(time.Minute) // for the roots to get a copy of the map
+
+		s.loseAllDisks()
+		var lift func()
+		lift = s.impose(true, func(r route) bool {
+			if r.method == override.FreezeCall {
+				time.AfterFunc(pollEvery*5/4, lift) // they have heard from the rebuilt map by then
+			}
+			return r.method == override.FreezeCall
+		})
+		s.mustOverride()
+		s.awaitReady(A, B, C)
+	})
+}
