@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 611 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 612 are fixed or closed.
 
 ## Open
 
@@ -382,6 +382,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
+- [An override failed when empty disks learned their founding](an-override-failed-when-empty-disks-learned-their-founding.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
 - [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)

@@ -78,6 +78,9 @@ func TestSlowHandshakesLetNoGrantsPileUp(t *testing.T) {
 const largeFramesLink, smallFramesLink = gigabit / 2, gigabit / 8
 
 func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its scenario is skipped")
+	}
 	knownbug.Expect(t, "sound nodes are blamed", func(t *testing.T) {
 		s := fleet(8, 1)
 		s.link = smallFramesLink
