@@ -16,7 +16,7 @@ So the later rows below alternate two clusters on the same files and four cores.
 | A window of segments for each day, in place of six days | Storage: 781 to 738 ms of CPU |
 | A leaf computes from the merge of its shards | 447 to 432 ms, and at best 443 to 355. Two replicas then read at once, but four cores were nearly full already. |
 | Prefetching the next 16 days' cursors, and the next chunk | 304 to 263 ms; storage 574 to 503 |
-| A first window of 128 KiB | One series' hourly means: 16.3 to 14.5 ms |
+| A first window of 128 KiB | One series' hourly means: 16.3 to 14.5 ms. Taken out again: in the simulation, a slow mid then cost an export 10%, not 5%. |
 | A long range keeps its memory for the next series | `increase` over 180 days: 487 to 170 ms |
 | A cold scan asks for all days of its first series at once | From an empty page cache, one series' year: 202 to 36 ms. The peaks of 160 series: 1,290 to 415. |
 

@@ -6,7 +6,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/inflight"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -30,8 +29,6 @@ const (
 	windowHorizon = 500 * time.Millisecond
 	// A window that reads ahead holds two large frames at least. A witness needs no more.
 	readAheadMin, readAheadMax = 2 * inflight.LargeFrame, 4 * frameMax
-	// Even one series of a long range fills a window of longWindow, which would take five round trips to grow.
-	longWindow = 128 << 10
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10
@@ -84,9 +81,6 @@ func (j job) leastWindow() int {
 	return min(windowFloor, 2*flow.BufferSize(keyBytes+j.plan.ColumnBytes()))
 }
 
-// isLong reports whether each series of a request may have many pieces.
-func isLong(req stream.Request) bool { return req.End-req.Start >= 2*calendar.Day }
-
 // windowLimits sizes the window of an input for req. In a wide tree each input
 // carries a small part of the stream, and needs no more than that for its bursts.
 func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
@@ -94,10 +88,6 @@ func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
 	limits.Max = min(max(tierWindows/r.req.topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
 	if role != dataRole {
 		limits.Max /= secondShare
-	}
-	hasPieces := req.Tally == nil && (req.Content == stream.Samples || req.Content == stream.Digests)
-	if r.req.Tier == 1 && r.inputs <= fewShards && (role == dataRole || role == witnessRole) && hasPieces && isLong(req) {
-		limits.First = longWindow
 	}
 	switch {
 	case r.req.readAhead > 0 && role == dataRole:

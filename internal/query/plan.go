@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -87,7 +88,8 @@ func (r *run) merge(req stream.Request) stream.Source {
 // readsSideBySide reports whether a leaf computes a stage from the merge of its shards. Otherwise it goes
 // through one shard after the other, and only that one's replicas are at work for as long as it takes.
 func (r *run) readsSideBySide(req stream.Request) bool {
-	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && isLong(req)
+	const longRange = 2 * calendar.Day
+	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && req.End-req.Start >= longRange
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {

@@ -25,9 +25,7 @@ const maxBurst = 1 << 20
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
-	// First, if it is above Floor, is the size to start with while there is memory to borrow.
-	First    int
-	MaxFrame int
+	MaxFrame   int
 	// Horizon is how much of the consumer's time the window should cover.
 	Horizon time.Duration
 	// Siblings is the number of windows that divide the account's fair share.
@@ -62,10 +60,7 @@ func NewWindow(account *Account, limits WindowLimits, now time.Time) (*Window, G
 	if err := account.Require(limits.Floor); err != nil {
 		return nil, Grant{}, err
 	}
-	w := &Window{account: account, limits: limits, size: limits.Floor, recent: float64(limits.First), granted: now}
-	if limits.First > limits.Floor {
-		return w, w.resize(min(limits.First, w.share())), nil
-	}
+	w := &Window{account: account, limits: limits, size: limits.Floor, granted: now}
 	return w, w.resize(limits.Floor), nil
 }
 
