@@ -203,7 +203,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	random, now := cfg.Random(), time.Now()
 	history := raft.History{ID: raft.NewHistoryID(random), Founding: cmp.Or(kept, raft.NewFounding(now, random))}
 	history.LostAt = max(now.UnixMilli(), noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
-	disks, err := cfg.freeze(ctx, s, history.ID, others)
+	disks, err := insist(ctx, func() ([raft.Size]raft.Disk, error) { return cfg.freeze(ctx, s, history.ID, others) })
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,9 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	}
 	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, salvages)
 	record.Reseed.Modulus = cfg.Topology.Modulus(s.shard)
-	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
+	recorded, err := insist(ctx, func() (placer.Reply, error) {
+		return cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
+	})
 	switch {
 	case err != nil:
 		return err
@@ -229,6 +231,17 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	}
 	cfg.Log.Warn("an operator has overridden a shard", "shard", s.shard, "keeps_through", record.Reseed.After.Index)
 	return nil
+}
+
+// insist repeats a step that fails quickly, as it may just after the map was rebuilt: replicas
+// then start again in the history that they have learned, and the map moves to more placers.
+func insist[T any](ctx context.Context, step func() (T, error)) (T, error) {
+	for began := time.Now(); ; {
+		result, err := step()
+		if err == nil || time.Since(began) >= callTimeout || !timing.Sleep(ctx, settleEvery) {
+			return result, err
+		}
+	}
 }
 
 // freeze returns the disks of the replicas that have answered. It also stops the nodes of the foundings that are given up.
