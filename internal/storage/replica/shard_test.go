@@ -476,7 +476,7 @@ func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) erro
 		name := string(record.Key().Get("__name__"))
 		for i, t := range samples.Times {
 			if _, twice := shown.values[point{name, t}]; twice {
-				return fmt.Errorf("%s at %d comes twice", name, t)
+				return fmt.Errorf("broken promise: %s at %d comes twice", name, t)
 			}
 			shown.values[point{name, t}] = samples.Values[i]
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // ScanBytes is the most that an open scan holds, apart from its selectors.
-const ScanBytes = 32 << 10
+const ScanBytes = 34 << 10
 
 // A Generator serves the generated series of one replica of one shard. It is
 // safe for concurrent use.
