@@ -103,7 +103,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		state   = result.State{Position: request.After.Clone()}
 		decoder result.Decoder
 		records []byte
-		run     run
+		run     seriesBuilder
 	)
 	for {
 		// A batch of this size is one run.
@@ -127,12 +127,14 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	}
 }
 
-// A run gathers a series' pieces.
-type run Series
+// A seriesBuilder gathers a series' pieces.
+type seriesBuilder Series
 
-func (r run) emptied() run { return run{Timestamps: r.Timestamps[:0], Values: r.Values[:0]} }
+func (r seriesBuilder) emptied() seriesBuilder {
+	return seriesBuilder{Timestamps: r.Timestamps[:0], Values: r.Values[:0]}
+}
 
-func (r *run) add(key series.Key, samples chunk.Samples) error {
+func (r *seriesBuilder) add(key series.Key, samples chunk.Samples) error {
 	if r.Labels == nil {
 		r.Labels = key.Map()
 	}

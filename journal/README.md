@@ -213,6 +213,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [What a small query costs](what-a-small-query-costs.md): caches on loan from the ledger, and each change timed by itself.
 - [A task that resamples](a-task-that-resamples.md): why a night with steps of a minute skips the leaves.
 - [A fifth of the night, on all 800 shards](a-fifth-of-the-night-on-all-shards.md): short series, small queries, a midnight and a doubling, on a fleet.
+- [Three turns at full size](three-turns-at-full-size.md): the last release and this one on the same 219 machines, and a second doubling.
 
 ## Checking
 

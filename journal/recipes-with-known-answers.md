@@ -21,4 +21,6 @@ The data must be able to tell right from nearly right. The planners' meters neve
 | Dropping one copy on arrival, as Cortex does | Query servers hold no state, and saved samples would be lost in each failover. |
 | **The copy with the newer sample,** by `topk` of `timestamp` | Chosen. The test lowers the load after it has killed a server. |
 
+The tutorial counts a moved meter once in the same way. That check runs on the root: a day of 50,000 meters took 10 s on one machine of 32 cores, against 0.7 s for a plain `--match`.
+
 Not run from their pages: the commands that install on a machine as root, and those that only start tests and benchmarks.

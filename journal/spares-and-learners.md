@@ -17,6 +17,9 @@ Until then its shards had no replica to spare. [Healing](../docs/healing.md) say
 
 The planner is a pure function of the map and of what the calls to some nodes showed. It watches only spares, learners and replicas that are fenced, so its cost does not grow with a healthy fleet.
 
+It takes a spare in a third rack if there is one, and replicas that are away before drains. Each machine is the source of one copy at a time. If a learner is silent for 2 minutes or runs out of room, another begins.
+If the absent replica catches up first, the copy is cancelled. A disk that does not name its shard's [founding](an-id-for-each-founding.md), such as a copy from before an upgrade, is never erased.
+
 ## What the tests found
 
 The simulation runs two shards, three spares and two roots on the real code. Its first 200 schedules had 9 failures, the next 1,000 had 3, and the 1,500 after those had 4.

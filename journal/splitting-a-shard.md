@@ -53,6 +53,27 @@ One schedule put four former placers on old disks at once, and they formed [a se
 A shard of 1.9 million series and ten minutes, 384 MB, was split under 32,000 samples a second on a busy machine. The three copies took 0.8 s, and the child had a leader 83 ms after the cut. The longest write took 0.40 s, against 0.08 before. Purges and sweeps took 14 s more.
 Beside four other clusters that saturated the disk, the same copies took 53 s.
 
+## A doubling, by calculation
+
+An eighth of the shards are copied at once, or four, each replica from another machine. So 800 shards of 495 GB become 1,600 in seven waves, with up to 550 copies on the network at once.
+
+| | At 1 Gbit/s a node | With faster links |
+|---|---|---|
+| A copy | 68 minutes, at [97% of the link](copies-that-yield.md) | 17 minutes, at 480 MB/s if the disks allow |
+| In all, with an hour for the last purge | 9 hours | 3 hours |
+
+## Larger nodes in place of more
+
+Once a store cannot keep the numbers of all active series in memory, its writes need reads.
+
+| Memory | Active series | A minute's samples take: mean, most | Peak memory |
+|---|---|---|---|
+| 2 GiB | 3.8 million | 1.6 s, 9 s | 1.3 GiB |
+| 2 GiB | 8 million | 36 s, 50 s | 1.6 GiB |
+| 8 GiB | 15 million | 15 s, 59 s | 4.3 GiB |
+
+That is the store alone, by its benchmarks, on four cores of a busy machine, for 30, 7 and 12 minutes of samples, with their seals and merges.
+
 ## What is left
 
 - A growth cannot be called off, and one stuck shard holds up all later ones.

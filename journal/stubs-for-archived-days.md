@@ -45,6 +45,18 @@ No spare started in 18 reads of a meter. With the cluster on eight overloaded co
 
 Gaps are read over, the smallest first, but never for more bytes than are wanted. A scattered 2% of a day therefore costs a request for each series.
 
+In the end, on 32 cores, a year's 14 local days and 351 stubs took 5.7% of the disk that all days would, and a read took:
+
+| A year of | MinIO, seconds | SeaweedFS |
+|---|---|---|
+| One series | 0.12 to 0.24 | 0.13 to 0.22 |
+| A meter, 20 series | 0.53 to 0.77 | 0.68 to 1.08 |
+| A substation, 640 series | 1.2 to 1.7 | 1.5 to 1.8 |
+
+```sh
+sluice-bench archive --archive s3://lake/bench --shards 4 --leaves 0 --mids 0 --stored-series 1000 --stored-days 365 --day "$(date -ud yesterday +%F)"
+```
+
 ## A dead bucket
 
 At first a query took 25 s to fail, and 75 s in a crowd: each replica waited for its timeout, and the leaf asked again until `shard_wait` was over.
@@ -71,3 +83,5 @@ A new cluster's stubs add samples, so they must go through the log, and applying
 Eight full days came as about 190 files, since each seal cuts every day under way. They are now joined page by page while the attach goes on, which left about 20.
 Either way eight days of 1,875,000 series took 48 s on an overloaded machine, with one sample for each series and day, since only the index is read. A follower spent 2.4 µs on each row, and the leader 4.4, new keys included.
 Archiving the same days cost each replica 2.9 µs a row. A store with 3,650 stubs opens in 0.23 s.
+
+Shards attach side by side, so by calculation three years take 1.8 hours. For 800 shards that is 41 TB of indexes, so the store must deliver 6 GB/s, or else sets the time.

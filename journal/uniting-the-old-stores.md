@@ -32,6 +32,18 @@ logs, so that a disk of only 40 KB has segments, logs and replaced votes.
 A test that cuts the power at each sync found the one bug in the switch. The new store was first built in a subfolder, and a cut between the
 syncs of the two folders lost it in the simulated file system. Now every rename stays within one folder.
 
+## What a shard needs
+
+| The old disks | The upgrade |
+|---|---|
+| Differ | Keeps every sample that any of them has. Of different values, it keeps the one that two hold. |
+| One is empty, old or damaged, or appears after the others have finished | Takes the other two, and refills the third. |
+| One node is down, even if it was fenced | Waits for it. |
+| Two are empty, old or damaged | Waits, and changes nothing, until one is restored or an operator overrides. |
+| Have different retention cutoffs | Keeps all the time that at least two of them still hold. |
+
+Sorting a log of 100,000 series takes 0.6 times its size on disk with 2 GiB of memory, 3.6 times with 256 MiB, and 8.5 times with 64 MiB.
+
 ## The old binary on a new disk
 
 We had assumed that the first release would refuse a converted disk, since it checks the manifest's version. Running it showed otherwise. It verifies a checksum over the whole file first,

@@ -124,6 +124,12 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	if err != nil && report.Saved == 0 && !fault.Is(err, fault.Unavailable) && findRepository(cmd, paths[0], &f.server) != nil {
 		return usagef("%s holds backups, which go in with `sluice restore --from`", paths[0])
 	}
+	if reasons, ok := upload.Refusals(err); ok {
+		if !cfg.Replace {
+			reasons += "\nWhere the cluster has another value, --replace overwrites it."
+		}
+		err = fault.New(fault.BadRequest, "the cluster has refused samples:\n%s", reasons)
+	}
 	return endImport(cmd, count(report.Saved, "sample")+" saved", report, err)
 }
 

@@ -66,7 +66,8 @@ before the loss stay protected.`,
 	return cmd
 }
 
-// reportOverride prints the verdicts. A rebuilt map, or another shard's reseed, does not make up for one that has failed.
+// reportOverride prints the verdicts. A rebuilt map, or another shard's reseed, does not make up for one that has
+// failed or was refused.
 func reportOverride(out io.Writer, replicas []admin.Overridden) error {
 	taken, failed := false, false
 	for _, r := range replicas {
@@ -78,11 +79,13 @@ func reportOverride(out io.Writer, replicas []admin.Overridden) error {
 		fmt.Fprintf(out, "%s: %s: %s\n", r.Node, verb, r.Waiting)
 	}
 	switch {
+	case !taken && failed:
+		return errors.New("nothing was overridden, for the reasons above")
 	case !taken:
 		return errors.New("nothing was overridden: " +
 			"no replica of these shards is blocked, has a peer that answers, and waits only for what is gone")
 	case failed:
-		return errors.New("the override has failed for a shard that needs it; run it again")
+		return errors.New("the override is incomplete; see why some were left alone, and run it again")
 	default:
 		return nil
 	}

@@ -23,6 +23,7 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Verify reads exports back, in any format and compressed or not, recomputes their
 checksums and prints their trailers. A PATH may be s3://BUCKET/KEY, and - is
 standard input. A folder, a prefix or a pattern stands for all that it holds.
+If there are several trailers, standard error names the path before each.
 
 Given the parts of a job that was split by key, it also proves that they are of one
 plan and join with no gap or overlap, and prints the one trailer of the whole. That
@@ -61,6 +62,9 @@ or the parts' manifests cannot prove that they join,
 				return err
 			}
 			for _, trailer := range trailers {
+				if len(trailers) > 1 {
+					cmd.PrintErrf("sluice: the trailer of %s:\n", trailer.name)
+				}
 				if _, err := cmd.OutOrStdout().Write(trailer.Line()); err != nil {
 					return err
 				}
@@ -79,7 +83,7 @@ or the parts' manifests cannot prove that they join,
 			if isLonePart {
 				cmd.PrintErrf("%s holds one range of keys; name all parts at once to verify the whole job\n", verified[0].Name)
 			}
-			if isLonePart && verified[0].IsPlanned() || slices.ContainsFunc(trailers, result.Trailer.Partial) {
+			if isLonePart && verified[0].IsPlanned() || slices.ContainsFunc(trailers, namedTrailer.Partial) {
 				return exitPartial
 			}
 			return nil
@@ -135,13 +139,26 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 	return []files.Verified{verified}, err
 }
 
+// A namedTrailer is the trailer of a whole export, or of all parts of a split job.
+type namedTrailer struct {
+	result.Trailer
+	name string
+}
+
+func nameOfJob(parts []files.Verified) string {
+	if len(parts) == 1 {
+		return parts[0].Name
+	}
+	return parts[0].Name + " and " + count(int64(len(parts)-1), "other part")
+}
+
 // trailersOf returns a trailer for each whole export, and one for all parts of each split job.
-func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []result.Trailer, _ error) {
+func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []namedTrailer, _ error) {
 	var asOneJob error
 	if len(verified) > 1 && slices.ContainsFunc(verified, files.Verified.IsPart) {
 		whole, err := joinParts(verified, minimum)
 		if asOneJob = err; err == nil {
-			return []result.Trailer{whole}, nil
+			return []namedTrailer{{whole, nameOfJob(verified)}}, nil
 		}
 	}
 	var first error
@@ -155,7 +172,7 @@ func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []re
 			someJoin = someJoin || joinErr == nil || errors.Is(joinErr, files.ErrUnproven)
 		}
 		if err == nil {
-			trailers = append(trailers, trailer)
+			trailers = append(trailers, namedTrailer{trailer, nameOfJob(job)})
 		} else if first == nil || errors.Is(first, files.ErrUnproven) { // damage matters more
 			first = fmt.Errorf("%s: %w", v.Name, err)
 		}

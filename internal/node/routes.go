@@ -56,7 +56,7 @@ func (n *node) serveReady(w http.ResponseWriter, r *http.Request) {
 
 // classify returns what a route demands. It takes the pattern that the mux will
 // match, not the URL, so no spelling of a path reaches a route on easier terms.
-func classify(pattern string) (auth.Access, gate.Lane) {
+func classify(pattern string) (auth.Access, gate.Kind) {
 	path := pattern[max(0, strings.IndexByte(pattern, '/')):]
 	switch {
 	case path == transport.Path:
@@ -87,22 +87,22 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
 	finished := gate.ResetIfCut(r)
 	route, pattern := n.mux.Handler(r)
-	access, lane := classify(pattern)
+	access, kind := classify(pattern)
 	r, err := n.authorize(r, access)
-	if lane == gate.Write {
+	if kind == gate.Write {
 		answer := &recordedAnswer{ResponseWriter: w}
 		defer n.refusedWrites.note(r, answer)
 		w = answer
 	}
-	mayChange := access == auth.Administer || lane == gate.Write
+	mayChange := access == auth.Administer || kind == gate.Write
 	if err == nil && mayChange && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
 	if err == nil {
-		err = n.enter(lane, w, r)
+		err = n.enter(kind, w, r)
 	}
 	if err != nil {
-		n.refuse(w, r, route, lane, fault.From(err))
+		n.refuse(w, r, route, kind, fault.From(err))
 	}
 	finished() // not deferred, since a handler cuts its response with a panic
 }
@@ -122,10 +122,10 @@ func (n *node) authorize(r *http.Request, access auth.Access) (*http.Request, er
 }
 
 // enter counts a token's exports and edits, and serves a read only until the token is revoked.
-func (n *node) enter(lane gate.Lane, w http.ResponseWriter, r *http.Request) error {
+func (n *node) enter(kind gate.Kind, w http.ResponseWriter, r *http.Request) error {
 	account := token.SenderOf(r.Context()).Account
 	if account == nil {
-		return n.gate.Enter(lane, w, r, n.handler)
+		return n.gate.Enter(kind, w, r, n.handler)
 	}
 	switch r.URL.Path {
 	case "/api/v1/export", task.RunPath:
@@ -133,22 +133,22 @@ func (n *node) enter(lane gate.Lane, w http.ResponseWriter, r *http.Request) err
 	case writeproto.ReplacePath, prom.DeletePath:
 		account.Edits.Add(1)
 	}
-	if lane == gate.Read {
+	if kind == gate.Read {
 		ctx, stop := account.UntilRevoked(r.Context())
 		defer stop()
 		r = r.WithContext(ctx)
 	}
-	return n.gate.Enter(lane, w, r, n.handler)
+	return n.gate.Enter(kind, w, r, n.handler)
 }
 
-func (n *node) refuse(w http.ResponseWriter, r *http.Request, route http.Handler, lane gate.Lane, err *fault.Error) {
+func (n *node) refuse(w http.ResponseWriter, r *http.Request, route http.Handler, kind gate.Kind, err *fault.Error) {
 	n.refusals.WithLabelValues(string(err.Code)).Inc()
 	w.Header().Set("Connection", "close")
 	gate.Discard(w, r)
 	switch {
 	case err.Code == fault.Unauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
-	case lane == gate.Write:
+	case kind == gate.Write:
 		w = sendAgain{w}
 	}
 	if route, ok := route.(prom.Enveloped); ok {

@@ -102,7 +102,7 @@ func (j *groupJob) finished(env *Env, cells records) records {
 // group lies under another mid, no tier below can combine them, and the root gets a cell for every series.
 func finishGroups(env *Env, l *layout, s span, cells records) records {
 	return func(send func(stream.Record) error) error {
-		newJob := func(*jobBuffers) job { return &groupJob{layout: l, span: s, keptPieces: keptPieces{send: send}} }
+		newJob := func(*jobBuffers) batchJob { return &groupJob{layout: l, span: s, keptPieces: keptPieces{send: send}} }
 		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).process(cells)
 		return (&groupJob{layout: l, span: s}).finished(env, rest)(send)
 	}

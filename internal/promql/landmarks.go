@@ -15,13 +15,13 @@ type landmarks struct {
 	seen  int64 // the time of the last sample that was looked at
 }
 
-// forget is for the next series.
+// forget readies l for the next series.
 func (l *landmarks) forget() {
 	l.all.Reset()
 	l.first, l.seen = 0, math.MinInt64
 }
 
-// moveTo drops those before a range, which is not empty. It returns the index of the range's first new sample.
+// moveTo drops the landmarks before a range, which is not empty. It returns the index of the range's first new sample.
 func (l *landmarks) moveTo(times []int64) (unseen int) {
 	l.dropBefore(times[0])
 	unseen, _ = slices.BinarySearch(times, l.seen+1)
@@ -63,7 +63,7 @@ func (l *landmarks) addResets(change float64, oldest, newest int64) float64 {
 // minOverlap is the number of ranges that a sample must lie in for landmarks to find their peaks faster than a plain loop.
 const minOverlap = 64
 
-// overlapsWidely reports whether that is so.
+// overlapsWidely reports whether each sample lies in at least minOverlap ranges.
 func (w *window) overlapsWidely() bool {
 	return w.At == nil && !w.mayGoBack() && min(w.Range/w.Grid.Step, int64(w.Grid.Steps)) >= minOverlap
 }

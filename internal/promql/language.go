@@ -2,6 +2,7 @@ package promql
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 )
@@ -15,10 +16,9 @@ var Parser = newParser(
 
 func newParser(experimental ...string) parser.Parser {
 	functions := maps.Clone(parser.Functions)
-	for _, name := range experimental {
-		enabled := *functions[name]
-		enabled.Experimental = false
-		functions[name] = &enabled
-	}
-	return parser.NewParser(parser.Options{Functions: functions})
+	maps.DeleteFunc(functions, func(name string, f *parser.Function) bool {
+		return f.Experimental && !slices.Contains(experimental, name)
+	})
+	// The compiler refuses the experimental aggregations. The parser's refusal would advise a flag that Sluice lacks.
+	return parser.NewParser(parser.Options{Functions: functions, EnableExperimentalFunctions: true})
 }

@@ -81,6 +81,8 @@ func TestEveryWordOfTheParserIsAnsweredOrRefused(t *testing.T) {
 			if slices.Contains(unsupported, word) {
 				if name, _, _ := strings.Cut(word, "_"); !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), name) {
 					t.Errorf("%s compiles with the error %v", query, err)
+				} else if strings.Contains(err.Error(), "--enable-feature") {
+					t.Errorf("the refusal of %s advises a flag of Prometheus: %v", query, err)
 				}
 			} else if err != nil {
 				t.Errorf("%s: %v", query, err)

@@ -89,7 +89,7 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 		values := func(emit func(column) error) error {
 			// A pass fills its table without waiting for the client, so workers hold their memory only briefly.
 			if sh.canBatch() {
-				newJob := func(b *jobBuffers) job { return &seriesJob{encoded: sh.encoded, emit: emit, jobBuffers: b} }
+				newJob := func(b *jobBuffers) batchJob { return &seriesJob{encoded: sh.encoded, emit: emit, jobBuffers: b} }
 				raw = sh.pool(newJob).process(raw)
 			}
 			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
@@ -148,7 +148,7 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 	}
 }
 
-func (sh *shard) pool(newJob func(*jobBuffers) job) *pool {
+func (sh *shard) pool(newJob func(*jobBuffers) batchJob) *pool {
 	w := sh.Operations[0].Window
 	start, end := w.widen(0, w.Range+calendar.Day) // no change of the clocks is that large
 	return &pool{env: sh.env, steps: sh.Layout.Grid.Steps, reach: end - start, newJob: newJob}

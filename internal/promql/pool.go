@@ -30,7 +30,7 @@ type pool struct {
 	env    *Env
 	steps  int   // the most values that one key gives
 	reach  int64 // as in footprint
-	newJob func(*jobBuffers) job
+	newJob func(*jobBuffers) batchJob
 	memory *holding
 	each   int64 // of the batches has so much of that
 
@@ -42,8 +42,8 @@ type pool struct {
 	stopped atomic.Bool
 }
 
-// A job is the work on one batch after another. It shares no memory with other jobs.
-type job interface {
+// A batchJob is the work on one batch after another. It shares no memory with other jobs.
+type batchJob interface {
 	// compute runs on a worker's goroutine, and keeps its result.
 	compute(*Env, records) error
 	// deliver runs on the stream's goroutine, and passes the result on.
@@ -51,7 +51,7 @@ type job interface {
 }
 
 type batch struct {
-	job
+	batchJob
 	buffers jobBuffers
 	records []byte
 	keys    int
@@ -62,7 +62,7 @@ var idleBatches reuse.Pool[batch]
 
 func (p *pool) newBatch() *batch {
 	b := idleBatches.Take()
-	b.job, b.records, b.keys, b.done = p.newJob(&b.buffers), b.records[:0], 0, make(chan error, 1)
+	b.batchJob, b.records, b.keys, b.done = p.newJob(&b.buffers), b.records[:0], 0, make(chan error, 1)
 	p.batches = append(p.batches, b)
 	return b
 }

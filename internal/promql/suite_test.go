@@ -97,18 +97,27 @@ func classify(ctx context.Context, q storage.Queryable, req stream.Request) ([]s
 		return describe(got) != describe(expected) || engine == withoutStarts && len(got.Warnings) != len(expected.Warnings)
 	}
 	_, suiteErr := parser.NewParser(promqltest.TestParserOpts).ParseExpr(req.Query)
-	_, defaultErr := promql.Parser.ParseExpr(req.Query)
+	expr, defaultErr := promql.Parser.ParseExpr(req.Query)
 	switch {
 	case watched.seen:
 		return nil, histograms
 	case differs(withoutStarts):
 		return nil, startTimestamps
-	case suiteErr == nil && defaultErr != nil:
+	case suiteErr == nil && (defaultErr != nil || hasExperimentalAggregation(expr)):
 		return nil, experimental
 	case differs(defaultEngine):
 		return nil, delayedNames
 	}
 	return floatsOf(ctx, q), applies
+}
+
+func hasExperimentalAggregation(expr parser.Expr) (found bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		aggregation, ok := node.(*parser.AggregateExpr)
+		found = found || ok && aggregation.Op.IsExperimentalAggregator()
+		return nil
+	})
+	return found
 }
 
 func ask(ctx context.Context, engine *prometheus.Engine, q storage.Queryable, req stream.Request) *prometheus.Result {

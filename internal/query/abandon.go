@@ -45,7 +45,7 @@ func (e *Engine) AbandonTask(worker *topology.Node, task string) {
 	}
 }
 
-// streamOfTask returns the first id in the lineage of a task's streams.
+// streamOfTask returns the id of the first ancestor of a task's streams.
 func streamOfTask(task string) uint64 { return xxhash.Sum64String(task) }
 
 // sweep is abandon for streams that may be on any tier, since a worker skips those that it can.
@@ -56,7 +56,7 @@ func (e *Engine) sweep(t *topology.Topology, id uint64, tier int, shards []int) 
 		return
 	}
 	for group := range groups(t, tier, shards) {
-		part := feed.OpenRequest{Tier: tier - 1, Lineage: []uint64{id}}
+		part := feed.OpenRequest{Tier: tier - 1, Ancestors: []uint64{id}}
 		part.Shards, part.ShardCount = group, t.GrownTo()
 		go callOr(func(ctx context.Context) error {
 			_, err := e.cfg.Network.Call(ctx, e.route(t, tier-1, group[0]).Nodes[0], sweepMethod, part.Encode())
@@ -75,7 +75,7 @@ func (e *Engine) answerSweep(ctx context.Context, from *topology.Node, request [
 	if err != nil {
 		return nil, err
 	}
-	e.sweep(j.topology, j.Lineage[0], j.Tier, j.Shards)
+	e.sweep(j.topology, j.Ancestors[0], j.Tier, j.Shards)
 	return nil, nil
 }
 

@@ -160,7 +160,7 @@ func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 // ended well or has proved to be wrong in itself.
 func (r *Result) runBrieflyBelow() *delivery {
 	req := r.req
-	req.Brief, req.Lineage = true, []uint64{r.engine.newStreamID()}
+	req.Brief, req.Ancestors = true, []uint64{r.engine.newStreamID()}
 	if !r.sample(req) {
 		return nil
 	}
@@ -174,12 +174,12 @@ func (r *Result) runBrieflyBelow() *delivery {
 
 // sample reports whether one shard's part of the result is small. Any shard will do: under shard_by a large
 // result may lie elsewhere, but all that it then gains is an earlier start, and a small run that it soon outgrows.
-func (r *Result) sample(req job) bool {
+func (r *Result) sample(req streamJob) bool {
 	if len(req.Shards) <= fewShards {
 		return true
 	}
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
-	req.Lineage, req.Place = []uint64{r.engine.newStreamID()}, 0
+	req.Ancestors, req.Place = []uint64{r.engine.newStreamID()}, 0
 	req.plan, _ = compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
 	d := r.runBriefly(r.ctx, req, sampleBytes)
 	d.close()
@@ -188,7 +188,7 @@ func (r *Result) sample(req job) bool {
 
 // runBriefly runs req on Small memory. It returns the delivery if it has ended
 // within smallTime and within a window of the given size, and otherwise nil.
-func (r *Result) runBriefly(ctx context.Context, req job, window int) *delivery {
+func (r *Result) runBriefly(ctx context.Context, req streamJob, window int) *delivery {
 	e := r.engine
 	req.readAhead = 0
 	ctx, cancel := context.WithTimeout(ctx, smallTime)
@@ -210,7 +210,7 @@ func (r *Result) runBriefly(ctx context.Context, req job, window int) *delivery 
 }
 
 // awaitStart takes a start slot, and returns the function that frees it.
-func (r *Result) awaitStart(ctx context.Context, req job) (started func(), err error) {
+func (r *Result) awaitStart(ctx context.Context, req streamJob) (started func(), err error) {
 	if len(req.Shards) <= fewShards {
 		return func() {}, nil
 	}

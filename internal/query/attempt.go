@@ -15,7 +15,7 @@ import (
 
 // An attempt is an input's stream from one node. All its methods but poll accept nil, for no attempt.
 type attempt struct {
-	run    *run
+	run    *streamRun
 	input  *input
 	node   *topology.Node
 	id     uint64
@@ -57,7 +57,7 @@ func (a *attempt) send(grant flow.Grant) {
 	r, in := a.run, a.input
 	rest := in.afterFrame()
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
-	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
+	req := feed.OpenRequest{Request: rest, Tier: a.tier, Ancestors: append(slices.Clip(r.req.Ancestors), a.id)}
 	req.Brief = r.req.Brief && a.tier > 0
 	if a.tier > 0 {
 		req.ShardCount = r.req.topology.GrownTo()

@@ -52,7 +52,7 @@ type delivery struct {
 }
 
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
-func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
+func (r *Result) deliver(req streamJob, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
 	d.overrides, d.place = r.who.Overrides, r.place
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
@@ -81,9 +81,9 @@ func (r *Result) deliver(req job, memory *flow.Reservation, window int) *deliver
 	return d
 }
 
-func (d *delivery) run(ctx context.Context, r *Result, req job) (err error) {
+func (d *delivery) run(ctx context.Context, r *Result, req streamJob) (err error) {
 	defer d.runAccount.Close()
-	r.engine.own.Store(d, req.Lineage[0])
+	r.engine.own.Store(d, req.Ancestors[0])
 	defer r.engine.own.Delete(d)
 	if d.started, err = r.awaitStart(ctx, req); err != nil {
 		return context.Cause(ctx)

@@ -4,7 +4,7 @@
 // onto a child's stream, and pushes into a feed.Pump. On a leaf, each input of the merge is a quorum of
 // two replicas. On the root, the pump feeds a client's Result, once that has passed admission.
 //
-// An input that runs dry waits in place (refill.go), and that wait is where a dead, frozen or slow
+// An input that runs dry waits in place (wait.go), and that wait is where a dead, frozen or slow
 // child is replaced: the input's buffer is empty, so its cursor is all there is to carry over.
 package query
 
@@ -57,7 +57,7 @@ type Engine struct {
 	standings sync.Map
 
 	guests guests
-	// own maps each delivery that runs to the first id in its streams' lineage.
+	// own maps each delivery that runs to the id of its streams' first ancestor.
 	own sync.Map
 
 	waiting           atomic.Int64 // runs that wait for an input
@@ -113,15 +113,15 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 }
 
 // subtreeJob returns what this server does for a parent's request.
-func (e *Engine) subtreeJob(ctx context.Context, req feed.OpenRequest) (job, error) {
+func (e *Engine) subtreeJob(ctx context.Context, req feed.OpenRequest) (streamJob, error) {
 	t, err := e.cfg.Topology.AsOf(ctx, req.ShardCount, req.Parent)
 	if err != nil {
-		return job{}, err
+		return streamJob{}, err
 	}
-	if req.Tier < 1 || req.Tier > t.Height() || len(req.Lineage) == 0 {
-		return job{}, fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
+	if req.Tier < 1 || req.Tier > t.Height() || len(req.Ancestors) == 0 {
+		return streamJob{}, fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
 	}
-	return job{OpenRequest: req, topology: t}, checkShards(t, req.Shards)
+	return streamJob{OpenRequest: req, topology: t}, checkShards(t, req.Shards)
 }
 
 func checkShards(t *topology.Topology, shards []int) error {
@@ -159,10 +159,10 @@ func (e *Engine) Drain() {
 	e.mu.Lock()
 	e.draining = true
 	e.mu.Unlock()
-	e.subtrees.DrainOnly(func(lineage []uint64) bool { return len(lineage) == 0 || !e.owns(lineage[0]) })
+	e.subtrees.DrainOnly(func(ancestors []uint64) bool { return len(ancestors) == 0 || !e.owns(ancestors[0]) })
 }
 
-// owns reports whether a query, named by the first id in its lineage, runs for a client of this server.
+// owns reports whether a query, named by the id of its first stream, runs for a client of this server.
 func (e *Engine) owns(query uint64) bool {
 	for _, id := range e.own.Range {
 		if id == query {

@@ -51,7 +51,7 @@ func workersOn(cores int) int {
 
 // newEnv returns the surroundings of a run's PromQL operators. Together they may hold the query's share,
 // and most of that is divided among their tables. What they need and memory cannot get goes in excess.
-func (r *run) newEnv(memory, excess *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
+func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := queryShare(ledger)
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
@@ -85,7 +85,7 @@ func (r *run) newEnv(memory, excess *flow.Reservation, tables, maxPasses, worker
 }
 
 // withOtherStreams returns reserve, with one limit for all streams of the run's query on this server.
-func (r *run) withOtherStreams(reserve func(int64, bool) error, limit int64) func(int64, bool) error {
+func (r *streamRun) withOtherStreams(reserve func(int64, bool) error, limit int64) func(int64, bool) error {
 	var held int64
 	together := &r.req.guest.operatorBytes
 	return func(bytes int64, optional bool) (err error) {
@@ -100,7 +100,7 @@ func (r *run) withOtherStreams(reserve func(int64, bool) error, limit int64) fun
 }
 
 // evaluate runs a plan on the root, or with none the stage in the run's request.
-func (r *run) evaluate(plan *promql.Plan) error {
+func (r *streamRun) evaluate(plan *promql.Plan) error {
 	memory, excess := r.account.Tables(), r.cfg.Ledger.Empty(flow.Overdraft)
 	if r.account.Pool() == flow.Small {
 		excess = r.cfg.Ledger.Empty(flow.Small)

@@ -37,10 +37,10 @@ type guests struct {
 func queryShare(ledger *flow.Ledger) int64 { return ledger.Size() * 2 / 5 }
 
 // enter returns the floor of one of j's streams, which the caller gives back with leave.
-func (gs *guests) enter(ctx context.Context, j job, floor int64) (*guest, *flow.Reservation, error) {
+func (gs *guests) enter(ctx context.Context, j streamJob, floor int64) (*guest, *flow.Reservation, error) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	id, floors, limit := guestID{j.Lineage[0], j.Tier}, floor*int64(max(j.Streams, 1)), queryShare(gs.ledger)
+	id, floors, limit := guestID{j.Ancestors[0], j.Tier}, floor*int64(max(j.Streams, 1)), queryShare(gs.ledger)
 	if j.Streams <= 2 || floors <= limit { // a ratio of two cannot be asked for in parts
 		return gs.join(ctx, id, j, floor, floors)
 	}
@@ -55,7 +55,7 @@ func (gs *guests) enter(ctx context.Context, j job, floor int64) (*guest, *flow.
 }
 
 // join takes a stream's floor from its guest. A new guest is first admitted with floors.
-func (gs *guests) join(ctx context.Context, id guestID, j job, floor, floors int64) (*guest, *flow.Reservation, error) {
+func (gs *guests) join(ctx context.Context, id guestID, j streamJob, floor, floors int64) (*guest, *flow.Reservation, error) {
 	g := gs.open[id]
 	if g == nil {
 		memory, err := gs.admit(ctx, j, floors)
@@ -75,7 +75,7 @@ func (gs *guests) join(ctx context.Context, id guestID, j job, floor, floors int
 
 // admit never waits, so that no tier queues while another holds memory for it. But a client
 // that it refuses keeps its place here, before the later ones of every root.
-func (gs *guests) admit(ctx context.Context, j job, floors int64) (*flow.Reservation, error) {
+func (gs *guests) admit(ctx context.Context, j streamJob, floors int64) (*flow.Reservation, error) {
 	switch {
 	case j.Brief && floors <= gs.ledger.Own(flow.Small): // a larger one would take what is kept for an earlier client
 		return gs.ledger.Reserve(flow.Small, floors)

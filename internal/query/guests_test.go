@@ -7,7 +7,7 @@ import (
 )
 
 func TestTheOperatorsOfAQuerysStreamsShareOneLimit(t *testing.T) {
-	r := &run{req: job{guest: new(guest)}}
+	r := &streamRun{req: streamJob{guest: new(guest)}}
 	plenty := func(int64, bool) error { return nil }
 	first, second := r.withOtherStreams(plenty, 100), r.withOtherStreams(plenty, 100)
 	if err := first(60, false); err != nil {

@@ -18,7 +18,7 @@ import (
 // An input is one logical stream from below, which outlives the nodes that serve it.
 // It goes on from another node only after a whole frame, so all that it holds is from one node.
 type input struct {
-	run      *run
+	run      *streamRun
 	role     role
 	rest     stream.Request // asks for what follows the frames consumed so far
 	keyBytes int            // required for the cursor in rest
@@ -58,7 +58,7 @@ const (
 )
 
 // openInput asks the best node of route for req, ahead of the first read. If all nodes fail, it tries for as long as patience.
-func (r *run) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
+func (r *streamRun) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
 	req.After = req.After.Clone()
 	in := &input{run: r, role: role, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
 	if role == lookupRole {
@@ -87,7 +87,7 @@ func (in *input) peek() (stream.Record, error) {
 		if in.ended {
 			return nil, nil
 		}
-		if err := in.refill(); err != nil {
+		if err := in.awaitFrame(); err != nil {
 			return nil, err
 		}
 	}

@@ -34,8 +34,8 @@ const (
 	inputBytes = 1 << 10
 )
 
-// A job is what a run is to do, which settles the memory that it needs.
-type job struct {
+// A streamJob is what a run is to do, which settles the memory that it needs.
+type streamJob struct {
 	feed.OpenRequest
 	// topology is the snapshot that the job works on, from its start to its end.
 	topology *topology.Topology
@@ -55,7 +55,7 @@ type job struct {
 }
 
 // readingAhead returns j with the largest such windows whose floor is within free, if there are any.
-func (e *Engine) readingAhead(j job, free int64) job {
+func (e *Engine) readingAhead(j streamJob, free int64) streamJob {
 	for j.readAhead = readAheadMax; j.readAhead >= readAheadMin; j.readAhead -= readAheadMin {
 		if e.floor(j) <= free {
 			return j
@@ -73,7 +73,7 @@ func (e *Engine) spareMemory() int64 {
 
 // leastWindow returns the floor of a window for samples. A query with many selectors
 // has many windows, so it starts them at two of its records.
-func (j job) leastWindow() int {
+func (j streamJob) leastWindow() int {
 	const fewStreams, keyBytes = 4, 1 << 10
 	if streamsOf(j.plan) <= fewStreams || j.Tier == 1 {
 		return windowFloor
@@ -83,7 +83,7 @@ func (j job) leastWindow() int {
 
 // windowLimits sizes the window of an input for req. In a wide tree each input
 // carries a small part of the stream, and needs no more than that for its bursts.
-func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
+func (r *streamRun) windowLimits(req stream.Request, role role) flow.WindowLimits {
 	limits := flow.WindowLimits{Floor: r.req.leastWindow(), MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	limits.Max = min(max(tierWindows/r.req.topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
 	if role != dataRole {
@@ -103,7 +103,7 @@ func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
 // floor is the memory with which a run can always advance: every input's least
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
-func (e *Engine) floor(j job) int64 {
+func (e *Engine) floor(j streamJob) int64 {
 	window, witness := j.leastWindow(), digestFloor
 	if j.readAhead > 0 {
 		window, witness = j.readAhead, readAheadMin
@@ -117,7 +117,7 @@ func (e *Engine) floor(j job) int64 {
 }
 
 // overhead is what a run holds beside its windows and frames.
-func (e *Engine) overhead(j job) int {
+func (e *Engine) overhead(j streamJob) int {
 	// Each child is sent a copy of the request, and each input keeps a cursor.
 	each := inputBytes + 2*len(j.After.Key) + len(j.Through) + len(j.Stage)
 	for _, s := range j.Selectors {

@@ -33,7 +33,7 @@ type opinion struct {
 // doubt returns missing, the error of a shard without a quorum, unless the fault is this server's own.
 // It then returns one that sends the parent to a spare. That goes only to a server which reaches
 // more replicas, so the one that reaches most has the last word.
-func (r *run) doubt(shard int, missing error) error {
+func (r *streamRun) doubt(shard int, missing error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, opinionWait)
 	defer cancel()
 	servers := r.standIns(r.req.topology.Placement().ShardOfHash(uint64(shard))) // the query may count it as part of another
@@ -58,13 +58,13 @@ func (r *run) doubt(shard int, missing error) error {
 	return missing
 }
 
-func (r *run) hasOtherParent() bool {
+func (r *streamRun) hasOtherParent() bool {
 	return r.req.Parent != nil && r.req.Parent.Name != r.cfg.Self.Name
 }
 
 // standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
 // Only the query's own root can be asked, and a server below a mid does not know which that is. So all roots are among them.
-func (r *run) standIns(shard int) []*topology.Node {
+func (r *streamRun) standIns(shard int) []*topology.Node {
 	t := r.req.topology
 	servers := r.route(t, 1, shard).Nodes
 	for tier := 2; tier < t.Height(); tier++ {
@@ -80,8 +80,8 @@ func (r *run) standIns(shard int) []*topology.Node {
 }
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy.
-func (r *run) ask(ctx context.Context, server *topology.Node, shard int) opinion {
-	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Lineage[0])
+func (r *streamRun) ask(ctx context.Context, server *topology.Node, shard int) opinion {
+	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Ancestors[0])
 	reply, err := r.cfg.Network.Call(ctx, server, reachMethod, request)
 	replicas, _ := binary.Uvarint(reply)
 	return opinion{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}

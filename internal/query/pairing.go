@@ -128,7 +128,7 @@ func (q *quorum) shun(nodes [2]*topology.Node, stale *topology.Node, reason stri
 	return nil
 }
 
-func (r *run) shuns(node *topology.Node) bool {
+func (r *streamRun) shuns(node *topology.Node) bool {
 	until, ok := r.shunned[node.Name]
 	return ok && time.Now().Before(until)
 }

@@ -14,11 +14,11 @@ import (
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
-// A run is one stream being served: its inputs share one goroutine and one account.
-type run struct {
+// A streamRun is one stream being served: its inputs share one goroutine and one account.
+type streamRun struct {
 	*Engine
 	ctx        context.Context
-	req        job
+	req        streamJob
 	out        feed.Outlet
 	pump       *feed.Pump
 	account    *flow.Account
@@ -46,12 +46,12 @@ type run struct {
 
 // run serves req to out.
 // If review is not zero, it parks the tree below for a reader that stalls or slows down.
-func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flow.Account, review time.Duration) error {
+func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, account *flow.Account, review time.Duration) error {
 	if err := account.Require(e.overhead(req)); err != nil {
 		return err
 	}
 	parking := feed.Parking{Review: review, Allowance: int64(2 * req.children() * flow.SteadyWindow)}
-	r := &run{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
+	r := &streamRun{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
 	r.began = time.Now()
@@ -63,13 +63,13 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 }
 
 // merge builds the tree below this server, and asks every child at once.
-func (r *run) merge(req stream.Request) stream.Source {
+func (r *streamRun) merge(req stream.Request) stream.Source {
 	if req.Stage != nil && (r.req.resamples || r.readsSideBySide(req)) {
 		return promql.OpenShard(r.env, req, r.merge)
 	}
 	groups := slices.Collect(groups(r.req.topology, r.req.Tier, req.Shards))
 	if r.inputs = len(groups); r.req.readAhead > 0 && r.inputs > 0 { // or all tasks would queue at the same few nodes
-		first := r.req.Lineage[0] % uint64(r.inputs)
+		first := r.req.Ancestors[0] % uint64(r.inputs)
 		groups = slices.Concat(groups[first:], groups[:first])
 	}
 	sources := make([]stream.Source, 0, r.inputs)
@@ -87,12 +87,12 @@ func (r *run) merge(req stream.Request) stream.Source {
 
 // readsSideBySide reports whether a leaf computes a stage from the merge of its shards. Otherwise it goes
 // through one shard after the other, and only that one's replicas are at work for as long as it takes.
-func (r *run) readsSideBySide(req stream.Request) bool {
+func (r *streamRun) readsSideBySide(req stream.Request) bool {
 	const longRange = 2 * calendar.Day
 	return r.req.Tier == 1 && len(req.Shards) > 1 && !req.AllowPartial && req.End-req.Start >= longRange
 }
 
-func (r *run) openShard(req stream.Request) stream.Source {
+func (r *streamRun) openShard(req stream.Request) stream.Source {
 	residue := r.req.topology.Placement().Residue(req.Shards[0])
 	if req.Tally != nil {
 		return r.openTally(residue, req)

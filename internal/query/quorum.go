@@ -50,7 +50,7 @@ const (
 // that was saved before the query began, and from then on only a replica that has come as far is believed.
 // The two may differ by later edits, and then each value was the saved one during the query. A dispute makes sure of that.
 type quorum struct {
-	run   *run
+	run   *streamRun
 	shard int
 	// residue is what the shard must hold.
 	residue series.Residue
@@ -78,7 +78,7 @@ type quorum struct {
 // noStanding is only read.
 var noStanding = new(stream.Standing)
 
-func (r *run) openQuorum(residue series.Residue, req stream.Request) *quorum {
+func (r *streamRun) openQuorum(residue series.Residue, req stream.Request) *quorum {
 	req.Shards, req.ShardCount, req.AllowPartial, req.ShardWait = nil, 0, false, 0
 	req.Modulus = r.req.topology.ModulusOf(residue)
 	expected := noStanding
@@ -118,8 +118,8 @@ func (q *quorum) hasMoved() bool {
 
 // orderReplicas puts a shard's replicas in the order data, witness, spare. The query's random id varies that.
 // But a run that reads ahead takes the data from its own machine if it can, and otherwise does as the run before it.
-func (r *run) orderReplicas(route *hedge.Route) {
-	nodes, turn := slices.Clone(route.Nodes), route.Shard+int(r.req.Lineage[0]>>48)
+func (r *streamRun) orderReplicas(route *hedge.Route) {
+	nodes, turn := slices.Clone(route.Nodes), route.Shard+int(r.req.Ancestors[0]>>48)
 	first := route.Nodes
 	if r.req.Tally != nil { // which the same two may remember
 		turn = route.Shard + int(max(r.req.Start, 0)/calendar.Day)

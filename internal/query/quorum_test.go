@@ -13,8 +13,8 @@ func taskOrders(host string) (orders [][]*topology.Node) {
 	for _, node := range cluster.Nodes {
 		node.Address = fmt.Sprintf("m%d:1", node.Replica)
 	}
-	r := &run{Engine: &Engine{cfg: Config{Self: &topology.Node{Address: host + ":1"}}}, req: job{topology: cluster, readAhead: readAheadMin}}
-	r.req.Lineage = []uint64{0}
+	r := &streamRun{Engine: &Engine{cfg: Config{Self: &topology.Node{Address: host + ":1"}}}, req: streamJob{topology: cluster, readAhead: readAheadMin}}
+	r.req.Ancestors = []uint64{0}
 	for shard := range cluster.Shards {
 		route := r.route(cluster, 0, shard)
 		r.orderReplicas(&route)

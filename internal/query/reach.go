@@ -39,10 +39,10 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 }
 
 // jobFor returns what this server does for a client's query.
-func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) job {
-	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
+func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) streamJob {
+	j := streamJob{OpenRequest: feed.OpenRequest{Request: req, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
 	if who.TaskID != "" {
-		j.Lineage[0] = streamOfTask(who.TaskID)
+		j.Ancestors[0] = streamOfTask(who.TaskID)
 	}
 	j.retention = newRetention(t, req, who)
 	if j.Tier = e.tierFor(t, req, who.Plan); !who.Task {
@@ -81,7 +81,7 @@ func (e *Engine) tierFor(t *topology.Topology, req stream.Request, plan *promql.
 	}
 	// Links for streams stay open, and those to all replicas would push out the ones that writes need to the leaders.
 	lacksLinks := !e.cfg.Network.MayKeep((topology.Replicas + 1) * t.Shards)
-	if lacksLinks || e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Large)/directShare {
+	if lacksLinks || e.floor(streamJob{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, topology: t, plan: plan}) > e.cfg.Ledger.Limit(flow.Large)/directShare {
 		return min(2, t.Height())
 	}
 	return 1

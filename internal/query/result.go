@@ -51,7 +51,7 @@ type Client struct {
 type Result struct {
 	engine        *Engine
 	id            string
-	req           job
+	req           streamJob
 	who           Client
 	started       time.Time
 	ctx           context.Context

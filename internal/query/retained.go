@@ -127,7 +127,7 @@ func (s *retainedResult) Next() (stream.Record, error) {
 
 // A retainedRead is one of a plan's reads, less the time before the plan's cutoff.
 type retainedRead struct {
-	run    *run
+	run    *streamRun
 	req    stream.Request
 	sent   stream.Request // what source answers
 	source stream.Source
@@ -137,7 +137,7 @@ type retainedRead struct {
 }
 
 // readRetained is merge for one of a plan's selectors, which may need fewer shards than they all do.
-func (r *run) readRetained(req stream.Request) stream.Source {
+func (r *streamRun) readRetained(req stream.Request) stream.Source {
 	req.Shards = ShardsOf(r.req.topology, req)
 	return &retainedRead{run: r, req: req}
 }

@@ -20,7 +20,7 @@ type rollCall struct {
 }
 
 // callRoll probes every input, since one has gone silent.
-func (r *run) callRoll(now time.Time) {
+func (r *streamRun) callRoll(now time.Time) {
 	if now.Sub(r.rollCall.began) < rollCallGap {
 		return
 	}
@@ -36,7 +36,7 @@ func (r *run) callRoll(now time.Time) {
 
 // tickRollCall moves the inputs that have left the roll call unanswered. Overload makes
 // many late, so it waits until most have answered, and until the answers have dried up.
-func (r *run) tickRollCall(now time.Time) {
+func (r *streamRun) tickRollCall(now time.Time) {
 	call := &r.rollCall
 	before, timeout := len(call.missing), 0
 	if before == 0 {
@@ -73,7 +73,7 @@ func (a *attempt) silentSince() time.Time {
 }
 
 // moveBroken moves every input whose link has broken, since one has.
-func (r *run) moveBroken(now time.Time) {
+func (r *streamRun) moveBroken(now time.Time) {
 	var broken []*attempt
 	for a := range r.attempts {
 		if a.input.hedge.State() == hedge.Flowing && a.stream.Liveness().Broken != nil {
@@ -93,7 +93,7 @@ const lostAfter = time.Second
 
 // takeOverLost has this server do the job of each child that is gone, since it waits for itself in one's place already.
 // If it is cut off from all of them, it then waits for their shards together, and not for one child's after another's.
-func (r *run) takeOverLost(now time.Time) {
+func (r *streamRun) takeOverLost(now time.Time) {
 	var lost []*input
 	for a := range r.attempts {
 		since, in := a.silentSince(), a.input

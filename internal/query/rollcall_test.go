@@ -26,7 +26,7 @@ func TestARollCallWaitsWhileAnswersCome(t *testing.T) {
 		defer network.Close()
 		silent := network.Open(cluster.Nodes[1], nil, flow.Grant{})
 		defer silent.Close()
-		r := &run{attempts: make(map[*attempt]struct{})}
+		r := &streamRun{attempts: make(map[*attempt]struct{})}
 		for range 1000 {
 			r.attempts[&attempt{stream: silent, input: &input{hedge: new(hedge.Machine)}}] = struct{}{}
 		}

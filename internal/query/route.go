@@ -47,7 +47,7 @@ func groups(t *topology.Topology, tier int, shards []int) iter.Seq[[]int] {
 	}
 }
 
-func (j job) children() (count int) {
+func (j streamJob) children() (count int) {
 	if j.Tier > 1 {
 		return len(slices.Collect(groups(j.topology, j.Tier, j.Shards)))
 	}

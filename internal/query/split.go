@@ -25,7 +25,7 @@ type residueSource struct {
 	shard int
 }
 
-func (r *run) openResidue(residue series.Residue, req stream.Request) stream.Source {
+func (r *streamRun) openResidue(residue series.Residue, req stream.Request) stream.Source {
 	s := &residueSource{shard: req.Shards[0]}
 	if isSplit(r.cfg.Topology.Snapshot(), residue) {
 		s.Source = r.openHalves(residue, req)
@@ -42,7 +42,7 @@ func isSplit(t *topology.Topology, residue series.Residue) bool {
 	return t.Placement().Residue(residue.Remainder) != residue
 }
 
-func (r *run) openHalves(residue series.Residue, req stream.Request) stream.Source {
+func (r *streamRun) openHalves(residue series.Residue, req stream.Request) stream.Source {
 	kept, moved := residue.Halves()
 	return merge.New(r.openResidue(kept, req), r.openResidue(moved, req))
 }

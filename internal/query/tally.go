@@ -47,7 +47,7 @@ type residueTally struct {
 	isSent bool
 }
 
-func (r *run) openTally(residue series.Residue, req stream.Request) stream.Source {
+func (r *streamRun) openTally(residue series.Residue, req stream.Request) stream.Source {
 	if req.After.Covers(stream.TalliedAt(residue.Remainder)) {
 		return merge.New()
 	}

@@ -177,7 +177,7 @@ func (q *quorum) awaitCatchUp(patience time.Duration) bool {
 }
 
 // pause waits for a replica to catch up, and reports whether the run goes on.
-func (r *run) pause(length time.Duration) bool {
+func (r *streamRun) pause(length time.Duration) bool {
 	r.pump.Flush()
 	r.out.Worked()
 	select {
@@ -196,6 +196,6 @@ func (q *quorum) countWait(began time.Time) {
 	q.run.waitedForThirds += waited
 }
 
-func (r *run) patienceForThird() time.Duration {
+func (r *streamRun) patienceForThird() time.Duration {
 	return min(thirdPatience+time.Since(r.began)/2-r.waitedForThirds, maxThirdWait)
 }

@@ -14,12 +14,12 @@ const turnWait = time.Minute
 
 // takeTurn reports whether the run's tables may take the room that all others must leave. One client's query at a time
 // may, to its end. Otherwise several could each take all their passes, fail, and begin again, for ever.
-func (r *run) takeTurn() bool {
+func (r *streamRun) takeTurn() bool {
 	r.hasTurn = r.hasTurn || r.req.plan != nil && r.tableTurn.TryAcquire(1)
 	return r.hasTurn
 }
 
-func (r *run) endTurn() {
+func (r *streamRun) endTurn() {
 	if r.hasTurn {
 		r.tableTurn.Release(1)
 	}
@@ -29,7 +29,7 @@ func (r *run) endTurn() {
 // all that it holds on any tier, waits for its turn, and begins again.
 type inTurn struct {
 	stream.Source
-	run   *run
+	run   *streamRun
 	open  func() stream.Source
 	begun bool
 }

@@ -35,7 +35,7 @@ type Config struct {
 	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
 	// Watch returns a function that reports whether the samples from start to end are sure to be as they were at this call.
 	Watch func(start, end int64) (isUnchanged func() bool)
-	// VersionOf returns that of the days from start to end.
+	// VersionOf identifies the present state of the days from start to end.
 	VersionOf func(start, end int64) stream.Version
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64

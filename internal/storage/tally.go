@@ -38,7 +38,7 @@ const (
 // tallyCores is how many stretches a node reads at once, for all its tallies.
 func tallyCores() int { return min(runtime.GOMAXPROCS(0), 8) }
 
-// tallies is what those of a node share.
+// tallies is the state that all of a node's tallies share.
 type tallies struct {
 	remembered     memo.Map[rememberedTally]
 	cores, oneCore *semaphore.Weighted

@@ -74,7 +74,8 @@ func (c *call) deliver() {
 	defer alarm.Stop()
 	defer c.settleRest()
 
-	for pause := minPause; ; {
+	backoff := timing.Backoff{Min: minPause, Max: maxPause}
+	for {
 		progress, err := c.attempt(ctx)
 		if err != nil {
 			c.fail(err)
@@ -84,8 +85,7 @@ func (c *call) deliver() {
 			return
 		}
 		if !progress {
-			timing.Sleep(ctx, pause)
-			pause = min(2*pause, maxPause)
+			timing.Sleep(ctx, backoff.Next())
 		}
 	}
 }

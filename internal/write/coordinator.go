@@ -1,13 +1,3 @@
-// Package write takes samples and edits to the leaders of their shards. It runs on every
-// query server, and keeps nothing that must survive.
-//
-// A request of 2,000 series has two or three samples for each of 800 shards, and a call
-// and its syncs cost as much as a thousand samples. So calls are shared:
-//
-//	source ──▶ items by shard ── span ──▶ the shard's queue ──▶ a call to its leader
-//
-// An idle queue sends at once, and a busy one gathers the spans of many requests into one call.
-// A request is answered when its last span is saved, or when its first span fails.
 package write
 
 import (
@@ -97,7 +87,7 @@ func New(cfg Config) *Coordinator {
 	c.callTime.Store(int64(c.pacer.period())) // the first calls wait for a handshake with each shard
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.table.Store(new(table)) // most mids and leaves never need another
-	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
+	wire.HandleJSON(cfg.Network, wire.LastSaved, c.answerLastSaved)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c

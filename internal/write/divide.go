@@ -12,13 +12,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// A queue is for one residue of the hashes, which its calls state, and its shard refuses them once it has been split.
-// When the server has heard of the new shard, each span that comes to that queue is divided among those of the parts.
+// A queue serves one residue of the hashes, and its calls state that residue. A shard that has been split refuses such calls.
+// Once the server has heard of the split, it divides each span of the old queue among the queues of the two halves.
 
 // isSplit reports whether the queue's series lie on several of a table's shards.
 func (q *queue) isSplit(now *table) bool { return now.shards[q.shard.number] != q.shardQueues }
 
-// divide passes the call's spans on. It keeps those for whose keys there is no memory yet, and reports whether there are none.
+// divide passes the call's spans on. It keeps a span if there is no memory for its keys yet, and reports whether all are gone.
 func (c *call) divide(now *table) (isDone bool, _ error) {
 	if c.pinned && c.queue.hasItems() { // a split counts as an edit, and hides any that came before it
 		return false, c.overtaken()

@@ -45,7 +45,8 @@ func (e entrant) enter() {
 	}
 }
 
-// holdsUp is false once later requests have passed r. Those that need only this shard could keep it out for ever.
+// holdsUp reports whether r must stand in the queue's line. It need not once later requests have passed it,
+// or requests that need only this shard could keep r out for ever.
 func (q *queue) holdsUp(r *request) bool {
 	turn := q.callBytes()
 	if !q.share.isUsedUp { // then nothing shows that the link is narrow

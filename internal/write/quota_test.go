@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -53,7 +54,7 @@ func TestALimitRefusesOnlyItsSendersNewSeries(t *testing.T) {
 		}
 		result, err := f.limitedTo(700)(flood...)
 		others.Wait()
-		if err != nil || result.Saved != 2700 || result.Refused != 1300 || !strings.Contains(result.String(), `feeder="0`) {
+		if err != nil || result.Saved != 2700 || result.Refused != 1300 || !strings.Contains(fmt.Sprint(result.Refusals), `feeder="0`) {
 			t.Errorf("%v: %v", result, err)
 		}
 		held := []int{f.countHeld(0, 2000, 2), f.countHeld(10_000, 2000, 2), f.countHeld(20_000, 2000, 2)}

@@ -2,7 +2,6 @@ package write
 
 import (
 	"fmt"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -40,17 +39,4 @@ const (
 
 func (r Refusal) String() string {
 	return fmt.Sprintf("%.300s at %d with value %v: %s", r.Key.String(), r.Time, r.Value, r.Reason)
-}
-
-// String says what was saved and names what was refused, for a 400's body.
-func (r Result) String() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "%d samples saved, %d refused", r.Saved, r.Refused)
-	for _, refusal := range r.Refusals {
-		fmt.Fprintf(&text, "; %v", refusal)
-	}
-	if more := r.Refused - len(r.Refusals); more > 0 {
-		fmt.Fprintf(&text, "; and %d more", more)
-	}
-	return text.String()
 }

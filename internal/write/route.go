@@ -203,8 +203,9 @@ func (c *call) search(ctx context.Context, old route) {
 func (c *call) probe(ctx context.Context, replica int, old route) {
 	// A shard with no route saves nothing, so its first probes leave at once and follow each other closely.
 	// Where all calls are slow, most are overdue, and their probes must take little of the link.
-	pause := minPause
+	backoff := timing.Backoff{Min: minPause, Max: maxPause}
 	for urgent := !old.isKnown(); urgent || c.awaitProbe(ctx); urgent = false {
+		pause := backoff.Next()
 		if old.isKnown() {
 			pause = max(maxPause, time.Duration(c.server.callTime.Load())/2)
 		}
@@ -215,7 +216,6 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 		if !timing.Sleep(ctx, pause) {
 			return
 		}
-		pause = min(2*pause, maxPause)
 	}
 }
 

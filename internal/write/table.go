@@ -13,7 +13,7 @@ type table struct {
 	shards   []*shardQueues
 }
 
-// shardQueues are those for the series of one residue.
+// shardQueues are the queues for the series of one residue.
 type shardQueues struct {
 	shard   *shard
 	residue series.Residue
@@ -33,7 +33,7 @@ func (c *Coordinator) newShardQueues(s *shard, residue series.Residue) *shardQue
 	return all
 }
 
-// currentTable returns that for the shards which the server knows of.
+// currentTable returns the table of the shards that the server knows of.
 func (c *Coordinator) currentTable() *table {
 	t := c.cfg.Topology.Snapshot()
 	if current := c.table.Load(); len(current.shards) >= t.Shards {

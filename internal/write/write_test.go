@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -248,8 +249,8 @@ func TestRefusesWhatNoShardCouldSave(t *testing.T) {
 			t.Fatalf("%v: %v", result, err)
 		}
 		for _, reason := range []string{reasonTime, reasonContested, reasonReserved} {
-			if !strings.Contains(result.String(), reason) {
-				t.Errorf("%q lacks %q", result, reason)
+			if !strings.Contains(fmt.Sprint(result.Refusals), reason) {
+				t.Errorf("%q lacks %q", result.Refusals, reason)
 			}
 		}
 	})

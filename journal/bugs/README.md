@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 12 are open in whole or in part, and 612 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 14 are open in whole or in part, and 621 are fixed or closed.
 
 ## Open
 
@@ -11,6 +11,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
+- [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md) (hang)
+- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
@@ -41,6 +43,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A folder and its copy that started at once took each other's nodes for their own](two-starts-on-the-same-ports-took-each-others-nodes.md)
 - [A folder that was copied in was not synced](a-copied-folder-was-not-synced.md)
 - [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
+- [A forked map gave a shard to old disks](a-forked-map-gave-a-shard-to-old-disks.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
@@ -362,10 +365,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md)
 - [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
 - [A request never gave up beside a full root and a dead one](a-request-never-gave-up-beside-a-full-and-a-dead-root.md)
+- [A retired follower never caught up as a learner](a-retired-follower-never-caught-up.md)
 - [A seal could take the space that was kept for deletions](a-seal-could-take-the-space-that-was-kept-for-deletions.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
-- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
 - [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
@@ -429,6 +432,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Other broken promises
 
 - [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
+- [A backup or a restore could fail just because one of its tasks had succeeded](a-losing-attempt-failed-its-backup.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
@@ -463,6 +467,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
+- [A refresh after an upgrade blamed an override that nobody had run](a-refresh-took-an-upgrade-for-an-override.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
 - [A replica that had been frozen said ready while far behind, once its fence was lifted](a-thawed-replica-said-ready-once-its-fence-was-lifted.md)
 - [A replica that had been frozen said ready while it was fenced](a-thawed-replica-said-ready-while-fenced.md)
@@ -478,6 +483,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
 - [A second try silenced a loss](a-second-try-silenced-a-loss.md)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md)
+- [A shard awaited another node than the layout's, and stayed a pair](a-shard-awaited-another-node-than-the-layouts.md)
 - [A shard that saved nothing showed a quorum](a-shard-that-saved-nothing-showed-a-quorum.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
 - [A slow leader deposed its own successor](a-slow-leader-deposed-its-successor.md)
@@ -490,6 +496,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
+- [A voter emptied its disk on an old release](a-voter-emptied-its-disk-on-an-old-release.md)
 - [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
@@ -510,6 +517,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
+- [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
 - [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
@@ -561,6 +569,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
 - [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
+- [Six messages misled their readers](six-messages-misled.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
@@ -631,6 +640,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test changed a limit under a running queue](a-test-changed-a-limit-under-a-running-queue.md)
 - [A test of a copy from VictoriaMetrics met that program's cache](a-test-of-a-copy-met-its-sources-cache.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
+- [A test of crowds depended on who answered first](a-test-of-crowds-depended-on-who-answered-first.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
@@ -639,8 +649,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Mutants were caught by chance](mutants-were-caught-by-chance.md)
+- [Tests depended on the machine's speed and on the hour](tests-depended-on-the-machines-speed-and-the-hour.md)
 - [Tests of cancellation took the replicas' comparison for a query's memory](tests-of-cancellation-met-the-replicas-comparison.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
+- [The benchmark mistook the form of a peer's block](the-benchmark-mistook-the-form-of-a-peers-block.md)
 - [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)

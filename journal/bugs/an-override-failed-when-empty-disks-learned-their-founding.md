@@ -12,4 +12,18 @@
 
 **Test.** `TestAnOverrideTakesEmptyDisksThatLearnTheirFoundingMeanwhile` in `internal/storage/replica`, and `TestARebuiltMapDoesNotHideAFailedOverride` in `internal/cli`.
 
-**Once more.** The same end-to-end test later failed with exit status 1, after one freeze and just as the map moved. Its log does not show whether the freeze or the record had failed. Both are now repeated for 3 s, with the same id and revision. That has no test of its own.
+**Once more.** The same end-to-end test failed again, and the freeze and the record were then repeated for 3 s, on a guess. Without that it failed in 7 of 9 runs on an overloaded machine. A simulation with slow syncs showed three causes:
+
+1. A replica that was restarting to join the earlier history refused the freeze.
+2. One that joined after the freeze forgot it, so the command exited with 0 and the shard stayed blocked.
+3. The replicas' requests began rounds that could not pass, and those overtook the round that rebuilds the map.
+
+The override now waits until the replicas have joined, and a proposer that has found too many empty disks only looks until that has changed. Only the freeze is still repeated, for a restart by chance.
+
+| Overrides that freed the shard | Syncs of up to 200 ms | Up to 1 s |
+|---|---|---|
+| With no repeat | 55 of 100 | 27 of 100 |
+| With both repeated | 98 of 100 | 59 of 100 |
+| With the two fixes, and no repeat | 40 of 40 | 40 of 40 |
+
+The tests are `TestOneOverrideSufficesWhenAllDisksAreLostAgain` and `TestAnOverrideOutlastsARestartAtItsFreeze`.

@@ -10,6 +10,8 @@
 
 **Fix.** Those that reach any such node [now find the later map](../asking-around-for-another-map.md), and two lines that meet again come to one. For the time in which they are cut off, none is known. Nodes that an override gives up must be stopped, and should return while the rest can be reached.
 
+If such a line has changed its layout more often than the cluster has, or one of its shards has a longer log than the true one had at its last move, it can [take that shard's seats](a-forked-map-gave-a-shard-to-old-disks.md) when the links return. The true replicas then set their disks aside.
+
 No recorded fact can help, since it would be on the other side of the cut. Three ways to narrow the case were weighed:
 
 | Idea | Why not |

@@ -18,7 +18,7 @@ func NewAccount(floor *Reservation) *Account {
 // Tables returns the memory of the stream's operators, which resize it themselves.
 func (a *Account) Tables() *Reservation { return a.tables }
 
-// Pool returns that of the floor.
+// Pool returns the pool from which the account's floor was reserved.
 func (a *Account) Pool() Pool { return a.floor.pool }
 
 // Require takes memory without which the stream cannot advance. It can fail only beyond the floor.

@@ -40,12 +40,12 @@ type Batch struct {
 	awaited *span
 
 	wanted []Block // since Plan, in the order of their use
-	// planned is the bytes of those and of the spans that have been used since Plan. So far, granted are reserved.
+	// planned is the size of the wanted blocks and of the spans used since Plan. granted is how much is reserved for them.
 	planned, granted int64
 	isFull           bool
 }
 
-// Batch returns an empty one, which must be closed.
+// Batch returns an empty Batch, which must be closed.
 func (c *Client) Batch() *Batch { return &Batch{client: c} }
 
 // Read implements Reader.
@@ -122,7 +122,7 @@ func (b *Batch) IsFull() bool { return b.isFull }
 // IsWanting reports whether a block has been asked for that only Fetch would bring.
 func (b *Batch) IsWanting() bool { return len(b.wanted) > 0 }
 
-// Fetch ends a plan. It drops what that has not used, and starts the requests for what it has missed.
+// Fetch ends a plan. It drops the spans that the plan has not used, and starts the requests for the missing blocks.
 func (b *Batch) Fetch() error {
 	var bytes int64
 	b.spans = slices.DeleteFunc(b.spans, func(s *span) bool {
@@ -177,7 +177,7 @@ func (c *Client) start(spans []*span) {
 // IsWaiting reports whether the last block that was asked for is under way.
 func (b *Batch) IsWaiting() bool { return b.awaited != nil && !flow.IsClosed(b.awaited.done) }
 
-// Wait returns when that has ended, or after a time at most.
+// Wait returns when the request for the last block that was asked for has ended, or after limit.
 func (b *Batch) Wait(limit time.Duration) {
 	if b.IsWaiting() {
 		select {
@@ -187,8 +187,8 @@ func (b *Batch) Wait(limit time.Duration) {
 	}
 }
 
-// FetchAndWait is Fetch for a user that others wait behind. It fails at once during an outage, and takes
-// it for one if nothing has arrived within limit. If it succeeds, some blocks may still be under way.
+// FetchAndWait is Fetch for a user that others wait behind. It fails at once during an outage, and declares
+// an outage if nothing has arrived within limit. If it succeeds, some blocks may still be under way.
 func (b *Batch) FetchAndWait(ctx context.Context, limit time.Duration) error {
 	c := b.client
 	arrived := c.Bytes.Load()

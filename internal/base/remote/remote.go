@@ -55,7 +55,7 @@ type Client struct {
 	ledger *flow.Ledger
 	slots  chan struct{} // has a token for each request under way
 
-	// outage is the failure of the last request, unless that was only its object's.
+	// outage is the failure of the last request, unless it concerned only the requested object.
 	outage    atomic.Pointer[fault.Error]
 	isProbing atomic.Bool
 

@@ -15,7 +15,7 @@ type Sequence struct {
 	data   []byte
 }
 
-// Sequence returns one that holds maxBytes at most, or else one block. The caller accounts for those.
+// Sequence returns a Sequence that holds at most maxBytes, or one block if that is larger. The caller reserves the memory.
 func (c *Client) Sequence(ctx context.Context, maxBytes int64) *Sequence {
 	return &Sequence{ctx: ctx, client: c, maxBytes: maxBytes}
 }

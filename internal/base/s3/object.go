@@ -29,7 +29,7 @@ type Object struct {
 	Size int64
 	// ETag changes with the content.
 	ETag string
-	// Token is that of the Upload which made it, if one did.
+	// Token identifies the Upload that made the object, if an Upload did.
 	Token string
 }
 

@@ -25,10 +25,10 @@ const refusalsToBelieve = 3
 // retry calls try until it succeeds, fails for good, or has failed for longer than p allows.
 // A try that follows a timeout gets a link that waits twice as long.
 func (l Link) retry(ctx context.Context, p patience, try func(Link) error) error {
-	const firstPause, longestPause = 20 * time.Millisecond, time.Second
+	backoff := timing.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 	var failing time.Time
 	limit, refusals := p.usual, make(map[string]int)
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for {
 		err := try(l)
 		if failing.IsZero() {
 			failing = time.Now()
@@ -53,7 +53,7 @@ func (l Link) retry(ctx context.Context, p patience, try func(Link) error) error
 		default:
 			return err
 		}
-		if !timing.Sleep(ctx, pause/2+rand.N(pause)) {
+		if pause := backoff.Next(); !timing.Sleep(ctx, pause/2+rand.N(pause)) {
 			return context.Cause(ctx)
 		}
 	}

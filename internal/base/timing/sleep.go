@@ -1,4 +1,4 @@
-// Package timing has the sleep that a context can cut short.
+// Package timing has a sleep that a context can cut short, the pauses between retries, and a watch for a frozen process.
 package timing
 
 import (

@@ -103,16 +103,18 @@ const (
 	deltas
 )
 
-// parseNativeBlock takes both forms. That of version 1.79 lacks the last time.
+// parseNativeBlock takes both forms. That of version 1.79 lacks the last time and the precision.
+// The lengths alone can fit the wrong form.
 func parseNativeBlock(data []byte) (b nativeBlock, _ error) {
+	const maxPrecisionBits = 64
 	for _, hasLastTime := range []bool{true, false} {
 		d := encoding.Decbuf{B: data}
-		if b.times.first = d.Varint64(); hasLastTime {
-			d.Varint64()
+		if b.times.first = d.Varint64(); hasLastTime && d.Varint64() < b.times.first {
+			continue
 		}
 		b.values.first, b.count, b.scale = d.Varint64(), uint16(d.Uvarint64()), int(d.Varint64())
-		if b.times.kind, b.values.kind = d.Byte(), d.Byte(); hasLastTime {
-			d.Byte() // the precision
+		if b.times.kind, b.values.kind = d.Byte(), d.Byte(); hasLastTime && d.Byte() > maxPrecisionBits {
+			continue
 		}
 		var timeBytes, valueBytes int
 		b.times.data, timeBytes = protowire.ConsumeBytes(d.B)

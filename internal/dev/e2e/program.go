@@ -67,8 +67,23 @@ func runTests(m *testing.M) error {
 			return err
 		}
 	}
+	letMidnightPass()
 	m.Run()
 	return nil
+}
+
+// letMidnightPass waits for a midnight that is near, since many tests name today or yesterday more than once.
+// It leaves the tests most of their timeout, which go test counts from the start of the process.
+func letMidnightPass() {
+	const day = 24 * time.Hour
+	near := 10 * time.Minute
+	flag.Parse()
+	if timeout, _ := time.ParseDuration(flag.Lookup("test.timeout").Value.String()); timeout > 0 {
+		near = min(near, timeout*2/5)
+	}
+	if left := time.Until(time.Now().Truncate(day).Add(day)); left < near {
+		time.Sleep(left)
+	}
 }
 
 // Program returns the path of the sluice binary.

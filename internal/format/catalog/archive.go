@@ -1,6 +1,6 @@
 package catalog
 
-// A cluster that archives answers these. Any other has an empty Archive.
+// The routes of a cluster's archive. A cluster without one answers ArchivePath with an empty Archive.
 const (
 	ArchivePath = "/api/v1/archive"              // GET an Archive
 	HeldPath    = "/api/v1/archive/held"         // GET the names of the lists whose files it reads
@@ -21,10 +21,10 @@ type Attachment struct {
 
 // Attached counts a day's samples by what has become of their series.
 type Attached struct {
-	// Added are of series that had nothing in the day, and Present of those that had just these samples.
+	// Added counts the samples of series that had nothing in the day, and Present of series that already had exactly these.
 	Added   int64 `json:"added"`
 	Present int64 `json:"present"`
-	// Left are of those that have others. Only a write can compare the two, so that the first value stays.
+	// Left counts the samples of series that have different ones in the cluster. They must be written, so that the first value stays.
 	Left int64 `json:"left"`
 }
 

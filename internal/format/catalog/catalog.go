@@ -6,6 +6,9 @@
 //	days/DATE/RUN-RANDOM.day     a day file
 //
 // Backups share the lists of the days that have not changed. So one costs what has changed, and a line for each day.
+//
+// Each JSON object has a "version", its "content", and as "checksum" the XXH64 of that content without blanks.
+// Package dayfile specifies the day files.
 package catalog
 
 import (
@@ -20,12 +23,12 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// Version is that of the head, of manifests and of lists.
+// Version numbers the format of the head, of manifests and of lists.
 const Version = 1
 
 // The Head lists the backups. It is replaced only on the condition that it has not changed.
 type Head struct {
-	// Cluster is the id of the one that may add backups, and Copy is its topology's.
+	// Cluster is the id of the cluster that may add backups. Copy tells copies of that cluster's folder apart.
 	Cluster string `json:"cluster"`
 	Copy    string `json:"copy,omitempty"`
 	// Run is the number of the last run of `sluice backup` to begin, and RunID is random. No other run may publish.
@@ -54,7 +57,7 @@ type Backup struct {
 }
 
 // A Holder is a cluster whose archive may read any day file of the runs up to Through.
-// Only that cluster knows which, so no other removes one.
+// Only the holder knows which files it reads, so no other cluster removes any of them.
 type Holder struct {
 	ID      string `json:"id"`
 	Through int    `json:"through_run"`
@@ -80,7 +83,7 @@ func (h Head) Holds(id string, run int) bool {
 	return slices.ContainsFunc(h.Holders, func(holder Holder) bool { return holder.ID == id && holder.Through >= run })
 }
 
-// Hold makes Holds true.
+// Hold keeps the files of the runs up to run for a holder.
 func (h *Head) Hold(id string, run int) {
 	if !h.Holds(id, run) {
 		h.Release(id)
@@ -103,7 +106,7 @@ type Manifest struct {
 	Behind []string `json:"behind,omitempty"`
 }
 
-// Starts returns that of each day.
+// Starts returns the start of each day.
 func (m Manifest) Starts() (starts []int64) {
 	for _, day := range m.Days {
 		starts = append(starts, day.Start)
@@ -119,14 +122,14 @@ func (m Manifest) Day(start int64) Day {
 	return Day{}
 }
 
-// A Day is one in UTC. Days with the same List have the same files.
+// A Day is a manifest's entry for one day in UTC. Days with the same List have the same files.
 type Day struct {
 	Start int64  `json:"start_ms"`
 	List  string `json:"list"`
 	// Tally is the hash of its content. It depends on no encoding, and on no number of shards.
 	stream.Tally
 	Bytes int64 `json:"bytes"`
-	// ReadBack is true if it is of all files.
+	// ReadBack says that all its files have been read back.
 	ReadBack bool `json:"read_back,omitempty"`
 	// Unfinished says that some hashes may have no part yet. Only a draft has such a day.
 	Unfinished bool `json:"unfinished,omitempty"`
@@ -141,12 +144,12 @@ type List struct {
 }
 
 // A Part is one shard's day: the series of its files whose hashes have the Residue.
-// A file from before a split has others too, which may have been deleted since, and must be passed over.
+// A file from before a split has other series too, which may have been deleted since, and must be passed over.
 type Part struct {
 	series.Residue
 	stream.Tally
 	// Files has the slices, which divide the keys among them, and then the patches, the oldest first.
-	// Each series comes whole from the last that has it.
+	// Each series comes whole from the last file that has it.
 	Files []File `json:"files,omitempty"`
 }
 
@@ -179,12 +182,12 @@ func (p Part) ReaderBytes() (bytes int64) {
 	return bytes
 }
 
-// IsReadBack reports whether all of p's files are.
+// IsReadBack reports whether all of p's files have been read back.
 func (p Part) IsReadBack() bool {
 	return !slices.ContainsFunc(p.Files, func(f File) bool { return !f.ReadBack })
 }
 
-// WithReadBack returns a copy of p in which each file is marked as is says.
+// WithReadBack returns a copy of p in which each file's ReadBack is the result of is.
 func (p Part) WithReadBack(is func(File) bool) Part {
 	p.Files = slices.Clone(p.Files)
 	for i, f := range p.Files {

@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// The entries of a backup's folder. All names are relative to that.
+// The entries of a backup's folder. All names are relative to the folder.
 const (
 	HeadName        = "catalog.json"
 	ManifestsFolder = "backups"
 	DaysFolder      = "days"
 )
 
-// Date returns that of a time, in UTC.
+// Date formats a time as its date in UTC.
 func Date(t int64) string { return time.UnixMilli(t).UTC().Format(time.DateOnly) }
 
 // FolderOf returns the folder with a day's lists and files.

@@ -33,7 +33,7 @@ func IsLost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, dayfile.ErrDamaged) || fault.ReasonOf(err) == fault.ObjectLost
 }
 
-// MarkLost returns err in a form of which IsLost says the same in another process.
+// MarkLost converts err so that IsLost still recognizes it after it has crossed the network.
 func MarkLost(err error) error {
 	if !IsLost(err) {
 		return err
@@ -75,13 +75,13 @@ func (r Reader) Head(ctx context.Context) (head Head, tag string, err error) {
 	return head, tag, err
 }
 
-// Manifest returns the one with that name.
+// Manifest reads a manifest by its name.
 func (r Reader) Manifest(ctx context.Context, name string) (m Manifest, err error) {
 	err = r.readIn(ctx, ManifestsFolder, name, &m)
 	return m, err
 }
 
-// List returns that of a day.
+// List reads a day's list, and checks it against the manifest's entry.
 func (r Reader) List(ctx context.Context, day Day) (List, error) {
 	l, err := r.ListNamed(ctx, day.Start, day.List)
 	if err == nil && (l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() })) {
@@ -90,7 +90,7 @@ func (r Reader) List(ctx context.Context, day Day) (List, error) {
 	return l, err
 }
 
-// ListNamed returns one that no manifest need have any more.
+// ListNamed reads a list by its name alone, since the manifests that named it may have been removed.
 func (r Reader) ListNamed(ctx context.Context, day int64, name string) (l List, _ error) {
 	folder := FolderOf(day)
 	if err := r.readIn(ctx, folder, name, &l); err != nil {

@@ -42,7 +42,7 @@ func BeginsExport(head string) bool {
 // An Encoder makes blocks of whole lines.
 type Encoder struct {
 	columns table.Columns
-	runs    []run
+	runs    []rowRun
 	text    []byte // the text that all rows of a run share
 	samples chunk.Samples
 	size    int // about how many bytes the block will have
@@ -50,15 +50,15 @@ type Encoder struct {
 	clock   clock
 }
 
-// A run's rows are text[start:middle], a sample, and text[middle:end].
-type run struct{ start, middle, end, rows int }
+// A rowRun's rows are text[start:middle], a sample, and text[middle:end].
+type rowRun struct{ start, middle, end, rows int }
 
 // NewEncoder returns an Encoder for one goroutine.
 func NewEncoder(columns table.Columns) *Encoder { return &Encoder{columns: columns} }
 
 // Add appends samples of a series to the block.
 func (e *Encoder) Add(key series.Key, s chunk.Samples) {
-	r := run{start: len(e.text), rows: s.Len()}
+	r := rowRun{start: len(e.text), rows: s.Len()}
 	e.json = key.AppendJSON(e.json[:0])
 	e.text = append(appendText(e.text, e.json), ',')
 	r.middle = len(e.text)

@@ -20,7 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// Version is that of the format.
+// Version numbers the format.
 const Version = 1
 
 const (

@@ -55,7 +55,7 @@ func (x *Index) Next() (*Row, error) {
 	}
 }
 
-// AppendFiles appends all files that have the series of the last row, also those that a later one overrides.
+// AppendFiles appends all files that have the series of the last row, even if a later file supersedes them.
 func (x *Index) AppendFiles(files []int) []int {
 	for i := range x.cursors {
 		if row := &x.cursors[i].row; bytes.Equal(row.Key, x.key) {

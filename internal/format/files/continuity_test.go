@@ -23,3 +23,14 @@ func TestANewShardMustContinueItsParentsLog(t *testing.T) {
 		}
 	}
 }
+
+// The cluster records when its lineage began, but not why.
+func TestALaterLineageNamesEachOfItsCauses(t *testing.T) {
+	m := Manifest{BeganMillis: 1}
+	err := m.CheckContinuity("", result.Lineage{Began: 2, Now: 3})
+	for _, cause := range []string{"new", "override", "upgrade"} {
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want it to say %q", err, cause)
+		}
+	}
+}

@@ -107,7 +107,7 @@ func NewMetadata(location string, columns []Field, date string) Metadata {
 	}
 }
 
-// Columns returns those that NewMetadata was given.
+// Columns returns the columns that NewMetadata was given.
 func (m Metadata) Columns() []Field {
 	fields := m.Schemas[0].Fields
 	return fields[:len(fields)-1]

@@ -3,7 +3,7 @@
 // A column's role follows from a flag, from its type, or from a list of known names, and never from the
 // rhythm or statistics of its cells. Where those leave several readings, the error is a Question with the flags
 // for each. An assigner makes a table's layout from the first rows, and a Reader maps all rows by it.
-// docs/importing.md has the rules.
+// docs/importing.md has the main rules, and names.go the known names.
 package mapping
 
 import (

@@ -32,15 +32,15 @@ type Reader struct {
 	layout   *layout
 	keyCache keyCache
 	parser   cell.Parser
-	ahead    []*job
+	ahead    []*blockJob
 	ended    bool
 	counts   Counts
 	// firstUntimed says where the first row without a time is, and why.
 	firstUntimed error
 }
 
-// A job maps one block.
-type job struct {
+// A blockJob maps one block.
+type blockJob struct {
 	done  chan struct{}
 	batch *table.Batch // nil if the block can't be read
 
@@ -92,7 +92,7 @@ func nextBatch(source table.Source) (*table.Batch, error) {
 }
 
 func (r *Reader) start(block table.Block) {
-	j, parser := &job{done: make(chan struct{})}, r.parser
+	j, parser := &blockJob{done: make(chan struct{})}, r.parser
 	r.ahead = append(r.ahead, j)
 	go func() {
 		defer close(j.done)
@@ -102,7 +102,7 @@ func (r *Reader) start(block table.Block) {
 	}()
 }
 
-func (j *job) run(r *Reader, parser cell.Parser) {
+func (j *blockJob) run(r *Reader, parser cell.Parser) {
 	j.before = parser.Known
 	j.samples, j.after, j.err = r.mapBatch(j.batch, parser)
 }

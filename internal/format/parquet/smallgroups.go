@@ -19,7 +19,8 @@ const (
 // SmallGroups makes blocks of many small row groups, so that a reader of a few series can skip nearly all.
 // Such a reader's cost is then the footer, so only the labels keep their bounds.
 //
-// It is off by default, since it slows the export and full scans. journal/one-feeder-from-the-lake.md says when it pays.
+// It is off by default, since it slows the export and full scans. Turn it on for files whose readers mostly want
+// a few series. journal/one-feeder-from-the-lake.md has the figures.
 type SmallGroups struct {
 	encoder                 *Encoder
 	groupRows, blockSamples int

@@ -11,7 +11,7 @@ import (
 func (l Lineage) CheckContinues(earlier Lineage) error {
 	switch {
 	case l.Began > earlier.Now:
-		return fmt.Errorf("the cluster is new or has had an override since, at %s", FormatTime(l.Began))
+		return fmt.Errorf("the cluster is new, or has had an override or an upgrade since, at %s", FormatTime(l.Began))
 	case l.Now == 0 || l.Partial:
 		return fault.New(fault.Unavailable, "too few storage nodes answer to tell whether the cluster has lost data since")
 	case 0 < len(l.Logs) && len(l.Logs) < len(earlier.Logs):

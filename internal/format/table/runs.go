@@ -14,11 +14,11 @@ const MaxKeyBytes = 4 << 20
 // the samples' own is constant along a run, and costs nothing by the row.
 type Runs struct {
 	keys []byte
-	runs []run
+	runs []keyRun
 	rows int
 }
 
-type run struct{ keyStart, keyEnd, rows int }
+type keyRun struct{ keyStart, keyEnd, rows int }
 
 // Add appends rows of a series.
 func (r *Runs) Add(key series.Key, rows int) {
@@ -27,7 +27,7 @@ func (r *Runs) Add(key series.Key, rows int) {
 		r.runs[n-1].rows += rows
 		return
 	}
-	r.runs = append(r.runs, run{len(r.keys), len(r.keys) + len(key), rows})
+	r.runs = append(r.runs, keyRun{len(r.keys), len(r.keys) + len(key), rows})
 	r.keys = append(r.keys, key...)
 }
 

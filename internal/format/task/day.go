@@ -21,7 +21,7 @@ type Action string
 const (
 	// Write makes a day file of the task's query. If the part has files, it gets only the series that differ from them.
 	Write Action = "write"
-	// Rewrite makes one of the query's series from the first key of the part's files to their last.
+	// Rewrite makes a day file of the query's series between the first and the last key of the part's files.
 	Rewrite Action = "rewrite"
 	// Check decodes the part's files that are not marked as read back, and compares their indexes with its tally.
 	Check Action = "check"
@@ -63,7 +63,7 @@ type DayOutcome struct {
 	Through series.Key `json:"through,omitempty"`
 	// NeedsWhole says that Write has given up a patch, since most series differ.
 	NeedsWhole bool `json:"needs_whole,omitempty"`
-	// Stale, if set, says that it has, since these of the part's files hold samples that have been deleted.
+	// Stale, if set, has the indexes of the part's files that hold deleted samples. Write has then made no patch.
 	Stale []int `json:"stale,omitempty"`
 
 	Restored Restored `json:"restored,omitzero"`

@@ -21,7 +21,7 @@ type Shape struct {
 	ShardBy     string `json:"shard_by,omitempty"`
 }
 
-// Placement returns the cluster's.
+// Placement returns the rule by which the cluster gives each series a shard.
 func (s Shape) Placement() series.Placement {
 	return series.Placement{Shards: s.Shards, First: s.FirstShards, By: s.ShardBy}
 }
@@ -31,7 +31,7 @@ type Occupied struct {
 	Any bool `json:"any"`
 }
 
-// Tallies has that of each shard, in order. One is nil if two replicas did not agree on it.
+// Tallies has each shard's tally, in order. A tally is nil if two replicas did not agree on it.
 type Tallies struct {
 	Shards []*stream.Tally `json:"shards"`
 }

@@ -132,7 +132,7 @@ func (p *Poll) Add(s s3.Signature) {
 	p.Signed[s.Part.Number] = s.URL
 }
 
-// Signature returns that of a part, if p has it.
+// Signature returns a part's signature, if p has it.
 func (p Poll) Signature(part s3.Digest) (_ s3.Signature, ok bool) {
 	if i := slices.IndexFunc(p.Trailed, func(s s3.Signature) bool { return s.Part == part }); i >= 0 {
 		return p.Trailed[i], true

@@ -15,7 +15,7 @@ type Version int
 const (
 	V1 Version = iota + 1
 	V2
-	// Chunks is V1 with further entries, which have labels and one encoded chunk.
+	// Chunks is V1 with further entries, in field 5. Each has its labels in order, and then one encoded chunk in field 15.
 	Chunks
 )
 

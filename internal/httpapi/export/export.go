@@ -214,7 +214,7 @@ func (e *export) counted(gaps []result.MissingShard) []result.MissingShard {
 	return result.Counted(gaps, e.clusterOf(e.req).GrownTo())
 }
 
-// warnings returns those that are known so far.
+// warnings returns the export's warnings so far.
 func (e *export) warnings() []string {
 	return result.WithOverrides(e.plan.ExportWarnings(), e.overrides.All())
 }

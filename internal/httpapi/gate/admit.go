@@ -14,12 +14,12 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
-// A Lane is a kind of request, as far as its connection is concerned.
-type Lane int
+// A Kind is a kind of request, as far as its connection is concerned.
+type Kind int
 
 const (
 	// Brief requests, such as probes, keep the slot that they came by.
-	Brief Lane = iota
+	Brief Kind = iota
 	// Read requests may last for hours.
 	Read
 	// Write requests have slots that readers can't fill.
@@ -46,25 +46,25 @@ const writerWait, writerPoll = 2 * time.Second, 10 * time.Millisecond
 
 // Enter serves r with next, if there is memory for its connection and headers.
 // Otherwise it returns fault.MemoryBudget, which the caller is to send.
-func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next http.Handler) error {
+func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next http.Handler) error {
 	c := r.Context().Value(connKey{}).(*conn)
-	if lane == Link {
+	if kind == Link {
 		next.ServeHTTP(linkWriter{w}, r)
 		return nil
 	}
-	if lane != Write {
+	if kind != Write {
 		c.capBuffers()
 	}
-	if lane == Brief {
-		if !g.staysOpen(lane, c) {
-			c.answerLast(lane, w)
+	if kind == Brief {
+		if !g.staysOpen(kind, c) {
+			c.answerLast(kind, w)
 		}
 		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
 		next.ServeHTTP(w, r)
 		return nil
 	}
 
-	if lane == Write {
+	if kind == Write {
 		defer g.writers.Add(-1)
 		if g.writers.Add(1) > int64(cap(g.turnstile)) {
 			g.turnstile.pass()
@@ -72,13 +72,13 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
-	leave, err := g.admit(lane, c, headCost(r))
-	if lane == Write {
+	leave, err := g.admit(kind, c, headCost(r))
+	if kind == Write {
 		for err != nil && c.waited() < writerWait && timing.Sleep(r.Context(), writerPoll) {
-			leave, err = g.admit(lane, c, headCost(r))
+			leave, err = g.admit(kind, c, headCost(r))
 		}
 	}
-	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupyForSmallRead() {
+	if err != nil && kind == Read && headCost(r) <= slotHeadCost && g.occupyForSmallRead() {
 		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
 		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,
 			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later",
@@ -87,17 +87,17 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		leave, err, r = g.vacateSmallRead, nil, r.WithContext(ctx)
 	}
 	if err != nil {
-		c.answerLast(lane, w)
+		c.answerLast(kind, w)
 		return err
 	}
 	defer leave()
 	g.cfg.Displace(kernelBytes)
 	defer g.cfg.Displace(-kernelBytes)
-	if !g.staysOpen(lane, c) {
-		c.answerLast(lane, w)
+	if !g.staysOpen(kind, c) {
+		c.answerLast(kind, w)
 	}
 	c.releaseLargeHead()
-	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
+	if kind == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
 		// A capped buffer would hold a distant writer to a few MB/s. While memory is
 		// plentiful, the kernel may take as much as the whole body. A write that queues
 		// cannot give that back, so it must be a small part.
@@ -117,25 +117,25 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 }
 
 // admit finds memory for a request's connection: its slot, or else the ledger.
-func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
+func (g *Gate) admit(kind Kind, c *conn, head int64) (leave func(), err error) {
 	share := readShare
-	if lane == Write {
+	if kind == Write {
 		share = writeShare
 	}
 	switch {
 	case head > slotHeadCost:
-	case lane == Write && g.rent(c):
+	case kind == Write && g.rent(c):
 		return func() {}, nil
 	case g.occupy(share):
 		return g.vacate, nil
 	}
-	return g.overflowInto(lane, c, g.connBytes+head)
+	return g.overflowInto(kind, c, g.connBytes+head)
 }
 
 // overflowInto pays for a connection from the ledger, and frees its slot.
-func (g *Gate) overflowInto(lane Lane, c *conn, bytes int64) (leave func(), err error) {
+func (g *Gate) overflowInto(kind Kind, c *conn, bytes int64) (leave func(), err error) {
 	pool := flow.Large
-	if lane == Write {
+	if kind == Write {
 		pool = flow.Connections
 	}
 	memory, err := g.cfg.Ledger.Reserve(pool, bytes)

@@ -219,11 +219,11 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 // answerLast makes w the connection's last answer.
-func (c *conn) answerLast(lane Lane, w http.ResponseWriter) {
+func (c *conn) answerLast(kind Kind, w http.ResponseWriter) {
 	w.Header().Set("Connection", "close")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keepsAnswer = lane == Write
+	c.keepsAnswer = kind == Write
 }
 
 func (c *conn) Close() (err error) {

@@ -77,7 +77,7 @@ type Gate struct {
 	siege      siege
 	turnstile  turnstile
 	answers    heldAnswers
-	writers    atomic.Int64 // requests in the Write lane
+	writers    atomic.Int64 // requests of the kind Write
 	overflow   atomic.Int64 // connections that the ledger pays for
 
 	mu         sync.Mutex

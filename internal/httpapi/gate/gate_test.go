@@ -67,9 +67,9 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			}
 		}
 	})
-	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/save": Write, "/link": Link}
+	kinds := map[string]Kind{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/save": Write, "/link": Link}
 	server := f.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := f.Enter(lanes[r.URL.Path], w, r, routes); err != nil {
+		if err := f.Enter(kinds[r.URL.Path], w, r, routes); err != nil {
 			w.Header().Set("Connection", "close")
 			Discard(w, r)
 			w.WriteHeader(http.StatusTooManyRequests)

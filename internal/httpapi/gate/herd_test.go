@@ -60,7 +60,7 @@ func crowdedGate() *Gate {
 }
 
 // hold has clients come whose requests last until the test ends, and returns how many are served.
-func hold(t *testing.T, g *Gate, lane Lane, clients int) int {
+func hold(t *testing.T, g *Gate, kind Kind, clients int) int {
 	served := make(chan struct{}, clients)
 	serve := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		served <- struct{}{}
@@ -69,7 +69,7 @@ func hold(t *testing.T, g *Gate, lane Lane, clients int) int {
 	for range clients {
 		ctx := context.WithValue(t.Context(), connKey{}, &conn{gate: g, since: time.Now(), capped: true})
 		go func() {
-			_ = g.Enter(lane, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), serve)
+			_ = g.Enter(kind, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), serve)
 		}()
 	}
 	synctest.Wait()

@@ -20,12 +20,12 @@ func (g *Gate) hasMemoryToSpare() bool {
 }
 
 // staysOpen reports whether c may serve another request after this one.
-func (g *Gate) staysOpen(lane Lane, c *conn) bool {
-	if lane == Write && g.answers.areLate() { // senders with a connection would take all turns from those without
+func (g *Gate) staysOpen(kind Kind, c *conn) bool {
+	if kind == Write && g.answers.areLate() { // senders with a connection would take all turns from those without
 		return false
 	}
 	if c.hasSlot {
 		return g.Open() <= g.Slots()*7/8 // otherwise slots are short, and a later hang-up could cross the next request
 	}
-	return c.endRent != nil && lane == Write && g.hasMemoryToSpare()
+	return c.endRent != nil && kind == Write && g.hasMemoryToSpare()
 }

@@ -52,6 +52,8 @@ func errorType(failure *fault.Error) string {
 		return "bad_data"
 	case fault.MemoryBudget, fault.ShardUnavailable, fault.Unavailable:
 		return "unavailable"
+	case fault.Unauthorized:
+		return "unauthorized" // Prometheus has no type for it
 	case fault.Cancelled:
 		return "canceled"
 	default:

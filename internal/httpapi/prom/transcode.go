@@ -31,8 +31,8 @@ const (
 	jobBytes = jobOutputBytes + 64<<10
 )
 
-// A job is a run of records to encode in the response's form.
-type job struct {
+// An encodeJob is a run of records to encode in the response's form.
+type encodeJob struct {
 	records     []byte
 	outputBytes int
 	last        bool // of its frame
@@ -83,10 +83,10 @@ func (t *transcoder) startWorker() {
 	})
 }
 
-func (t *transcoder) take() job {
+func (t *transcoder) take() encodeJob {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	j := job{turn: t.line.Take()}
+	j := encodeJob{turn: t.line.Take()}
 	if t.end == nil && len(t.unread) == 0 {
 		var frame *flow.Buffer
 		frame, t.end = t.result.Next(t.ctx)
@@ -103,7 +103,7 @@ func (t *transcoder) take() job {
 }
 
 // run encodes j, and adds it to the response in its turn. A failure waits for its turn too.
-func (t *transcoder) run(j job, decoder *chunk.Decoder) error {
+func (t *transcoder) run(j encodeJob, decoder *chunk.Decoder) error {
 	began := time.Now()
 	buffer := flow.NewBuffer(j.outputBytes)
 	defer buffer.Release()

@@ -57,7 +57,7 @@ type receipt struct {
 
 func (r *receipt) refuse(reason error) {
 	r.refusals++
-	if r.refusals <= shownRefusals {
+	if len(r.reasons) < shownRefusals {
 		r.reasons = append(r.reasons, reason.Error())
 	}
 }
@@ -235,9 +235,10 @@ func saveAll(ctx context.Context, save saveFunc, source *messageSource, tally *r
 			tally.cutoff = result.Cutoff
 		}
 		tally.expired += result.Expired
-		if result.Refused > 0 {
-			tally.refuse(errors.New(result.String()))
+		for _, refusal := range result.Refusals {
+			tally.refuse(errors.New(refusal.String()))
 		}
+		tally.refusals += result.Refused - len(result.Refusals)
 	}
 	return nil
 }

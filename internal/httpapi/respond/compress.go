@@ -124,7 +124,7 @@ type Body struct {
 	isGzipped bool
 }
 
-// AcceptsGzip reports whether the client does.
+// AcceptsGzip reports whether the client accepts gzip.
 func (c *Compressor) AcceptsGzip() bool { return c.accepted }
 
 // Encode returns a copy of a whole response in the form that End would send. c must not have begun.

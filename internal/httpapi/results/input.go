@@ -13,8 +13,9 @@ import (
 
 // An input stands for the samples that some steps are computed from.
 //
-// At first it has the versions of their days, which cost nothing. But a late sample of any series changes those. So once a
-// result has gone stale, the next has tallies. They cost a sixth of the query, and only the selected series change them.
+// At first it has the versions of their days, which cost nothing. But a late sample of any series changes a version.
+// So once a result has gone stale, its successor's input has tallies.
+// They cost a sixth of the query, and only the selected series change them.
 //
 // Equal tallies alone would not do. A sample may come during a query, count in its result, and be deleted again.
 // So the shards' last edits must be equal too: without an edit, samples only come, and the tallies show that none has.

@@ -88,7 +88,7 @@ type ID struct {
 	steps
 }
 
-// ID returns that of a result whose steps are all remembered.
+// ID identifies the result, if all its steps are remembered.
 func (r *Result) ID() (_ ID, isRemembered bool) {
 	if r.rest != nil {
 		return ID{}, false

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -58,11 +59,11 @@ func (m *MapState) describe() string {
 	case m.Quorum:
 		return "The map has a quorum. Placers: " + placers + "."
 	case len(m.Lines) > 0:
-		return fmt.Sprintf("Nothing heals or moves, since %v.", &placer.ForkError{Lines: m.Lines})
+		return fmt.Sprintf("Nothing heals or moves, and named tokens are refused, since %v.", &placer.ForkError{Lines: m.Lines})
 	case len(m.Absent) == 0:
-		return "The map has no quorum, since too many of its disks are empty. Placers: " + placers + "."
+		return "The map has no quorum, since too many of its disks are empty. Named tokens are refused after 30 s of that. Placers: " + placers + "."
 	default:
-		return "The map has no quorum, and waits for " + strings.Join(m.Absent, " or ") + ". Placers: " + placers + "."
+		return "The map has no quorum, and waits for " + strings.Join(m.Absent, " or ") + ". Named tokens are refused after 30 s of that. Placers: " + placers + "."
 	}
 }
 
@@ -73,6 +74,8 @@ func (s *Service) serveMap(w http.ResponseWriter, r *http.Request) {
 	}
 	err := s.inTurn(r.Context(), func() {
 		switch view, err := s.cfg.LookAtMap(r.Context()); {
+		case errors.As(err, new(*placer.ForkError)):
+			respond.Error(w, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits))
 		case err != nil:
 			respond.Error(w, err)
 		case view.Lack != nil: // the copy that was found may be old

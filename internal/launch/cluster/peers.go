@@ -43,7 +43,7 @@ func RequireNewShards(ctx context.Context, t *topology.Topology, nodes []*topolo
 			refuseIf(n, peer, "sluice_stored_series", "has data")
 		}
 		if n.Shard == 0 { // whose new disks found a map, even if other nodes have their seats by now
-			for _, peer := range heal.Witnesses(t) {
+			for _, peer := range heal.Informed(t) {
 				refuseIf(n, peer, "sluice_moved_shards", "shows that the cluster is not new")
 			}
 		}

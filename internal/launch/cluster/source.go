@@ -12,7 +12,7 @@ import (
 // A Source is the operator's own topology file, of which the folder has a copy.
 type Source struct {
 	Path string `json:"path"`
-	// SHA256 is that of the file when it was copied.
+	// SHA256 is the file's hash from when it was copied.
 	SHA256 string `json:"sha256"`
 }
 

@@ -50,5 +50,5 @@ func (f *Folder) ServerTLS() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return f.Current().ServerTLS(), nil }}
 }
 
-// PeerTLS is that of Current.
+// PeerTLS returns the configuration for dialling other nodes with the current credentials.
 func (f *Folder) PeerTLS() *tls.Config { return f.Current().PeerTLS() }

@@ -82,7 +82,7 @@ func (a Access) right() token.Right {
 	}
 }
 
-// tokens describes those that have the access.
+// tokens names the tokens that grant the access, for a refusal.
 func (a Access) tokens() string {
 	if a == Correct {
 		return "the admin token, or a named one that can correct"

@@ -22,9 +22,9 @@ type OpenRequest struct {
 	// Tier is the height of the subtree to serve: 0 for storage, 1 for a leaf's job,
 	// and so on. Any query server can do any tier's job.
 	Tier int `cbor:"-1,keyasint,omitzero"`
-	// Lineage has a random id for each stream on the path from the root to this
+	// Ancestors has a random id for each stream on the path from the root to this
 	// one, so that an ancestor can cancel past a frozen server.
-	Lineage []uint64 `cbor:"-2,keyasint,omitzero"`
+	Ancestors []uint64 `cbor:"-2,keyasint,omitzero"`
 	// Brief says that the root ends the query within a second, so it may run on Small memory. Storage never sees it set.
 	Brief bool `cbor:"-3,keyasint,omitzero"`
 	// Streams, if above one, is how many the query may have open on this server at once. Storage never sees it set.

@@ -19,7 +19,7 @@ import (
 )
 
 var full = feed.OpenRequest{
-	Tier: 2, Lineage: []uint64{1 << 63, 5},
+	Tier: 2, Ancestors: []uint64{1 << 63, 5},
 	Request: stream.Request{
 		Selectors: []selector.Selector{{{Type: labels.MatchNotRegexp, Name: "a", Value: "\xff.*"}}},
 		Start:     -1, End: 2, After: series.Cursor{Key: series.Key("k"), Time: series.EndOfSeries}, Through: series.Key("z"),

@@ -22,13 +22,13 @@ type Server struct {
 
 	mu sync.Mutex
 	// ends is set while the server drains.
-	ends    func(lineage []uint64) bool
+	ends    func(ancestors []uint64) bool
 	streams map[*served]struct{}
 }
 
 type served struct {
-	lineage []uint64
-	cancel  context.CancelCauseFunc
+	ancestors []uint64
+	cancel    context.CancelCauseFunc
 }
 
 // ErrDraining sends the parents of a node that is about to stop elsewhere.
@@ -52,9 +52,9 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 	req.Parent, req.HasOldParent = out.Receiver(), out.Version() < transport.Version4
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	entry := &served{req.Lineage, cancel}
+	entry := &served{req.Ancestors, cancel}
 	s.mu.Lock()
-	if s.ends != nil && s.ends(req.Lineage) {
+	if s.ends != nil && s.ends(req.Ancestors) {
 		s.mu.Unlock()
 		return ErrDraining
 	}
@@ -78,13 +78,13 @@ func (s *Server) Streams() int {
 // Drain ends every stream and refuses new ones. Parents reopen them elsewhere.
 func (s *Server) Drain() { s.DrainOnly(func([]uint64) bool { return true }) }
 
-// DrainOnly is Drain for the streams whose lineage ends picks.
-func (s *Server) DrainOnly(ends func(lineage []uint64) bool) {
+// DrainOnly is Drain for the streams that ends picks by their ancestors.
+func (s *Server) DrainOnly(ends func(ancestors []uint64) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ends = ends
 	for entry := range s.streams {
-		if ends(entry.lineage) {
+		if ends(entry.ancestors) {
 			entry.cancel(ErrDraining)
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Server) abandon(_ context.Context, from *topology.Node, request []byte)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for entry := range s.streams {
-		if slices.Contains(entry.lineage, id) {
+		if slices.Contains(entry.ancestors, id) {
 			entry.cancel(fault.New(fault.Cancelled, "abandoned by %s", from.Name))
 		}
 	}

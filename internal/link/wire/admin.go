@@ -4,8 +4,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// A WitnessRequest names the asker's shard. A replica of release fd531f7c has the one that the file gives it.
-type WitnessRequest struct{ Shard *int }
+// A LastSavedRequest names the asker's shard. A replica of release fd531f7c has the one that the file gives it.
+type LastSavedRequest struct{ Shard *int }
 
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {
@@ -15,9 +15,6 @@ type OverrideReply struct {
 
 // ErrUpgrading answers Raft while a node's disk is of format 1. An override must not take that node for gone.
 var ErrUpgrading = fault.New(fault.Unavailable, "it is upgrading its disk").Because(fault.Upgrading)
-
-// IsUpgrading reports whether a node has answered with ErrUpgrading.
-func IsUpgrading(err error) bool { return fault.ReasonOf(err) == fault.Upgrading }
 
 // ErrTwin answers Raft if the caller is not the process that answers at its address.
 var ErrTwin = fault.New(fault.Unavailable,

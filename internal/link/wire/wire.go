@@ -18,7 +18,7 @@ const (
 	OverrideUpgrade = "upgrade.override" // nothing → OverrideReply
 
 	// A replica makes this call to the roots.
-	Witness = "shard.witness" // WitnessRequest → the Position of the last write that a query server was told is saved there
+	LastSaved = "shard.witness" // LastSavedRequest → the Position of the last write that a query server was told is saved there
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 

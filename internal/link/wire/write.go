@@ -203,7 +203,7 @@ func ParseWriteRequest(src []byte) (WriteRequest, error) {
 	return r, err
 }
 
-// KindOf returns that of a request which WriteRequest.Append wrote.
+// KindOf returns the kind of a request that WriteRequest.Append wrote.
 func KindOf(request []byte) Kind { return Kind(request[shardBytes]) }
 
 // ParseOldWriteRequest reads the request of an OldWrite, and takes it to be for a shard.

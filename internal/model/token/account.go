@@ -35,7 +35,7 @@ func (a *Account) update(t Token) {
 	}
 }
 
-// Name returns the token's, or nothing for a nil account.
+// Name returns the token's name, or nothing for a nil account.
 func (a *Account) Name() string {
 	if a == nil {
 		return ""
@@ -43,7 +43,7 @@ func (a *Account) Name() string {
 	return a.token.Load().Name
 }
 
-// Rights returns the token's.
+// Rights returns what the token allows.
 func (a *Account) Rights() Rights { return a.token.Load().Rights }
 
 // Revoked returns fault.Unauthorized once the node has heard that the token is revoked.

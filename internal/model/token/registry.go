@@ -21,7 +21,7 @@ type Registry struct {
 	accounts map[Hash]*Account
 }
 
-// NewRegistry returns an empty one.
+// NewRegistry returns a Registry without named tokens.
 func NewRegistry() *Registry {
 	r := &Registry{accounts: map[Hash]*Account{}, granted: map[Right]*Account{}}
 	for _, role := range []Right{Read, Write, Admin} {
@@ -65,7 +65,7 @@ func (r *Registry) replace(set Set, digest uint64) {
 	}
 }
 
-// Account returns that of a named token, which may be revoked, or nil if the node has not heard of it.
+// Account returns the account of a named token, which may be revoked, or nil if the node has not heard of it.
 func (r *Registry) Account(hash Hash) *Account {
 	r.mu.Lock()
 	defer r.mu.Unlock()

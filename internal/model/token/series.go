@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// A Minute is one since a SeriesQuota began.
+// A Minute counts the minutes since a SeriesQuota began.
 type Minute int64
 
-// keptMinutes are the current one and the hour before it, so no hour ever has more series than the limit.
+// keptMinutes are the current minute and the hour before it, so no hour ever has more series than the limit.
 const keptMinutes = 61
 
 // A SeriesQuota counts the series that a token begins.

@@ -28,7 +28,7 @@ type Archive struct {
 // IsOn reports whether there is an archive.
 func (a Archive) IsOn() bool { return a.URL != "" }
 
-// Location returns that of a valid archive.
+// Location parses the URL of a valid archive.
 func (a Archive) Location() s3.Location {
 	location, _ := s3.Parse(a.URL)
 	return location

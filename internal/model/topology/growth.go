@@ -7,7 +7,7 @@ func (t *Topology) FirstResidue(child int) series.Residue {
 	return series.Placement{Shards: child + 1, First: t.FirstShards()}.Residue(child)
 }
 
-// Parent returns the shard from which such a one gets those series.
+// Parent returns the shard that a new shard is split off.
 func (t *Topology) Parent(child int) int { return child - t.FirstResidue(child).Modulus/2 }
 
 // NextChild returns the shard that comes of a shard's next split.

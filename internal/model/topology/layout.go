@@ -20,7 +20,7 @@ type Seat struct{ Shard, Replica int }
 // NoSeat is a spare's.
 var NoSeat = Seat{Shard: NoShard}
 
-// Seat returns the one that a storage node has, or is to take.
+// Seat returns the place in a shard that a storage node has, or is to take.
 func (n *Node) Seat() Seat { return Seat{n.Shard, n.Replica} }
 
 // In returns a copy of n that has a seat.

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// FirstEpoch is that of a new cluster.
+	// FirstEpoch is the epoch in which a new cluster begins.
 	FirstEpoch = 1
 	// AttemptBytes is the size of an encoded Attempt.
 	AttemptBytes = 16

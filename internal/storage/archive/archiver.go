@@ -53,10 +53,10 @@ type Archiver struct {
 	underWay underWay
 	due      atomic.Int64
 	seen     atomic.Pointer[sighting]
-	// hasAttached says that a day may have come which belongs on the disk.
+	// hasAttached says that a restore has attached a day, which may be recent enough to belong on the disk.
 	hasAttached atomic.Bool
 
-	// reviewed is what the last review that had no failure went by, and when that began.
+	// reviewed is the occasion of the last successful review, and reviewedAt is when that review began.
 	reviewed   occasion
 	reviewedAt time.Time
 }
@@ -126,7 +126,7 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 	}
 	a.due.Store(int64(len(due)))
 	// A backup removes files only after it has published, and has then asked what is held.
-	// So if this one is still the latest once its lists count as held, they stay.
+	// So the lists stay if their backup is still the latest after they have been marked as held.
 	defer a.underWay.hold(due...)()
 	if head, _, err := a.Catalog.Head(ctx); err != nil || a.latestManifest(head) != now.manifest {
 		return err
@@ -144,7 +144,7 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 	return failure
 }
 
-// findDue returns a day without a List if it belongs on the disk.
+// findDue returns the days that must move. A day without a List is to be fetched back to the disk.
 func (a *Archiver) findDue(ctx context.Context, s *store.Store, now occasion) (_ []catalog.Day, err error) {
 	var manifest catalog.Manifest
 	if now.manifest != "" {

@@ -24,7 +24,7 @@ const (
 
 	// entryBytes of keys and fragments go into one entry of the log, which a live write may have to wait behind.
 	entryBytes = 512 << 10
-	// entryCopies is how many times that is held while it is judged.
+	// entryCopies is how many copies of an entry are in memory while it is judged.
 	entryCopies = 3
 
 	// A shard is asked attachRounds times, attachPause apart, which outlasts an election.

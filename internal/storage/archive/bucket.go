@@ -21,8 +21,8 @@ import (
 const (
 	// patience is how long a request that keeps failing is tried. A query then tries the other replicas.
 	patience = 4 * time.Second
-	// A node has one request under way for each memoryPerRequest, whose connection takes about a seventh of that.
-	// So a year takes the smallest node two round trips. With the most, three years take one.
+	// A node may have one request under way for each memoryPerRequest of its budget. The connection takes about a seventh of that.
+	// So the smallest node reads a series' year in two round trips. With maxRequests, three years take one.
 	memoryPerRequest, maxRequests = 368 << 10, 1100
 )
 

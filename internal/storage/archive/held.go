@@ -30,7 +30,7 @@ func (u *underWay) hold(days ...catalog.Day) (release func()) {
 }
 
 func (a *Archiver) answerHeld(*topology.Node, struct{}) (lists []string, _ error) {
-	for days := range a.underWay.days.Range { // before the store, to which they may pass meanwhile
+	for days := range a.underWay.days.Range { // first, since a day may move from here to the store meanwhile
 		for _, day := range *days.(*[]catalog.Day) {
 			lists = append(lists, day.List)
 		}

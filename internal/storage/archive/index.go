@@ -61,7 +61,7 @@ func (x *index) next() (*piece.RemoteSeries, error) {
 	}
 }
 
-// read returns the next series, with one fragment too many at most, and counts all its samples.
+// read returns the next series, cut off after maxFragments+1 fragments, and the count of all its samples.
 func (x *index) read() (one *piece.RemoteSeries, samples int64, err error) {
 	for !x.ended {
 		if row := x.ahead; row != nil {

@@ -24,7 +24,7 @@ type sighting struct {
 // watch reads the head until ctx ends. So a failure is known before any query meets it, also during a long review.
 func (a *Archiver) watch(ctx context.Context) {
 	for ticks := time.Tick(pollEvery); ; {
-		hasStubs := len(a.Replica.Archived().Sources) > 0 // before the head, which held their files first
+		hasStubs := len(a.Replica.Archived().Sources) > 0 // first, so that the head is newer than these stubs
 		seen := a.look(ctx, hasStubs)
 		a.seen.Store(&seen)
 		a.Replica.SetLacksArchive(hasStubs && seen.failure != nil)
@@ -46,7 +46,7 @@ func (a *Archiver) look(ctx context.Context, hasStubs bool) sighting {
 	return sighting{a.latestManifest(head), err}
 }
 
-// latestManifest returns none if the latest backup's files are not kept for this cluster.
+// latestManifest names the latest backup's manifest. It is empty unless that backup's files are kept for this cluster.
 func (a *Archiver) latestManifest(head catalog.Head) string {
 	if latest, found := head.Latest(); found && head.Holds(a.Topology.ArchiveHolder(), latest.Run) {
 		return latest.Manifest

@@ -138,10 +138,17 @@ func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
 	case s.Seen[l.Node] == Sighting{} && s.isSeen(l.Node): // it has no room
 		return false
 	case out != raft.None && out != l.Seat:
-		return s.Seen[s.Topology.Replicas(shard)[out].Name].SilentFor < s.healAfter()
+		absent := s.Topology.Replicas(shard)[out]
+		return s.mayReturn(absent) && s.Seen[absent.Name].SilentFor < s.healAfter()
 	default:
 		return s.shouldReplace(learner, leaver)
 	}
+}
+
+// mayReturn reports whether the layout's node in a seat that is out is the one that its shard would take back.
+func (s Scene) mayReturn(n *topology.Node) bool {
+	awaited := s.Map.Rows[n.Shard].Mark.Nodes[n.Replica]
+	return awaited == 0 || awaited == raft.NodeID(n.ID())
 }
 
 func (s Scene) shouldReplace(spare, leaver *topology.Node) bool {
@@ -180,7 +187,7 @@ func (s Scene) leavers() []*topology.Node {
 				patience = rackPatience * s.healAfter()
 			}
 		}
-		return !s.isDrained(n) && (isStorm || s.isHeld(n) || s.Seen[n.Name].SilentFor < patience)
+		return !s.isDrained(n) && s.mayReturn(n) && (isStorm || s.isHeld(n) || s.Seen[n.Name].SilentFor < patience)
 	})
 	slices.SortStableFunc(away, func(a, b *topology.Node) int { return cmp.Compare(s.Seen[b.Name].SilentFor, s.Seen[a.Name].SilentFor) })
 	return slices.Concat(away, drained, misplaced)

@@ -43,6 +43,14 @@ func (f *fleet) lose(silent time.Duration, names ...string) {
 	}
 }
 
+// supplant has a shard report a replica's seat as out, and as that of a node which the layout does not have there.
+func (f *fleet) supplant(name string) {
+	n := f.file.Node(name)
+	mark := raft.Roster{Term: 1, Index: 1, Seat: n.Replica}
+	mark.Nodes[n.Replica] = raft.NodeID(n.ID() + 1)
+	f.Map.Rows[n.Shard] = placer.Row{Row: raft.Row{Mark: mark}}
+}
+
 func (f *fleet) learn(spare, replica string) {
 	n := f.file.Node(replica)
 	f.Map.Relayout(Plan{n.Shard: {Node: spare, Seat: n.Replica}}.apply)
@@ -85,11 +93,17 @@ func TestPlans(t *testing.T) {
 		story func(*fleet)
 		want  string
 	}{
-		"all is well":                     {func(*fleet) {}, ""},
-		"it is too early":                 {func(f *fleet) { f.lose(due-time.Second, "storage-3-b") }, ""},
-		"the spare has its rack":          {func(f *fleet) { f.lose(due, "storage-3-b") }, "spare-1 for storage-3-b"},
-		"it is fenced, but answers":       {func(f *fleet) { f.lose(0, "storage-3-b") }, ""},
-		"it is silent only to the placer": {func(f *fleet) { f.Seen["storage-3-b"] = Sighting{SilentFor: long} }, ""},
+		"all is well":                                   {func(*fleet) {}, ""},
+		"it is too early":                               {func(f *fleet) { f.lose(due-time.Second, "storage-3-b") }, ""},
+		"the spare has its rack":                        {func(f *fleet) { f.lose(due, "storage-3-b") }, "spare-1 for storage-3-b"},
+		"it is fenced, but answers":                     {func(f *fleet) { f.lose(0, "storage-3-b") }, ""},
+		"it is silent only to the placer":               {func(f *fleet) { f.Seen["storage-3-b"] = Sighting{SilentFor: long} }, ""},
+		"it answers, but its shard awaits another node": {func(f *fleet) { f.supplant("storage-3-b") }, "spare-1 for storage-3-b"},
+		"a drain gives way to that too": {func(f *fleet) {
+			_ = f.give(Drain([]string{"storage-3-a"}))
+			f.learn("spare-0", "storage-3-a")
+			f.supplant("storage-3-b")
+		}, "cancel 3"},
 		"a spare that is silent is passed over": {func(f *fleet) {
 			f.lose(due, "storage-3-b")
 			f.Seen["spare-1"] = Sighting{SilentFor: 1}

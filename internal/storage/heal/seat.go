@@ -171,7 +171,7 @@ func (t *Tenant) Refusal() error {
 // Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
 func (t *Tenant) Move(next topology.Seat) error {
 	if t.keepsDisk {
-		t.Dir.Log.Warn("the disk is set aside, since it may be of another founding than its shard", "folder", t.Dir.Path(datadir.OverriddenDir))
+		t.Dir.Log.Warn("the disk is set aside, since it may hold what its shard's voters lack", "folder", t.Dir.Path(datadir.OverriddenDir))
 		// The log goes last, since it gives the reason again after a crash.
 		if err := t.Dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
 			return err

@@ -162,11 +162,11 @@ func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, turns
 
 // AskAround brings the layout to a node that has none, from the roots and spares of its file.
 func (s Spreader) AskAround(ctx context.Context) {
-	s.ExchangeAll(ctx, Witnesses(s.Placers.Topology.Snapshot()))
+	s.ExchangeAll(ctx, Informed(s.Placers.Topology.Snapshot()))
 }
 
-// Witnesses returns the nodes of the file that soon hear of every move, whichever shards they have.
-func Witnesses(t *topology.Topology) []*topology.Node {
+// Informed returns the nodes of the file that soon hear of every move, whichever shards they have.
+func Informed(t *topology.Topology) []*topology.Node {
 	return slices.Concat(t.File().Tier(t.Height()), t.File().Spares())
 }
 

@@ -23,7 +23,7 @@ import (
 const (
 	// Fresh is how long a node that reaches the map may take a revoked token, if nobody tells it.
 	Fresh = 3 * time.Second
-	// Lease is how long one that does not reach the map may.
+	// Lease is how long a node that is cut off from the map may take a revoked token.
 	Lease = 30 * time.Second
 
 	// A node reads the map every readEvery, so that no request waits, until it has seen no named token for idleAfter.
@@ -45,7 +45,7 @@ type Keyring struct {
 
 // A reading is the outcome of one read of the map.
 type reading struct {
-	// began is when this read did, and confirmed when the last that succeeded did.
+	// began is the start of this read, and confirmed is the start of the last successful read.
 	began, confirmed time.Time
 	err              error
 	// superseded is closed when the next read has ended.
@@ -89,7 +89,7 @@ func cannotTell(why string) error {
 	return fault.New(fault.Unavailable, "this server cannot check named tokens now, so send the request again: %s", why)
 }
 
-// between believes the clock that says more: the monotonic one stands still while a machine is suspended.
+// between returns the longer of the monotonic and the wall-clock duration. The monotonic clock stops while a machine is suspended.
 func between(from, to time.Time) time.Duration { return max(to.Sub(from), to.Sub(from.Round(0))) }
 
 // Run calls read whenever the node needs the map's tokens, until ctx ends. read puts them into the Registry.

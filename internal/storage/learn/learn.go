@@ -32,7 +32,7 @@ const (
 // A Recorder puts the runs of daily jobs into the map.
 type Recorder struct{ runs chan []daily.Job }
 
-// NewRecorder returns one that waits for Run.
+// NewRecorder returns a Recorder that waits for Run.
 func NewRecorder() Recorder { return Recorder{make(chan []daily.Job, maxWaiting)} }
 
 // Hear takes the reads of one run. If too many wait, it leaves them to the job's next.

@@ -63,7 +63,7 @@ type Config struct {
 type Verdict struct {
 	Node string `json:"node"`
 	wire.OverrideReply
-	// Failed says that its shard needs a reseed, and that none is known to be recorded.
+	// Failed says that its shard, or the map, may still need an override: this one was refused, or is not known to be recorded.
 	Failed bool `json:"failed,omitempty"`
 }
 
@@ -87,10 +87,14 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
 	} else if errors.Is(err, register.ErrForked) { // every shard may be well
-		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Waiting: err.Error()}}}
+		verdicts[0] = refuse(MapNode, err)
 	}
 	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
 	return slices.Concat(verdicts...), ctx.Err()
+}
+
+func refuse(node string, cause error) []Verdict {
+	return []Verdict{{Node: node, OverrideReply: wire.OverrideReply{Waiting: cause.Error()}, Failed: true}}
 }
 
 func each(shards []int, do func(i, shard int)) {
@@ -128,7 +132,7 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 		s = cfg.survey(ctx, shard)
 	}
 	if _, _, err := cfg.chooseFounding(s); err != nil {
-		return []Verdict{{Node: fmt.Sprint("shard ", shard), OverrideReply: wire.OverrideReply{Waiting: err.Error()}}}
+		return refuse(fmt.Sprint("shard ", shard), err)
 	}
 	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
 		return refusals
@@ -136,14 +140,12 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 	var failure error
 	need := s.need()
 	if need != nothing {
-		failure = mapFailure
-		for attempt := 1; mapFailure == nil; attempt++ {
-			if failure = cfg.reseed(ctx, s, need == salvage); !errors.Is(failure, errVoided) || attempt == attempts {
-				break
-			}
+		if failure = mapFailure; failure == nil {
+			failure = cfg.reseed(ctx, s, need == salvage)
 		}
 	}
 	var verdicts []Verdict
+	hasFailed := failure != nil || need == nothing && s.isOutOfReach()
 	for seat, node := range s.nodes {
 		reply := wire.OverrideReply{Taken: need != nothing && failure == nil, Waiting: s.surveys[seat].Waiting}
 		switch {
@@ -155,7 +157,7 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 			reply.Waiting = s.awaited(seat).Name + " is running, and is not given up"
 		}
 		if reply.Waiting != "" {
-			verdicts = append(verdicts, Verdict{Node: node.Name, OverrideReply: reply, Failed: failure != nil})
+			verdicts = append(verdicts, Verdict{Node: node.Name, OverrideReply: reply, Failed: hasFailed})
 		}
 	}
 	return verdicts
@@ -180,14 +182,42 @@ func (cfg Config) refusals(ctx context.Context, s *shardSurvey) (refusals []Verd
 		}
 		refusals = append(refusals, Verdict{Node: node.Name, OverrideReply: reply})
 	}
+	hasFailed := !s.isWell() && !slices.ContainsFunc(refusals, func(v Verdict) bool { return v.Taken })
+	for i := range refusals {
+		refusals[i].Failed = hasFailed
+	}
 	return refusals
 }
 
 var errVoided = errors.New("a replica has started meanwhile; run the override again")
 
-// reseed freezes the replicas that have answered, and records the history that keeps the most of them.
-// They then hear of it from the map. If there is no record, they thaw by themselves.
 func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) error {
+	if err := cfg.awaitCurrentHistory(ctx, s); err != nil {
+		return err
+	}
+	for attempt := 1; ; attempt++ {
+		if err := cfg.tryReseed(ctx, s, salvages); !errors.Is(err, errVoided) || attempt == attempts {
+			return err
+		}
+	}
+}
+
+// awaitCurrentHistory lets replicas join the history of the last reseed, as they are about to once the map is rebuilt.
+// Joining restarts a replica and thaws it. In the midst of a reseed, it would refuse the freeze or forget it.
+func (cfg Config) awaitCurrentHistory(ctx context.Context, s *shardSurvey) error {
+	reply, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
+	if err != nil || !s.lags(reply.Row) {
+		return err
+	}
+	for began := time.Now(); (s.lags(reply.Row) || s.isBusy()) && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
+		s = cfg.surveyNodes(ctx, s.shard, s.nodes)
+	}
+	return nil
+}
+
+// tryReseed freezes the replicas that have answered, and records the history that keeps the most of them.
+// They then hear of it from the map. If there is no record, they thaw by themselves.
+func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, salvages bool) error {
 	noted, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
 	if err != nil {
 		return err
@@ -203,7 +233,10 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	random, now := cfg.Random(), time.Now()
 	history := raft.History{ID: raft.NewHistoryID(random), Founding: cmp.Or(kept, raft.NewFounding(now, random))}
 	history.LostAt = max(now.UnixMilli(), noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
-	disks, err := insist(ctx, func() ([raft.Size]raft.Disk, error) { return cfg.freeze(ctx, s, history.ID, others) })
+	disks, err := cfg.freeze(ctx, s, history.ID, others)
+	for err != nil && time.Since(now) < callTimeout && timing.Sleep(ctx, settleEvery) { // a replica may be restarting
+		disks, err = cfg.freeze(ctx, s, history.ID, others)
+	}
 	if err != nil {
 		return err
 	}
@@ -220,9 +253,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	}
 	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, salvages)
 	record.Reseed.Modulus = cfg.Topology.Modulus(s.shard)
-	recorded, err := insist(ctx, func() (placer.Reply, error) {
-		return cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
-	})
+	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
 	switch {
 	case err != nil:
 		return err
@@ -231,17 +262,6 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) err
 	}
 	cfg.Log.Warn("an operator has overridden a shard", "shard", s.shard, "keeps_through", record.Reseed.After.Index)
 	return nil
-}
-
-// insist repeats a step that fails quickly, as it may just after the map was rebuilt: replicas
-// then start again in the history that they have learned, and the map moves to more placers.
-func insist[T any](ctx context.Context, step func() (T, error)) (T, error) {
-	for began := time.Now(); ; {
-		result, err := step()
-		if err == nil || time.Since(began) >= callTimeout || !timing.Sleep(ctx, settleEvery) {
-			return result, err
-		}
-	}
 }
 
 // freeze returns the disks of the replicas that have answered. It also stops the nodes of the foundings that are given up.

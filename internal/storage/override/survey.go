@@ -138,6 +138,14 @@ func (s *shardSurvey) isBusy() bool {
 	return s.count(func(v Survey) bool { return v.IsBusy && !v.IsHalted }) > 0
 }
 
+// lags reports whether a replica has yet to hear that the map has ended its history.
+func (s *shardSurvey) lags(row placer.Row) bool {
+	return s.count(func(v Survey) bool {
+		_, isKnown := row.Continues(v.History)
+		return isKnown && !row.IsCurrent(v.History) && !row.Founding.Excludes(v.Founding) && !v.IsHalted
+	}) > 0
+}
+
 // isRunning reports whether a replica answers this server or a peer.
 func (s *shardSurvey) isRunning(seat int) bool {
 	return wire.IsRunning(s.errs[seat]) || slices.ContainsFunc(s.surveys[:], func(v Survey) bool { return v.Running[seat] })
@@ -152,6 +160,20 @@ func (s *shardSurvey) awaited(seat int) *topology.Node {
 		}
 	}
 	return nil
+}
+
+// isWell reports whether the shard serves, whatever a third replica does.
+func (s *shardSurvey) isWell() bool {
+	return s.need() == nothing && s.count(func(v Survey) bool { return v.Waiting == "" }) >= 2
+}
+
+// isOutOfReach reports whether the shard waits for something that no override can end.
+func (s *shardSurvey) isOutOfReach() bool {
+	isHeldUp := s.count(func(Survey) bool { return true }) < 2
+	for seat, survey := range s.surveys {
+		isHeldUp = isHeldUp || survey.IsHalted || s.awaited(seat) != nil
+	}
+	return isHeldUp && !s.isWell()
 }
 
 // A need is what an override would have to do for a shard.

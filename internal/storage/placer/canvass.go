@@ -17,8 +17,9 @@ import (
 // nodes can tell them better. So placers canvass: they ask nodes for their copies of the map, and for the placers that
 // those know, and then ask these. A node whose copy has something that theirs lacks is a rival, and every round asks it.
 //
-// A round that rests on disks first canvasses all storage nodes and roots. It may reach none that knows better,
-// so the first placer goes on canvassing a few at a time. See journal/asking-around-for-another-map.md.
+// A round that rests on disks, or whose node knows a later layout, first canvasses all storage nodes and roots. It may
+// reach none that knows better, so the first placer goes on canvassing a few at a time.
+// See journal/asking-around-for-another-map.md.
 
 // canvassCall takes whether the layout is wanted, and returns a testimony.
 const canvassCall = "map.canvass"

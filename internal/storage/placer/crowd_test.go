@@ -8,8 +8,22 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
+type requestCounter struct {
+	outlet
+	requests atomic.Int32
+}
+
+func (c *requestCounter) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	if method == requestCall {
+		c.requests.Add(1)
+	}
+	return c.outlet.Call(ctx, to, method, request)
+}
+
+// Who answers first is left open. Once another is asked, the two overtake each other's rounds, and pause at random.
 func TestACrowdWaitsForABusyFirstPlacer(t *testing.T) {
 	const shards = 300
 	cases := map[string]struct {
@@ -24,18 +38,18 @@ func TestACrowdWaitsForABusyFirstPlacer(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				site, placers := startPlacers(t, onThreeMachines(shards))
+				cluster := onThreeMachines(shards)
+				site, _ := startPlacers(t, cluster)
 				time.Sleep(moveAfter)
 				idleAt := time.Now().Add(c.busyFor)
 				site.onCall.Store("storage-0-a", func(ctx context.Context) { timing.Sleep(ctx, time.Until(idleAt)) })
-				client := placers["storage-9-b"].Client
+				network := &requestCounter{outlet: outlet{site, cluster.Node("storage-9-b")}}
+				client := &Client{Topology: topology.Hold(cluster), Network: network}
 				if _, err := client.Do(t.Context(), c.request); err != nil {
 					t.Fatal(err)
 				}
-				client.mu.Lock()
-				defer client.mu.Unlock()
-				if (client.standIn != "") != c.asksOther {
-					t.Errorf("the stand-in is %q", client.standIn)
+				if asked := network.requests.Load(); (asked > 1) != c.asksOther {
+					t.Errorf("it has asked %d placers", asked)
 				}
 			})
 		})

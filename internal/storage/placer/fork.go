@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,9 @@ func (*ForkError) Unwrap() error { return register.ErrForked }
 
 // fork returns a ForkError if the copies are of several lines.
 func (c copies) fork() error {
-	latestFirst := func(a, b string) int { return c[b].Ballot.Compare(c[a].Ballot) }
+	latestFirst := func(a, b string) int { // a line is best known by one of its own placers
+		return cmp.Or(c[b].Ballot.Compare(c[a].Ballot), compareTrue(slices.Contains(c[a].Members, a), slices.Contains(c[b].Members, b)))
+	}
 	fork := new(ForkError)
 	for _, name := range slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(c))), latestFirst) {
 		if !slices.ContainsFunc(fork.Lines, func(l Line) bool { return !register.AreForked(c[l.Node], c[name]) }) {

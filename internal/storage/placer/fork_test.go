@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // A wideSite has a machine for each node, and so many that the map can move to six others.
@@ -206,5 +207,69 @@ func TestPlacersThatARebuildLeftOutRetireWhenTheyAreReachedAgain(t *testing.T) {
 		time.Sleep(moveAfter)
 		f.requireAt(leftOut[0], "later", "apart")
 		f.requireOneMap("later", "apart")
+	})
+}
+
+// seat has a node report that shard 0 is on the first nodes of a shard.
+func (f *wideSite) seat(node string, onShard int, term, index uint64) error {
+	roster := raft.Roster{Term: term, Index: index, Full: true}
+	for seat, n := range f.cluster.Replicas(onShard) {
+		roster.Nodes[seat] = raft.NodeID(n.ID())
+	}
+	_, err := f.placers[node].Change(f.t.Context(), func(m *Map) { m.Apply(Request{Report: &Report{Roster: roster}}) })
+	return err
+}
+
+// forkSeats moves shard 0 to the nodes of shard 4, and returns that layout. Then it cuts off the former placers on their
+// old disks, and has the shard's first nodes report to those. Having all restarted, these have the later term.
+func (f *wideSite) forkSeats(index uint64) topology.Layout {
+	f.retire(f.former)
+	f.must(f.seat("root-0", 4, 100, 10))
+	f.cutOff(f.former)
+	f.returnFormer()
+	f.must(f.seat(f.former[0], 0, 200, index))
+	time.Sleep(moveAfter)
+	synctest.Wait()
+	return f.placers["root-0"].Topology.Snapshot().Layout()
+}
+
+func (f *wideSite) requireSeated(l topology.Layout, want string) {
+	f.t.Helper()
+	if got := f.cluster.With(l).Replicas(0)[0].Name; got != want {
+		f.t.Fatalf("shard 0 is on %s, want %s", got, want)
+	}
+}
+
+func TestOnlyAnOperatorGivesAShardBackToOldDisks(t *testing.T) {
+	for want, keepsFormer := range map[string]bool{"storage-4-a": false, "storage-0-a": true} {
+		t.Run(want, func(t *testing.T) {
+			onWideSite(t, func(f *wideSite) {
+				current := f.forkSeats(5)
+				former, kept := f.placers[f.former[0]], f.look().Placers[0]
+				former.Adopt(current) // as from a neighbour whose links are back first
+				m, err := former.Change(f.t.Context(), nil)
+				f.must(err)
+				f.requireSeated(m.Layout, "storage-4-a")
+
+				f.cutOff(nil)
+				if time.Sleep(moveAfter); keepsFormer {
+					kept = f.former[0]
+				}
+				f.must(f.rebuild(kept))
+				f.requireSeated(f.placers["root-0"].Topology.Snapshot().Layout(), want)
+			})
+		})
+	}
+}
+
+// Here the old disks have the longer log too, so only the other map shows what they are.
+func TestPlacersThatHearOfALaterLayoutLookForAnotherMap(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		current := f.forkSeats(20)
+		f.cutOff(nil)
+		f.placers[f.former[0]].Adopt(current)
+		if err := f.record(f.former[0], "beside the other"); !errors.Is(err, register.ErrForked) {
+			f.t.Errorf("their round ends with %v", err)
+		}
 	})
 }

@@ -40,10 +40,14 @@ func (m *Map) admit(spare *topology.Node) {
 	}
 }
 
+func (m *Map) isBehind(known topology.Layout) bool {
+	return known.Origin == m.Origin && known.Revision > m.Layout.Revision
+}
+
 // catchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
 // The shards that have moved thus get their foundings back.
 func (m *Map) catchUp(known topology.Layout) {
-	if known.Origin != m.Origin || known.Revision <= m.Layout.Revision {
+	if !m.isBehind(known) {
 		return
 	}
 	m.Layout = known
@@ -57,13 +61,15 @@ func (m *Map) catchUp(known topology.Layout) {
 
 // followMarks gives each seat to the node that its shard has last reported there. After catchUp a mark may be
 // older than the layout. It would then seat nodes that have been emptied since, and an override would begin from those.
+// Or the mark may be of another line than the layout, and then only an operator can choose.
 func (m *Map) followMarks(t *topology.Topology) {
 	if l := t.Layout(); l.Origin != m.Layout.Origin || l.Revision != m.Layout.Revision {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {
 		at := m.Layout.SeatedAt[shard]
-		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(raft.Position{Term: at.Term, Index: at.Index}) {
+		seated := raft.Position{Term: at.Term, Index: at.Index}
+		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(seated) || row.Mark.Position().Undoes(seated) {
 			continue
 		}
 		var names [topology.Replicas]string
@@ -86,6 +92,18 @@ func (m *Map) followMarks(t *topology.Topology) {
 			})
 		}
 	}
+}
+
+// preferMarks has the map's marks decide the seats, whichever line the layout is from.
+// That also raises the layout's revision, since the two lines may have given one to different layouts.
+func (m *Map) preferMarks() {
+	m.Relayout(func(l *topology.Layout) {
+		for shard := range l.SeatedAt {
+			if row := m.Rows[shard]; row.Mark.Term > 0 {
+				l.SeatedAt[shard] = row.seating()
+			}
+		}
+	})
 }
 
 // Out returns the seat that the shard has last reported to be out, or raft.None.

@@ -183,7 +183,7 @@ func addAncestor(ancestors []raft.Ancestor, added raft.Ancestor) []raft.Ancestor
 // report raises the mark. A shard that runs in a history of which the map knows nothing shows that the map was
 // rebuilt, or put back to a copy, after that reseed.
 func (r *Row) report(rep Report) {
-	if !r.Mark.Position().Less(rep.Roster.Position()) {
+	if !r.Mark.Position().Less(rep.Roster.Position()) || rep.Roster.Position().Undoes(r.Mark.Position()) {
 		return
 	}
 	_, isEarlier := r.Continues(rep.History.ID)

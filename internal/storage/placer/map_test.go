@@ -35,7 +35,8 @@ func TestTheRulesOfARow(t *testing.T) {
 		mark      uint64
 		ancestors ancestors
 	}{
-		"the mark only rises": {requests: []Request{report(0, 2, 9), report(0, 1, 5)}, mark: 9},
+		"the mark only rises":      {requests: []Request{report(0, 2, 9), report(0, 1, 5)}, mark: 9},
+		"old disks report in vain": {requests: []Request{report(0, 1, 9), report(0, 2, 5)}, mark: 9},
 		"a record begins a history": {
 			[]Request{report(0, 1, 5), reseed(0, first, 0, 7)}, first, 8, ancestors{{ID: 0, Through: 7}}},
 		"a question voids a record":            {requests: []Request{voids, reseed(0, first, 0, 7)}},
@@ -122,5 +123,19 @@ func TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog(t *testing.T) {
 		if m.followMarks(file); m.Layout.Seats[0][0] != test.want {
 			t.Errorf("after %s, the seats are %v", name, m.Layout.Seats[0])
 		}
+	}
+}
+
+func TestASeatThatIsOutGoesToNoNodeOfAnotherShard(t *testing.T) {
+	file := topology.New(topology.Shape{Shards: 2, Spares: 1, Tiers: []int{1}})
+	var m Map
+	m.Relayout(func(l *topology.Layout) { l.Seats[1] = [...]string{"spare-0", "storage-1-b", "storage-1-c"} })
+	roster := raft.Roster{Term: 1, Index: 5, Seat: 0}
+	for seat, name := range []string{"spare-0", "storage-0-b", "storage-0-c"} {
+		roster.Nodes[seat] = raft.NodeID(file.Node(name).ID())
+	}
+	m.Apply(Request{Report: &Report{Roster: roster}})
+	if m.followMarks(file); m.Layout.Seats[0][0] == "spare-0" {
+		t.Errorf("the seats are %v", m.Layout.Seats)
 	}
 }

@@ -311,12 +311,21 @@ func (p *Placer) change(ctx context.Context, c register.Change, edit func(*Map))
 	return p.changeInTurn(ctx, c, edit)
 }
 
+// errBehind has a round canvass first. A later layout than the map's own may be that of another line,
+// whose nodes would follow any change that this one made to it.
+var errBehind = errors.New("the map is behind the node's layout")
+
 func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*Map)) (o outcome, _ error) {
+	hasCanvassed := c.Force
 	c.Data = func(current []byte) (_ []byte, err error) {
 		known := p.Topology.Snapshot()
 		if o.Map, err = p.decode(current, known.Layout(), c.Force); err != nil {
 			return nil, err
 		}
+		if o.isBehind(known.Layout()) && !hasCanvassed {
+			return nil, errBehind
+		}
+		o.catchUp(known.Layout())
 		heard, _ := p.Tokens.Known()
 		o.Tokens = o.Tokens.Union(heard)
 		if edit != nil {
@@ -333,6 +342,11 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		p.proposer.Hint(accepted)
 		began := time.Now()
 		v, err := p.attempt(ctx, c)
+		if errors.Is(err, errBehind) {
+			latest, _ := p.look(ctx, lookTimeout) // the round meets the same error
+			c.Ask, hasCanvassed = slices.Concat(c.Ask, p.findRivals(ctx, latest)), true
+			v, err = p.attempt(ctx, c)
+		}
 		if err == nil {
 			p.Adopt(o.Layout)
 			p.Tokens.Unite(o.Tokens)
@@ -386,6 +400,5 @@ func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m M
 	case isDisowned:
 		return m, errSecondMap
 	}
-	m.catchUp(known)
 	return m, nil
 }

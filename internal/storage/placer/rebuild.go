@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -64,8 +63,9 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
 	o, err := p.changeInTurn(ctx, force, func(m *Map) {
-		if force.Keep != nil { // the two lines may have given one revision to different layouts
-			m.Relayout(func(*topology.Layout) {})
+		if force.Keep != nil { // the reports may be from the replicas of the other line
+			m.preferMarks()
+			return
 		}
 		for _, req := range requests {
 			m.Apply(req)

@@ -62,8 +62,8 @@ func compare(a, b labelSet) int {
 	return len(a) - len(b)
 }
 
-// A run is the totals of consecutive series of a result.
-type run struct {
+// A seriesRun is the totals of consecutive series of a result.
+type seriesRun struct {
 	first, last     labelSet
 	series, samples int64
 	checksum        uint64
@@ -71,15 +71,15 @@ type run struct {
 }
 
 // runOf returns the run of one series.
-func runOf(set labelSet, samples int64, sum uint64) run {
-	return run{
+func runOf(set labelSet, samples int64, sum uint64) seriesRun {
+	return seriesRun{
 		first: set, last: set, series: 1, samples: samples,
 		checksum: mix(xxhash.Sum64(set) ^ mix(sum+uint64(samples))), power: multiplier,
 	}
 }
 
 // join appends next, which must come later in the order of label sets.
-func (r *run) join(next run) error {
+func (r *seriesRun) join(next seriesRun) error {
 	switch {
 	case next.series == 0:
 	case r.series == 0:

@@ -59,7 +59,7 @@ func CopyTotals(
 	}
 
 	cores := runtime.GOMAXPROCS(0)
-	parts := make([]run, cores*partsPerCore)
+	parts := make([]seriesRun, cores*partsPerCore)
 	size := cfg.Series/int64(len(parts)) + 1
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cores)
@@ -73,7 +73,7 @@ func CopyTotals(
 		return series.Totals{}, err
 	}
 
-	var whole run
+	var whole seriesRun
 	for _, part := range parts {
 		if err := whole.join(part); err != nil {
 			return series.Totals{}, err
@@ -107,11 +107,11 @@ func conditions(matchers []*labels.Matcher) (all []condition) {
 }
 
 // scan totals the selected series from number first up to, but without, end.
-func (q *query) scan(ctx context.Context, first, end int64) (total run, err error) {
+func (q *query) scan(ctx context.Context, first, end int64) (total seriesRun, err error) {
 	day, text := new(synthetic.Day), make([]byte, 0, 256)
 	for number := first; number < end; number++ {
 		if (number-first)%4096 == 0 && ctx.Err() != nil {
-			return run{}, ctx.Err()
+			return seriesRun{}, ctx.Err()
 		}
 		s := q.fleet.Series(number)
 		if !q.selects(s, text) {
@@ -122,7 +122,7 @@ func (q *query) scan(ctx context.Context, first, end int64) (total run, err erro
 		var sum uint64
 		for d := dayOf(from); d <= dayOf(to); d++ {
 			if ctx.Err() != nil {
-				return run{}, ctx.Err()
+				return seriesRun{}, ctx.Err()
 			}
 			q.fleet.Fill(day, s, d)
 			n, terms := sumSamples(day, from, to)
@@ -130,7 +130,7 @@ func (q *query) scan(ctx context.Context, first, end int64) (total run, err erro
 		}
 		if count > 0 {
 			if err := total.join(runOf(q.appendLabels(text, s), count, sum)); err != nil {
-				return run{}, err
+				return seriesRun{}, err
 			}
 		}
 	}

@@ -41,7 +41,7 @@ type cutter struct {
 	mayPropose func() bool
 	propose    func(command []byte)
 
-	cutting, recording job
+	cutting, recording backgroundJob
 	// isPausing says that no round may start.
 	isPausing bool
 }

@@ -55,7 +55,7 @@ func (c *cluster) hasSetAside(machine int) bool {
 
 func inFoundedAgain(t *testing.T, test func(c *cluster, first []*vfs.MemFS, firstWant values)) {
 	inCluster(t, func(c *cluster) {
-		c.forgetWitnesses()
+		c.forgetLastSaved()
 		first, firstWant := c.foundAgain(60)
 		test(c, first, firstWant)
 	})

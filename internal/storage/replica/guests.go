@@ -95,10 +95,26 @@ func (s *session) seatOf(node *topology.Node) int {
 
 // explainGuest says what a replica that is no voter waits for.
 func (s *session) explainGuest(v *view) string {
-	if learner := s.cfg.Nodes.Snapshot().Learner(s.cfg.Self.Shard); !s.cfg.Self.Is(learner) {
-		return fmt.Sprintf("another node has its seat in shard %d; it empties its disk once all three voters are whole", s.cfg.Self.Shard)
+	t, self := s.cfg.Nodes.Snapshot(), s.cfg.Self
+	switch {
+	case self.Is(t.Learner(self.Shard)):
+		return fmt.Sprintf("is to take a seat in shard %d, and is at entry %d of %d", self.Shard, v.Commit.Index, v.peerCommit)
+	case t.IsHeir(self), v.Last.Index == 0 && self.Is(nextInSeat(t, self)): // an heir's blank log names no voters
+		return fmt.Sprintf("is taking its seat in shard %d", self.Shard)
+	default:
+		return fmt.Sprintf("another node has its seat in shard %d; it empties its disk once all three voters are whole", self.Shard)
 	}
-	return fmt.Sprintf("is to take a seat in shard %d, and is at entry %d of %d", s.cfg.Self.Shard, v.Commit.Index, v.peerCommit)
+}
+
+// nextInSeat returns the node for which the layout intends the seat of self, or nil if that shard has yet to begin.
+func nextInSeat(t *topology.Topology, self *topology.Node) *topology.Node {
+	if self.Shard >= t.Shards {
+		return nil
+	}
+	if learner, seat := learnerOf(t, self.Shard); learner != nil && seat == self.Replica {
+		return learner
+	}
+	return t.Replicas(self.Shard)[self.Replica]
 }
 
 // releaseCall takes a releaseRequest, and returns the voters if the shard can do without the caller's disk.
@@ -151,14 +167,25 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 // A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
 // disk is a copy from before its release. The voters may be waiting for it in that seat.
 //
-// A disk that holds anything may be erased only if it is known to be of the shard's founding.
+// A disk that holds anything may be erased only if it is known to be of the shard's founding, and does not serve
+// with other voters. The shard would then have gone on in two places, and those who consent may be the ones on old disks.
 // After success the replica has stopped, or it could become a voter again before its disk is emptied.
 func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase bool, err error) {
-	defer func() {
-		if err == nil {
-			r.stop()
-		}
-	}()
+	before := r.session.Load().view.Load().LastRoster
+	if mayErase, err = r.obtainRelease(ctx, next); err != nil {
+		return false, err
+	}
+	// A cancelled learner may have been named again, and even added, while the answers were on their way.
+	v := r.session.Load().view.Load()
+	isAdded := v.LastRoster != before && v.LastRoster.Nodes[r.self] == v.Node && v.LastRoster.Out() != r.self
+	if now := r.cfg.Nodes.Snapshot().Node(r.cfg.Self.Name); isAdded || now != nil && now.Seat() == r.cfg.Self.Seat() {
+		return false, errors.New("it has got its seat back")
+	}
+	r.stop()
+	return mayErase, nil
+}
+
+func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (mayErase bool, _ error) {
 	s := r.session.Load()
 	if s.heir.Load() != nil || r.cfg.Nodes.Snapshot().IsHeir(r.cfg.Self) {
 		return true, mayAbandon(s, next)
@@ -193,9 +220,15 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase 
 		return false, r.mayLeavePair()
 	}
 	if r.pairSince = (time.Time{}); hasConsent {
-		return isEmpty || founding != 0, nil
+		return isEmpty || founding != 0 && !s.servesWithout(consented), nil
 	}
 	return false, cmp.Or(failures, errors.New("the shard's voters are changing"))
+}
+
+// servesWithout reports whether the replica serves in a roster that has none of some nodes.
+func (s *session) servesWithout(nodes [raft.Size]raft.NodeID) bool {
+	voters := s.view.Load().voters
+	return s.isCurrent() && !slices.ContainsFunc(nodes[:], func(id raft.NodeID) bool { return id != 0 && slices.Contains(voters[:], id) })
 }
 
 // mayLeavePair lets a retired voter go on a pair's word, once no other spare has come for the seat that is out.

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +77,18 @@ func TestASpareReplacesADeadReplica(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c.kill(C)
 		c.awaitHolders(A, B, G)
+	})
+}
+
+func TestADrainedReplicaDoesNotCallItselfFenced(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.must(c.give(heal.Drain, C))
+		c.awaitEvery(time.Millisecond, "a spare", func() bool {
+			if c.moveTenants(); strings.Contains(c.status(C).Waiting, "fenced") {
+				c.t.Fatalf("it says %q", c.status(C).Waiting)
+			}
+			return c.seatOf(C) == topology.NoSeat
+		})
 	})
 }
 
@@ -319,6 +334,95 @@ func TestARetiredVoterThatIsTheOnlySpareFillsAnotherSeat(t *testing.T) {
 		letThrough()
 		if c.awaitHolders(C, B, G); !c.hasSetAside(C) {
 			c.t.Error("C has erased its disk on a pair's word")
+		}
+	})
+}
+
+func TestACancelledLearnerThatIsAddedAfterAllKeepsItsDisk(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.replace(C) // the voters then know that the map has their roster, and consent at once
+		c.replace(G)
+		var hasConsent atomic.Bool
+		deliver := c.impose(true, func(r route) bool {
+			isLast := r.method == "reply to "+releaseCall && r.from == c.machines[C].node
+			hasConsent.CompareAndSwap(false, isLast)
+			return isLast
+		})
+		before := c.count(wire.Snapshot)
+		letReport := c.impose(true, func(r route) bool {
+			return r.from == c.machines[G].node && r.method == wire.Raft && c.calls[wire.Snapshot] > before
+		})
+		c.must(c.give(heal.Drain, C))
+		c.awaitMoves("copied", func() bool { return c.status(G).Applied > 0 })
+		c.must(c.give(heal.Undrain, C))
+		c.awaitEvery(time.Millisecond, "released", hasConsent.Load)
+		letReport()
+		c.must(c.give(heal.Drain, C))
+		c.awaitEvery(time.Millisecond, "added", func() bool { return c.status(G).Voting })
+		deliver()
+		c.awaitHolders(A, B, G) // which fails if a voter empties its disk
+	})
+}
+
+// A restore has left the shard's later replicas behind, and they run on.
+func TestAReplicaThatServesIsSetAsideWhenStrangersReleaseIt(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		var disks []*vfs.MemFS
+		for i := range G {
+			disks = append(disks, c.backup(i))
+		}
+		c.machines[H].isGone, c.machines[I].isGone = false, false
+		c.start(H, I)
+		c.must(c.give(heal.Drain, A, B, C))
+		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(0)) == G && c.isWhole(0) })
+		reunite := c.impose(false, func(r route) bool { return r.from.IsSpare() != r.to.IsSpare() })
+		for i, disk := range disks {
+			c.restore(i, disk)
+		}
+		c.forgetLastSaved()
+		c.restartRoots()
+		c.start(c.all()...)
+		c.awaitReady(A, B, C)
+
+		reunite()
+		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
+		if c.awaitMoves("released", func() bool { return c.seatOf(A) == topology.NoSeat }); !c.hasSetAside(A) {
+			c.t.Error("A has erased its disk")
+		}
+	})
+}
+
+func TestTheLastOfAPairTellsTheMapWhichSeatIsOut(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		restoreMap := c.cutMap()
+		c.kill(C)
+		c.awaitFence(C)
+		c.pass(noticeTime)
+		c.crash(slices.IndexFunc([]int{A, B}, func(i int) bool { return c.status(i).Leader == c.machines[i].node.Name }))
+		c.pass(time.Minute)
+		restoreMap()
+		c.awaitMoves("a learner", func() bool { return c.seatOf(G) == topology.Seat{Shard: 0, Replica: C} })
+	})
+}
+
+// It has never restarted, and so is a follower to which no leader sends anything.
+func TestARetiredFollowerGetsItsSeatBackUnderWrites(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.retireC()
+		c.await("a guest", func() bool { return c.live(C).session.Load().view.Load().isGuest })
+		before := c.count(wire.Raft)
+		if c.pass(time.Minute); c.count(wire.Raft)-before > 1000 {
+			c.t.Errorf("an idle minute has taken %d calls", c.count(wire.Raft)-before)
+		}
+		c.must(c.give(heal.Undrain, C))
+		c.must(c.give(heal.Drain, G))
+		name := slices.Collect(maps.Keys(c.want))[0].series
+		for i := int64(0); c.holders(0)[C] != C; i++ {
+			if i == 200 {
+				c.t.Fatalf("C is still a learner:\n%s", c.describe())
+			}
+			c.save(point{name, daysAgo(1) + i}.with(1))
+			c.pass(greetEvery / 200)
 		}
 	})
 }

@@ -74,7 +74,7 @@ func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
 	for seed := range uint64(8) {
 		restarts, later := seed&1 > 0, []int{1, 20}[seed>>1&1]
 		inShard(t, options{seed: seed, limits: []limits{{}, tinyLimits}[seed>>2]}, func(s *shard) {
-			s.impose(false, func(r route) bool { return r.method == wire.Witness })
+			s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
 			s.save(x.with(1))
 			time.Sleep(time.Minute)
 			var copies [raft.Size]*vfs.MemFS

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -87,12 +88,45 @@ func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
 			s.save(x.with(1))
 			s.restore(A, copyOfA)
 			s.restore(B, copyOfB)
-			s.impose(false, func(r route) bool { return r.method == wire.Witness })
+			s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
 			s.start(A, B, C)
 			time.Sleep(time.Minute)
 			if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
 				s.t.Fatal("two replicas", unnoticed)
 			}
 		})
+	})
+}
+
+// replaceTheOnlySoundCopy lets spares copy A's damage while C is dead and B is away. Then B returns.
+func (c *cluster) replaceTheOnlySoundCopy() {
+	c.crash(G)
+	c.kill(C)
+	c.awaitFence(C)
+	c.pass(time.Minute)
+	c.crash(B)
+	c.damageSamples(A)
+	c.machines[H].isGone = false
+	c.start(G, H)
+	c.awaitMoves("replaced", func() bool { return c.status(G).Voting && c.status(H).Voting })
+	c.start(B)
+}
+
+func TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied(t *testing.T) {
+	knownbug.Expect(t, "no peer can supply", func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			c.replaceTheOnlySoundCopy()
+			c.awaitMoves("whole", func() bool { return c.isWhole(0) })
+		})
+	})
+}
+
+func TestADrainBringsBackAReplacedReplicaToMendItsShard(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.replaceTheOnlySoundCopy()
+		c.pass(time.Minute)
+		c.must(c.give(heal.Drain, c.holders(0)[B]))
+		c.awaitMoves("whole", func() bool { return c.isWhole(0) })
+		c.expect(c.want, A, B)
 	})
 }

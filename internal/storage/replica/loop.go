@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 )
 
@@ -139,18 +140,18 @@ func (l *loop) stall() time.Duration {
 
 func (l *loop) isStalled() bool { return l.stall() > stallAfter }
 
-// A job is background work of which one instance runs at a time.
-type job struct {
+// A backgroundJob is background work of which one instance runs at a time.
+type backgroundJob struct {
 	running   bool
 	notBefore time.Time
-	pause     time.Duration
+	backoff   timing.Backoff
 }
 
 // The pause before a job that has failed is tried again doubles between these.
 const minJobPause, maxJobPause = 200 * time.Millisecond, 20 * time.Second
 
 // start runs work on its own goroutine, unless the job is running or has just failed.
-func (l *loop) start(j *job, what string, work func() error) {
+func (l *loop) start(j *backgroundJob, what string, work func() error) {
 	if j.running || !l.due(j.notBefore) {
 		return
 	}
@@ -160,12 +161,12 @@ func (l *loop) start(j *job, what string, work func() error) {
 		l.tell(func() {
 			j.running = false
 			if err == nil {
-				j.pause = 0
+				j.backoff.Reset()
 				return
 			}
 			l.logger.Info(what+" will be tried again", "error", err)
-			j.pause = min(max(2*j.pause, minJobPause), maxJobPause)
-			j.notBefore = l.now.Add(j.pause)
+			j.backoff.Min, j.backoff.Max = minJobPause, maxJobPause
+			j.notBefore = l.now.Add(j.backoff.Next())
 		})
 	})
 }

@@ -35,7 +35,7 @@ func inStory(t *testing.T, o options, test func(*story)) {
 	t.Helper()
 	inShard(t, o, func(shard *shard) {
 		s := &story{shard: shard, want: values{x: 1}}
-		s.forgetWitnesses()
+		s.forgetLastSaved()
 		s.save(x.with(1))
 		s.settle(A, B, C)
 		for i := range s.first {

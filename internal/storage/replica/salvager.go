@@ -36,8 +36,9 @@ func (s *salvager) run() {
 		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
 	}
 	// The first attempt often comes before a peer has heard of the new history.
-	for pause := frozenPollEvery; s.loop.await(s.loop.ctx, isDecided) == nil; pause = min(2*pause, maxPause) {
-		v := s.view.Load()
+	backoff := timing.Backoff{Min: frozenPollEvery, Max: maxPause}
+	for s.loop.await(s.loop.ctx, isDecided) == nil {
+		v, pause := s.view.Load(), backoff.Next()
 		if !v.salvages || s.loop.ctx.Err() != nil {
 			return
 		}

@@ -52,7 +52,7 @@ type session struct {
 	room      *room
 	trimmer   *trimmer
 	retention *retention.Keeper
-	sweeping  job
+	sweeping  backgroundJob
 	liaison   *liaison
 	standIn   *standIn
 	cutter    *cutter
@@ -155,7 +155,7 @@ func (s *session) run() error {
 		}
 	})
 	if s.node.Status().Role == raft.Recovering {
-		s.workers.Go(s.askWitnesses)
+		s.workers.Go(s.askWriters)
 	}
 	s.workers.Go(s.cutter.watchLayout)
 	s.wakeLoop()

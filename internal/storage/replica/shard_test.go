@@ -110,7 +110,7 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 	t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			noon := time.Now().Add(12 * time.Hour) // so that no day ends by chance
-			if o.growth.to > 0 {                   // the roots' calls until then would be much of the work
+			if o.healAfter > 0 {                   // the roots' calls until then would be most of the work
 				time.Sleep(time.Until(noon))
 			}
 			s := newShard(t, o)
@@ -247,13 +247,17 @@ func (s *shard) must(err error) {
 
 // override is an operator's, through the first root. It reports whether the shard has taken it.
 func (s *shard) override() bool {
+	return slices.ContainsFunc(s.overrideVerdicts(), func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
+}
+
+func (s *shard) overrideVerdicts() []override.Verdict {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
 		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap,
 	}, s.layouts[0].Snapshot().AllShards())
 	s.trace.add("override", []any{verdicts, err})
-	return slices.ContainsFunc(verdicts, func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
+	return verdicts
 }
 
 // overrideOnceBlocked waits until a replica is, and overrides that.
@@ -271,9 +275,9 @@ func (s *shard) mustOverride() {
 	}
 }
 
-// forgetWitnesses has the roots tell of no saved write, as if they had restarted.
-func (s *shard) forgetWitnesses() {
-	s.impose(false, func(r route) bool { return r.method == wire.Witness })
+// forgetLastSaved has the roots tell of no saved write, as if they had restarted.
+func (s *shard) forgetLastSaved() {
+	s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
 }
 
 // cutMap loses all the messages of the placers.

@@ -160,7 +160,7 @@ func (s *schedule) fork() {
 	s.restore(a, copyOfA)
 	s.restore(b, copyOfB)
 	if shown != "writers show a loss" {
-		defer s.impose(false, func(r route) bool { return r.method == wire.Witness })()
+		defer s.impose(false, func(r route) bool { return r.method == wire.LastSaved })()
 	}
 	if shown != "" {
 		s.start(A, B, C)

@@ -286,6 +286,20 @@ func TestANewSeriesThatACutOvertakesIsNotRefused(t *testing.T) {
 	})
 }
 
+func TestNoHeirSaysThatItEmptiesItsDisk(t *testing.T) {
+	inFamily(t, func(f *family) {
+		f.awaitPause(f.arm())
+		f.awaitMoment("begun", func() bool {
+			for _, heir := range f.heirs {
+				if says := f.status(heir).Waiting; strings.Contains(says, "empties") {
+					f.t.Fatalf("%c says %q", 'A'+heir, says)
+				}
+			}
+			return f.areReady(f.heirs)
+		})
+	})
+}
+
 func TestTwoHeirsBeginWithoutOneThatDiesAtTheCut(t *testing.T) {
 	inFamily(t, func(f *family) {
 		leader := f.awaitPause(f.arm())

@@ -37,7 +37,7 @@ type standIn struct {
 	liaison  *liaison
 	random   func() uint64
 
-	job            job
+	job            backgroundJob
 	greeted, urged time.Time
 	// stuck is since when the pair has been unable to get past commit, or zero.
 	stuck  time.Time

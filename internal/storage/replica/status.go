@@ -136,6 +136,9 @@ func (s *session) waiting() string {
 	case !v.readable:
 		return "waits for a leader to decide the end of the log"
 	case v.excluded == s.self, s.hasMissedFence(v):
+		if next := nextInSeat(s.cfg.Nodes.Snapshot(), s.cfg.Self); next != nil && !s.cfg.Self.Is(next) {
+			return next.Name + " is taking its seat"
+		}
 		return "fenced; waits for its peers to lift that"
 	case !v.caughtUp && v.leader == raft.None:
 		return "waits for a leader"

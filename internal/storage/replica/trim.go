@@ -35,7 +35,7 @@ type trimmer struct {
 	lastRoll     time.Time
 	// purged is the store's Purged at that time.
 	purged int64
-	flush  job
+	flush  backgroundJob
 	// mergeBytes is the store's MergeBytes, when it was durable up to measured.
 	mergeBytes int64
 	measured   uint64

@@ -68,7 +68,7 @@ func TestACallWhoseItemsCutOneAnotherIsSaved(t *testing.T) {
 }
 
 func TestACutoffDuringAComparisonRefusesItsSamples(t *testing.T) {
-	inShard(t, options{retention: 10 * day}, func(s *shard) {
+	inShard(t, options{tendEvery: time.Minute, retention: 10 * day}, func(s *shard) {
 		saved := s.costlyDay()
 		leader := s.leading()
 		cutoff := s.storeOf(leader).Cutoff()

@@ -34,7 +34,7 @@ func mergeByLength(t *testing.T, s *Store, manyDays bool) {
 	defer v.release()
 	inputs := where(v.Segments, func(f *segmentFile) bool { return periodOf(f.Times).level > 0 == manyDays })
 	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
-	check(t, s.run(l, job{kind: merge, segments: inputs}))
+	check(t, s.run(l, fileJob{kind: merge, segments: inputs}))
 }
 
 // mendBesideALostReplacement has the peer replace a sample that s holds elsewhere than in its damaged late readings.

@@ -93,7 +93,7 @@ func (s *Store) Archive(ctx context.Context, day ArchivedDay, index DayIndex) er
 
 // stepTowardsStub splits a segment that the day shares with others, or else writes the stub.
 func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, index DayIndex) (isDone bool, _ error) {
-	j := job{kind: archive, segments: where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, index: index}}
+	j := fileJob{kind: archive, segments: where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, index: index}}
 	isUnsettled := func(f *segmentFile) bool {
 		return f.damaged.Load() || f.Provisional > c.State.Index || f.Deleted > c.removals.index
 	}
@@ -105,7 +105,7 @@ func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, 
 		if shared.Size > s.jobRoom() {
 			return false, fmt.Errorf("%w: a segment of several days must be split first", ErrFull)
 		}
-		j = job{kind: split, segments: []*segmentFile{shared}, cuts: cutsOf(shared.Times)}
+		j = fileJob{kind: split, segments: []*segmentFile{shared}, cuts: cutsOf(shared.Times)}
 	}
 	return j.kind == archive, s.mergeSegments(&layout{contents: &c.contents, conditions: conditions{removals: c.removals}}, j)
 }
@@ -132,7 +132,7 @@ func (a *archiving) find(row table.Row, r *reader, span piece.Range) (_ []piece.
 	if archived.MinTime < span.Start {
 		return nil, nil
 	}
-	// The first spares a fetch for each late sample. It counts a time twice if two layers have it, and then cannot agree.
+	// totalOfLayers fetches no chunk, but counts a time twice if two layers have it. So an excess is counted again, exactly.
 	own, err := totalOfLayers(r.layers, a.Start)
 	if err == nil && own.Count > archived.Count {
 		own, err = totalOfPieces(r, a.times())
@@ -173,7 +173,7 @@ func totalOfPieces(r *reader, span piece.Range) (total chunk.Summary, _ error) {
 }
 
 // prepareStub sets up a merge's reader and writer for the stubs among its inputs, and returns its outputs' record.
-func (j job) prepareStub(w *segmentWriter, r *reader) stub {
+func (j fileJob) prepareStub(w *segmentWriter, r *reader) stub {
 	record := stubOf(j.segments)
 	if w.archiving = j.archiving; j.archiving != nil {
 		s := w.store
@@ -184,7 +184,7 @@ func (j job) prepareStub(w *segmentWriter, r *reader) stub {
 	return record
 }
 
-// of returns the record for an output, which is the first of its line if the record has no size yet.
+// of returns the stub record for a merge's output. If s has no FirstSize yet, the output's size becomes that.
 func (s stub) of(output *segmentFile) stub {
 	if s.Source != "" {
 		s.FirstSize = cmp.Or(s.FirstSize, output.Size)

@@ -16,7 +16,7 @@ func TestTheArchivesModelCatchesMutants(t *testing.T) {
 		"a backup with other values will do": {"archive.go", "own != archived", "own.Count != archived.Count"},
 		"a purge keeps a row that it cuts":   {"stub.go", "own == p.Summary", "own.MinTime == p.MinTime"},
 		"deleted rows are joined":            {"stub_merge.go", "l.removals.hide(f) || ", ""},
-		"replaced rows are joined":           {"stub_merge.go", "len(l.overriders(f)) > 0 || ", ""},
+		"replaced rows are joined":           {"stub_merge.go", "len(l.replacers(f)) > 0 || ", ""},
 		"a day that is in use is attached":   {"attach.go", "case own.Count > 0:", "case own.Count < 0:"},
 		"an attachment outlasts a write":     {"verdict/attachment.go", "c.day == at.day", "c.day == at.day+1"},
 	} {

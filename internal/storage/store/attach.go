@@ -98,7 +98,7 @@ type attachedStub struct {
 	index uint64
 }
 
-// maxAttached is how many of them bring a seal forward, since each costs a scan of its day a look.
+// maxAttached attached stubs make a seal due, since a scan of their day has to look into each.
 const maxAttached = 256
 
 func (s *Store) applyAttachment(ctx context.Context, index uint64, cmd []byte) error {

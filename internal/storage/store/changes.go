@@ -36,7 +36,7 @@ func (s *Store) IsUnchangedSince(mark Mark, start, end int64) bool {
 	return mark.epoch == c.epoch && c.last(start, end) <= mark.applied
 }
 
-// Version returns that of the days from start to end.
+// Version identifies the present state of the days from start to end.
 func (s *Store) Version(start, end int64) stream.Version {
 	mark, c := s.Mark(), &s.machine.changes
 	c.mu.Lock()

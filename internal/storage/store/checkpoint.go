@@ -86,11 +86,11 @@ type segmentFile struct {
 	// replacement up to Replaced has overwritten.
 	Deleted, Replaced uint64
 	// Since is the durable index at which it joined the store. No later entry went into it, and the store
-	// keeps the tombstone or the override of each later edit in its times until Deleted or Replaced passes that.
+	// keeps the tombstone or the replacement of each later edit in its times until Deleted or Replaced passes that.
 	Since uint64 `json:",omitzero"`
 	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
 	Provisional uint64 `json:",omitzero"`
-	overrides
+	replacements
 	Stub stub `json:",omitzero"`
 	keys *keyRange
 

@@ -14,7 +14,7 @@ import (
 // A cut is the store's part in splitting a shard. It is a deletion of all time whose tombstone tests a series' hash in
 // place of its labels. So scans, tallies, mends, excerpts, purges and sweeps need no rule of their own for it.
 
-// A lastCut is what the state keeps of one.
+// A lastCut is what the state keeps of the latest cut.
 type lastCut struct {
 	Index   uint64
 	Modulus int

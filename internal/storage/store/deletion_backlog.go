@@ -46,7 +46,7 @@ func (c *contents) refuseForBacklog() error {
 
 // allow reports whether j may run. What it writes counts as purged up to r.index and no further. So while there is a
 // backlog, it must not rewrite a later segment: the backlog's deletions would then take samples that came after them.
-func (r removals) allow(j job) bool {
+func (r removals) allow(j fileJob) bool {
 	isLater := func(f *segmentFile) bool { return f.Deleted > r.index }
 	return !r.partial || j.kind == inspect || j.kind == expire || !slices.ContainsFunc(j.segments, isLater)
 }

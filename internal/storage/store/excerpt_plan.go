@@ -127,8 +127,8 @@ func (s *Store) ExcerptsDue() int {
 
 // excerptJobs yields the jobs that carry out a plan, as far as the disk has room that nothing else needs.
 // margin is the free space below which it has none.
-func (l *layout) excerptJobs(p *excerptPlan, margin int64) iter.Seq[job] {
-	return func(yield func(job) bool) {
+func (l *layout) excerptJobs(p *excerptPlan, margin int64) iter.Seq[fileJob] {
+	return func(yield func(fileJob) bool) {
 		held := l.excerptBytes()
 		if len(l.Excerpts)+len(p.due) == 0 {
 			return
@@ -139,7 +139,7 @@ func (l *layout) excerptJobs(p *excerptPlan, margin int64) iter.Seq[job] {
 			dropped = l.Excerpts
 		}
 		if len(dropped) > 0 {
-			yield(job{kind: dropExcerpts, dropped: dropped})
+			yield(fileJob{kind: dropExcerpts, dropped: dropped})
 			return
 		}
 		spare := l.room
@@ -154,7 +154,7 @@ func (l *layout) excerptJobs(p *excerptPlan, margin int64) iter.Seq[job] {
 			if o.isUrgent {
 				kind = urgentExcerpt
 			}
-			if o.origin.available() && left >= 2*margin+held && l.jobsThatFit(left) >= unhindered && !yield(job{kind: kind, order: o}) {
+			if o.origin.available() && left >= 2*margin+held && l.jobsThatFit(left) >= unhindered && !yield(fileJob{kind: kind, order: o}) {
 				return
 			}
 		}
@@ -165,7 +165,7 @@ func (l *layout) excerptJobs(p *excerptPlan, margin int64) iter.Seq[job] {
 func (l *layout) jobsThatFit(room int64) (count int) {
 	supposed := *l
 	supposed.room = room
-	for _, jobs := range []iter.Seq[job]{
+	for _, jobs := range []iter.Seq[fileJob]{
 		supposed.upkeep, supposed.rewrites(segmentPurges), supposed.rewrites(tablePurges), supposed.rewrites(rearrangements),
 	} {
 		count += len(slices.Collect(jobs))

@@ -64,7 +64,7 @@ func (l *leastFields) note(key series.Key) *field {
 	return &l.fields[*slot-1]
 }
 
-// slot returns the one that has a field's place, or else the empty one where that belongs.
+// slot returns the hash table's slot for a field. It is empty if l lacks the field.
 func (l *leastFields) slot(key series.Key) *uint32 {
 	for i := maphash.Bytes(fieldSeed, key); ; i++ {
 		if slot := &l.slots[i&uint64(len(l.slots)-1)]; *slot == 0 || bytes.Equal(l.key(l.fields[*slot-1]), key) {

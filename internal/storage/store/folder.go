@@ -150,7 +150,7 @@ func Format(fs vfs.FS, dir string, id Identity) error {
 	})
 }
 
-// ReadIdentity returns that of a store, without opening it.
+// ReadIdentity says whose disk a store is, without opening the store.
 func ReadIdentity(fs vfs.FS, dir string) (Identity, error) {
 	f := folder{fs, dir}
 	data, err := f.readManifest()

@@ -71,7 +71,7 @@ func (in *inspection) search(reader *reader) (bool, error) {
 		filter = append(filter, t.filter...)
 	}
 	var selection *table.Selection
-	if len(reader.overriders) == 0 && table.BeatsReading(filter) {
+	if len(reader.replacers) == 0 && table.BeatsReading(filter) {
 		selection = table.NewSelection(filter, nil, false)
 	}
 	err := in.store.rowsOf(tableCursors(in.contents.Tables, nil, reader.numbers, selection))(func(row table.Row) error {

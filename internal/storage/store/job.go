@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A job replaces or changes some files.
-type job struct {
+// A fileJob replaces or changes some files.
+type fileJob struct {
 	kind     jobKind
 	segments []*segmentFile
 	tables   []*tableFile
@@ -48,9 +48,9 @@ func (k jobKind) yields() bool {
 // followsWrites reports whether such a job has to keep up with the writes, but need not be any quicker.
 func (k jobKind) followsWrites() bool { return k == seal || k == merge || k == mergeTables }
 
-func (j job) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
+func (j fileJob) files() []file { return append(filesOf(j.segments), filesOf(j.tables)...) }
 
-func (j job) String() string {
+func (j fileJob) String() string {
 	var numbers []int64
 	for _, f := range j.files() {
 		numbers = append(numbers, f.Number)
@@ -62,7 +62,7 @@ func (j job) String() string {
 }
 
 // run carries out a job of a layout.
-func (s *Store) run(l *layout, j job) error {
+func (s *Store) run(l *layout, j fileJob) error {
 	switch j.kind {
 	case expire:
 		return s.commit(nil, nil, func(c *contents) { c.Segments = replaceFiles(c.Segments, j.segments, nil) })

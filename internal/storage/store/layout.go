@@ -104,25 +104,25 @@ func comparePeriods(a, b *group) int {
 func (l *layout) longBytes() int64 { return max(l.total/longShare, smallBytes) }
 
 // upkeep yields the jobs that keep the files few while writes go on, the most urgent first.
-func (l *layout) upkeep(yield func(job) bool) {
+func (l *layout) upkeep(yield func(fileJob) bool) {
 	expired := where(l.Segments, func(f *segmentFile) bool { return !f.busy && f.Times.End < l.removals.purged })
-	if len(expired) > 0 && !yield(job{kind: expire, segments: expired}) {
+	if len(expired) > 0 && !yield(fileJob{kind: expire, segments: expired}) {
 		return
 	}
 	for _, f := range l.Segments {
-		if f.available() && f.mayFreeFront() && !yield(job{kind: free, segments: []*segmentFile{f}}) {
+		if f.available() && f.mayFreeFront() && !yield(fileJob{kind: free, segments: []*segmentFile{f}}) {
 			return
 		}
 	}
 	if tables := similarTables(l.Tables); tables != nil && l.fits(filesOf(tables)) &&
-		!yield(job{kind: mergeTables, tables: tables}) {
+		!yield(fileJob{kind: mergeTables, tables: tables}) {
 		return
 	}
 	l.merges(yield)
 }
 
 // merges yields those of similar segments.
-func (l *layout) merges(yield func(job) bool) {
+func (l *layout) merges(yield func(fileJob) bool) {
 	for _, g := range l.groups {
 		// A merge that left out a segment in the middle of a day would make fragments
 		// that reach around those of that one. A scan must decode all such, even for a digest.
@@ -155,8 +155,8 @@ const (
 )
 
 // rewrites yields the jobs of a queue, the most urgent first.
-func (l *layout) rewrites(q queue) iter.Seq[job] {
-	return func(yield func(job) bool) {
+func (l *layout) rewrites(q queue) iter.Seq[fileJob] {
+	return func(yield func(fileJob) bool) {
 		switch q {
 		case segmentPurges:
 			l.purges(yield)
@@ -169,11 +169,11 @@ func (l *layout) rewrites(q queue) iter.Seq[job] {
 }
 
 // offer yields a job, if there are inputs and there is room for it. It reports whether to go on.
-func (l *layout) offer(yield func(job) bool, kind jobKind, inputs []*segmentFile) bool {
+func (l *layout) offer(yield func(fileJob) bool, kind jobKind, inputs []*segmentFile) bool {
 	if len(inputs) == 0 || !l.fits(filesOf(inputs)) {
 		return true
 	}
-	j := job{kind: kind, segments: inputs}
+	j := fileJob{kind: kind, segments: inputs}
 	if kind == split {
 		j.cuts = cutsOf(timesOf(inputs))
 	}
@@ -192,12 +192,12 @@ func (l *layout) fits(inputs []file) bool {
 const maxChecked = 64
 
 // purges takes what was deleted, replaced or has expired off the disk.
-func (l *layout) purges(yield func(job) bool) {
-	overriding := where(l.Segments, func(f *segmentFile) bool { return f.Overrides > 0 })
+func (l *layout) purges(yield func(fileJob) bool) {
+	replacing := where(l.Segments, func(f *segmentFile) bool { return f.LastReplacement > 0 })
 	var unchecked, affected []*segmentFile
 	for _, f := range l.Segments {
-		if len(overriding) > 0 && overriding[0] == f {
-			overriding = overriding[1:]
+		if len(replacing) > 0 && replacing[0] == f {
+			replacing = replacing[1:]
 		}
 		_, beingSplit := l.frontJob(f) // which purges it too
 		beingSplit = beingSplit && f.Provisional <= l.State.Index
@@ -207,7 +207,7 @@ func (l *layout) purges(yield func(job) bool) {
 			affected = append(affected, f)
 		case f.Moved.Pages > 0 && l.removals.hide(f): // it has keys of its front, whose samples no inspection would find
 			affected = append(affected, f)
-		case l.removals.hide(f) || slices.ContainsFunc(overriding, f.mayBeOverriddenBy):
+		case l.removals.hide(f) || slices.ContainsFunc(replacing, f.mayBeShadowedBy):
 			unchecked = append(unchecked, f)
 		}
 	}
@@ -220,30 +220,30 @@ func (l *layout) purges(yield func(job) bool) {
 		if f.Size > l.room && f.lackedRoom == l.removals.last {
 			continue
 		}
-		if !yield(job{kind: purge, segments: []*segmentFile{f}}) {
+		if !yield(fileJob{kind: purge, segments: []*segmentFile{f}}) {
 			return
 		}
 	}
 	for some := range slices.Chunk(unchecked, maxChecked) {
-		if !yield(job{kind: inspect, segments: some}) {
+		if !yield(fileJob{kind: inspect, segments: some}) {
 			return
 		}
 	}
 }
 
 // tablePurges takes the keys of dropped series off the disk.
-func (l *layout) tablePurges(yield func(job) bool) {
+func (l *layout) tablePurges(yield func(fileJob) bool) {
 	for i, f := range l.Tables {
 		tables := l.Tables[i : i+1]
 		if f.available() && l.Dropped.meets(f.numbers()) && l.fits(filesOf(tables)) &&
-			!yield(job{kind: mergeTables, tables: tables}) {
+			!yield(fileJob{kind: mergeTables, tables: tables}) {
 			return
 		}
 	}
 }
 
 // splits moves the samples of long periods to shorter ones.
-func (l *layout) splits(yield func(job) bool) bool {
+func (l *layout) splits(yield func(fileJob) bool) bool {
 	// Each split leaves small segments. If it outran their merges, they would add up on the disk.
 	if !l.mayDivide || !l.scattered && l.isMerging() {
 		return true
@@ -303,7 +303,7 @@ func (l *layout) isMuchOfItsDays(segments []*segmentFile) bool {
 }
 
 // lastMerges makes each finished day one segment.
-func (l *layout) lastMerges(yield func(job) bool) bool {
+func (l *layout) lastMerges(yield func(fileJob) bool) bool {
 	for _, g := range slices.Backward(l.groups) {
 		if g.level == 0 && l.finished[g.start()] && !l.offer(yield, lastMerge, allButAFewSamples(g.segments)) {
 			return false
@@ -313,7 +313,7 @@ func (l *layout) lastMerges(yield func(job) bool) bool {
 }
 
 // packs merges all segments of a period, where that saves a segment most cheaply, while there are too many.
-func (l *layout) packs(yield func(job) bool) bool {
+func (l *layout) packs(yield func(fileJob) bool) bool {
 	if l.local <= maxSegments {
 		return true
 	}

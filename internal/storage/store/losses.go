@@ -9,7 +9,7 @@ type Losses struct {
 	Last int64
 }
 
-// Losses returns those that the entries up to Applied have recorded.
+// Losses returns the losses that the entries up to Applied have recorded.
 func (s *Store) Losses() Losses { return s.view.Load().state.Losses }
 
 // LossCommand records a loss at time t. It changes no sample.

@@ -31,8 +31,8 @@ func (c *contents) noteMendAhead(damaged *segmentFile, outputs []*segmentFile, r
 	}
 	kept := segmentFile{Info: damaged.Info, Provisional: damaged.Provisional}
 	kept.Sum, kept.Moved = 0, segment.Front{} // later edits may have made an exact copy wrong
-	if len(c.overriddenBy(damaged)) > 0 {
-		kept.overrides = damaged.overrides
+	if len(c.shadowedBy(damaged)) > 0 {
+		kept.replacements = damaged.replacements
 	}
 	c.ProvisionalMends = append(slices.Clip(c.ProvisionalMends), &provisionalMend{reach, kept})
 }
@@ -69,7 +69,7 @@ func (s *Store) UndoMendsAhead(ctx context.Context, last uint64) error {
 		c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until <= last })
 		c.Segments = where(c.Segments, func(f *segmentFile) bool { return f.Provisional <= last })
 		for _, f := range restored {
-			c.doubtOverridden(f)
+			c.doubtShadowed(f)
 			f.damaged.Store(true) // before a job can take it
 		}
 		c.Segments = append(c.Segments, restored...)
@@ -83,13 +83,13 @@ func (s *Store) UndoMendsAhead(ctx context.Context, last uint64) error {
 	return nil
 }
 
-// doubtOverridden has the segments in the days of a restored one's replacements count as not purged of those.
+// doubtShadowed marks the segments that a restored segment may shadow as not yet purged of the values that it replaces.
 // A purge since the mend has gone by the peer's samples, which may have lacked one.
-func (c *contents) doubtOverridden(restored *segmentFile) {
+func (c *contents) doubtShadowed(restored *segmentFile) {
 	for i, f := range c.Segments {
-		if f.Replaced >= restored.Overrides && restored.Times.Overlaps(f.Times) && restored.meet(f.Times) {
+		if f.Replaced >= restored.LastReplacement && restored.Times.Overlaps(f.Times) && restored.meet(f.Times) {
 			doubted := *f
-			doubted.Replaced = restored.Overrides - 1
+			doubted.Replaced = restored.LastReplacement - 1
 			c.Segments[i] = &doubted
 		}
 	}

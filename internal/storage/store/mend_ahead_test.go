@@ -44,7 +44,7 @@ func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
 		"after a purge and a restart": func(t *testing.T, s *Store, d *sizedDisk) *Store {
 			holdJobs(s, false)
 			leaveAlone()
-			if v := s.view.Load(); len(v.overriders(v.Segments[0])) > 0 {
+			if v := s.view.Load(); len(v.replacers(v.Segments[0])) > 0 {
 				t.Fatal("the day is not purged")
 			}
 			check(t, s.Close())

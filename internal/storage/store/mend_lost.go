@@ -25,7 +25,7 @@ func (a *attempt) salvageAfter(position series.Cursor) (run lostRun, _ error) {
 	var (
 		f     = a.file
 		own   = f.open().Cursor(0)
-		all   = append(openReplacements(a.overriders), own)
+		all   = append(openReplacers(a.replacers), own)
 		first series.Key
 		hull  = noTimes
 	)

@@ -35,15 +35,15 @@ type others struct {
 }
 
 // shownByOthers is what a scan would find without the segment, even after a crash. So
-// leaving it out changes no answer. A sample with another value stays only if the segment overrides any. Otherwise
+// leaving it out changes no answer. A sample with another value stays only if the segment shadows another. Otherwise
 // a later entry brings it. If an override gave that up, each merge would choose anew between the two values.
 func (m *segmentMend) shownByOthers() *others {
 	if m.contents.backlog > 0 { // then nothing tells what they show
 		return nil
 	}
 	tombstones := m.removals.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(m.file.Times) })
-	r, overrides := newReader(m.neighbours(m.contents), tombstones, 0), m.oldestOverridden() != nil
-	return &others{mender: m.mender, reader: r, anyValue: !overrides, unanimous: overrides}
+	r, shadows := newReader(m.neighbours(m.contents), tombstones, 0), m.oldestShadowed() != nil
+	return &others{mender: m.mender, reader: r, anyValue: !shadows, unanimous: shadows}
 }
 
 // storedByOthers is all that v has beside the segment, deleted or not, and so what the segment is unlikely to have held.

@@ -162,7 +162,7 @@ func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
 	defer v.release()
 	oneDay := where(v.Segments, func(f *segmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
 	l := newLayout(&v.contents, conditions{removals: v.removals(false)})
-	check(t, s.run(l, job{kind: merge, segments: oneDay}))
+	check(t, s.run(l, fileJob{kind: merge, segments: oneDay}))
 	holds(t, s, m)
 }
 
@@ -237,7 +237,7 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 		}
 		flip()
 		began := newLayout(&before.contents, conditions{removals: before.removals(false)})
-		check(t, s.run(began, job{kind: purge, segments: []*segmentFile{old}}))
+		check(t, s.run(began, fileJob{kind: purge, segments: []*segmentFile{old}}))
 		flip()
 		release()
 		check(t, <-mended)

@@ -30,8 +30,8 @@ type segmentMend struct {
 	*mender
 	file *segmentFile
 	segment.Part
-	// overriders are the later segments whose replacements a purge takes out of the file.
-	overriders []*segmentFile
+	// replacers are the later segments whose replacements a purge takes out of the file.
+	replacers []*segmentFile
 }
 
 // An attempt is one try at writing the new segment.
@@ -55,7 +55,7 @@ type attempt struct {
 	inGap   *supply       // for the first of them
 	lost    lostRun       // the latest
 	codec   piece.Codec
-	later   replacements
+	later   replacerCursors
 
 	tombstones *tombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
 	matched    []*tombstone     // the current series
@@ -145,7 +145,7 @@ func (m *segmentMend) matchWithout(missed *tombstoneFinder, terms Want, v *view)
 func (m *segmentMend) try(a *attempt) error {
 	s, f := m.store, m.file
 	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
-	a.later = openReplacements(m.overriders)
+	a.later = openReplacers(m.replacers)
 	if a.trusting {
 		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
 	}
@@ -179,7 +179,7 @@ func (m *segmentMend) try(a *attempt) error {
 	added := slices.Concat(outputs, rest)
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
-			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, m.replaced(), f.Since, f.Overrides
+			out.Deleted, out.Replaced, out.Since, out.LastReplacement = f.Deleted, m.replaced(), f.Since, f.LastReplacement
 			out.Provisional = f.Provisional
 			out.Stub = f.Stub
 		}
@@ -294,7 +294,7 @@ func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range
 	want := a.terms
 	want.After, want.Through, want.Start, want.End = after.Clone(), through, times.Start, times.End
 	in := a.supply(want)
-	if a.overriders != nil {
+	if a.replacers != nil {
 		in.peers, in.pinned = append([]Peer{a.store}, in.peers...), true
 	}
 	return in

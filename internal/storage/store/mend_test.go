@@ -288,7 +288,7 @@ func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
 	must(apply(s, cmd))
 	flush(t, s)
 	began := newLayout(&before.contents, conditions{removals: before.removals(false)})
-	check(t, s.run(began, job{kind: merge, segments: before.Segments}))
+	check(t, s.run(began, fileJob{kind: merge, segments: before.Segments}))
 	if v := s.view.Load(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
 		t.Fatalf("%d segments have become %+v", len(before.Segments), v.contents)
 	}

@@ -15,12 +15,12 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 		return t.Index <= r.index && slices.ContainsFunc(inputs, t.hides)
 	})
 	reader := newReader(inOrder, tombstones, readAheadBytes)
-	reader.subtractOverriders(c)
+	reader.subtractReplacers(c)
 	return reader
 }
 
 // mergeSegments writes a job's segments anew, in the place of the newest of them.
-func (s *Store) mergeSegments(l *layout, j job) error {
+func (s *Store) mergeSegments(l *layout, j fileJob) error {
 	c, r, inputs := l.contents, l.removals, j.segments
 	pause := s.newThrottle(j.kind).pause
 	var rest []*segmentFile
@@ -52,12 +52,12 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 		s.discardAll(filesOf(rest))
 		return err
 	}
-	durable, overriding := c.State.Index, c.overridesLeft(inputs)
+	durable, replacing := c.State.Index, c.replacementsLeft(inputs)
 	covered := !slices.ContainsFunc(inputs, func(f *segmentFile) bool { return !f.covered.Load() })
 	added := slices.Concat(outputs, rest)
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
-			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
+			out.Deleted, out.Replaced, out.replacements = r.index, durable, replacing.within(out.Times)
 			out.Stub, out.keys = stub.of(out), keys
 			out.Since = c.State.Index               // and not durable: an edit during the merge may have missed all inputs
 			out.Provisional = inputs[0].Provisional // only a purge takes one that still is

@@ -31,7 +31,7 @@ type reader struct {
 	memtables  []*memtableReader
 	large      []*memtable // those that are worth warming
 	tombstones *tombstoneFinder
-	overriders []*segment.Cursor // segments that take samples away, and add none
+	replacers  []*segment.Cursor // segments that take samples away, and add none
 
 	span    piece.Range
 	numbers numberRange // of all that it reads
@@ -64,12 +64,12 @@ type focusedSeries struct {
 
 type segmentReader struct {
 	*segmentFile
-	pool         *segment.Pool
-	readAhead    int64
-	isDense      bool            // all chunks of each batch of series are read
-	cursor       *segment.Cursor // nil until it is needed
-	turn         uint64          // in which the cursor was focused
-	replacements []piece.Layer   // some of reader.overriders
+	pool      *segment.Pool
+	readAhead int64
+	isDense   bool            // all chunks of each batch of series are read
+	cursor    *segment.Cursor // nil until it is needed
+	turn      uint64          // in which the cursor was focused
+	replacers []piece.Layer   // some of reader.replacers
 }
 
 type memtableReader struct {
@@ -137,20 +137,20 @@ func (r *reader) addMemtable(m *memtable, active bool) {
 	}
 }
 
-// subtractOverriders also hides what the later segments of c have replaced. A scan reads those
+// subtractReplacers also hides what the later segments of c have replaced. A scan reads those
 // segments, so it has no need of this. But a merge moves samples past them.
-func (r *reader) subtractOverriders(c *contents) {
+func (r *reader) subtractReplacers(c *contents) {
 	cursors := make(map[*segmentFile]*segment.Cursor)
 	for _, f := range r.segments {
-		for _, later := range c.overriders(f.segmentFile) {
+		for _, later := range c.replacers(f.segmentFile) {
 			if slices.ContainsFunc(r.segments, func(input *segmentReader) bool { return input.segmentFile == later }) {
 				continue
 			}
 			if cursors[later] == nil {
 				cursors[later] = r.cursors.Cursor(later.open(), 0)
-				r.overriders = append(r.overriders, cursors[later])
+				r.replacers = append(r.replacers, cursors[later])
 			}
-			f.replacements = append(f.replacements, cursors[later])
+			f.replacers = append(f.replacers, cursors[later])
 		}
 	}
 }
@@ -159,7 +159,7 @@ func (r *reader) subtractOverriders(c *contents) {
 func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 	r.series = focusedSeries{key, number, span, r.series.turn + 1}
 	r.matched = r.tombstones.appendMatches(r.matched[:0], key)
-	for _, c := range r.overriders {
+	for _, c := range r.replacers {
 		c.Focus(key, number)
 	}
 	for _, m := range r.memtables {
@@ -196,7 +196,7 @@ func (r *reader) enter(t int64) (end int64) {
 		if r.salvager != nil {
 			layer = r.salvager.layer(f)
 		}
-		r.add(layer, f.Deleted, f.replacements)
+		r.add(layer, f.Deleted, f.replacers)
 	}
 	for _, m := range r.memtables {
 		for _, layer := range m.layers {

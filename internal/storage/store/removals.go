@@ -43,47 +43,48 @@ func (r removals) hide(f *segmentFile) bool {
 	return false
 }
 
-// overrides are the replacements that a memtable or a segment holds.
-type overrides struct {
-	// Overrides is the index of the last, or 0.
-	Overrides uint64
+// replacements describes the replaced samples that a memtable or a segment holds. Such a segment is a replacer,
+// and shadows the older segments that still have the former values.
+type replacements struct {
+	// LastReplacement is the log index of the last replacement, or 0.
+	LastReplacement uint64 `json:"Overrides"`
 	// ReplacedDays are the dayNumbers that they lie in. If it is missing, they may lie in any.
 	ReplacedDays numberSet `json:",omitzero"`
 }
 
-func (o *overrides) add(index uint64, t int64) {
-	if o.Overrides == 0 {
-		o.ReplacedDays = numberSet{roaring64.New()}
+func (r *replacements) add(index uint64, t int64) {
+	if r.LastReplacement == 0 {
+		r.ReplacedDays = numberSet{roaring64.New()}
 	}
-	o.Overrides = index
-	o.ReplacedDays.Add(dayNumber(t))
+	r.LastReplacement = index
+	r.ReplacedDays.Add(dayNumber(t))
 }
 
-func (o overrides) with(other overrides) overrides {
+func (r replacements) with(other replacements) replacements {
 	switch {
-	case other.Overrides == 0:
-		return o
-	case o.Overrides == 0:
+	case other.LastReplacement == 0:
+		return r
+	case r.LastReplacement == 0:
 		return other
-	case o.ReplacedDays.Bitmap == nil || other.ReplacedDays.Bitmap == nil:
-		return overrides{Overrides: max(o.Overrides, other.Overrides)}
+	case r.ReplacedDays.Bitmap == nil || other.ReplacedDays.Bitmap == nil:
+		return replacements{LastReplacement: max(r.LastReplacement, other.LastReplacement)}
 	}
-	return overrides{max(o.Overrides, other.Overrides), o.ReplacedDays.with(other.ReplacedDays)}
+	return replacements{max(r.LastReplacement, other.LastReplacement), r.ReplacedDays.with(other.ReplacedDays)}
 }
 
 // meet reports whether any may lie in the days of times.
-func (o overrides) meet(times piece.Range) bool {
+func (r replacements) meet(times piece.Range) bool {
 	first, last := dayNumber(times.Start), dayNumber(times.End)
-	days := o.ReplacedDays
-	return o.Overrides > 0 && (days.Bitmap == nil || days.has(first) || days.meets(numberRange{first + 1, last}))
+	days := r.ReplacedDays
+	return r.LastReplacement > 0 && (days.Bitmap == nil || days.has(first) || days.meets(numberRange{first + 1, last}))
 }
 
 // appendDays appends the parts of times that lie in days with a replacement.
-func (o overrides) appendDays(dst []piece.Range, times piece.Range) []piece.Range {
-	if o.ReplacedDays.Bitmap == nil {
+func (r replacements) appendDays(dst []piece.Range, times piece.Range) []piece.Range {
+	if r.ReplacedDays.Bitmap == nil {
 		return append(dst, times)
 	}
-	days := o.ReplacedDays.Iterator()
+	days := r.ReplacedDays.Iterator()
 	for days.AdvanceIfNeeded(dayNumber(times.Start)); days.HasNext() && days.PeekNext() <= dayNumber(times.End); {
 		start := series.MinTime + int64(days.Next())*chunk.Window
 		dst = append(dst, piece.Range{Start: max(start, times.Start), End: min(start+chunk.Window-1, times.End)})
@@ -91,58 +92,58 @@ func (o overrides) appendDays(dst []piece.Range, times piece.Range) []piece.Rang
 	return dst
 }
 
-// within returns what a segment with the given times has to record of o.
-func (o overrides) within(times piece.Range) overrides {
+// within returns what a segment with the given times has to record of r.
+func (r replacements) within(times piece.Range) replacements {
 	switch {
-	case !o.meet(times):
-		return overrides{}
-	case periodOf(times).level == 0 || o.ReplacedDays.Bitmap == nil:
-		return overrides{Overrides: o.Overrides}
+	case !r.meet(times):
+		return replacements{}
+	case periodOf(times).level == 0 || r.ReplacedDays.Bitmap == nil:
+		return replacements{LastReplacement: r.LastReplacement}
 	}
 	days := roaring64.New()
 	days.AddRange(dayNumber(times.Start), dayNumber(times.End)+1)
-	days.And(o.ReplacedDays.Bitmap)
+	days.And(r.ReplacedDays.Bitmap)
 	if days.RunOptimize(); days.GetSerializedSizeInBytes() > maxReplacedDaysBytes {
-		return overrides{Overrides: o.Overrides}
+		return replacements{LastReplacement: r.LastReplacement}
 	}
-	return overrides{o.Overrides, numberSet{days}}
+	return replacements{r.LastReplacement, numberSet{days}}
 }
 
 // maxReplacedDaysBytes limits what a segment adds to the manifest. Its days only spare others an inspection.
 const maxReplacedDaysBytes = 512
 
-// mayBeOverriddenBy reports whether a later segment may replace samples which f still holds.
-func (f *segmentFile) mayBeOverriddenBy(later *segmentFile) bool {
-	return later.Overrides > f.Replaced && later.Times.Overlaps(f.Times) && later.meet(f.Times)
+// mayBeShadowedBy reports whether a later segment may replace samples which f still holds.
+func (f *segmentFile) mayBeShadowedBy(later *segmentFile) bool {
+	return later.LastReplacement > f.Replaced && later.Times.Overlaps(f.Times) && later.meet(f.Times)
 }
 
-// overriders returns the later segments that may replace samples which f still holds.
-func (c *contents) overriders(f *segmentFile) (later []*segmentFile) {
+// replacers returns the later segments that may replace samples which f still holds.
+func (c *contents) replacers(f *segmentFile) (later []*segmentFile) {
 	for _, other := range c.Segments[slices.Index(c.Segments, f)+1:] {
-		if f.mayBeOverriddenBy(other) {
+		if f.mayBeShadowedBy(other) {
 			later = append(later, other)
 		}
 	}
 	return later
 }
 
-// overriddenBy returns the segments that f may override, and those that these may, the newest first.
-func (c *contents) overriddenBy(f *segmentFile) []*segmentFile {
+// shadowedBy returns the segments that f may shadow, directly or through other segments, the newest first.
+func (c *contents) shadowedBy(f *segmentFile) []*segmentFile {
 	found := []*segmentFile{f}
 	for _, older := range slices.Backward(c.Segments[:slices.Index(c.Segments, f)]) {
-		if slices.ContainsFunc(found, older.mayBeOverriddenBy) {
+		if slices.ContainsFunc(found, older.mayBeShadowedBy) {
 			found = append(found, older)
 		}
 	}
 	return found[1:]
 }
 
-// overridesLeft returns the replacements of inputs that other segments have yet to be purged for.
-func (c *contents) overridesLeft(inputs []*segmentFile) (left overrides) {
+// replacementsLeft returns the replacements of inputs that other segments have yet to be purged for.
+func (c *contents) replacementsLeft(inputs []*segmentFile) (left replacements) {
 	for _, input := range inputs {
-		needs := func(f *segmentFile) bool { return f.mayBeOverriddenBy(input) && !slices.Contains(inputs, f) }
-		if input.Overrides > 0 && slices.ContainsFunc(c.Segments[:slices.Index(c.Segments, input)], needs) {
-			left = left.with(input.overrides)
+		needs := func(f *segmentFile) bool { return f.mayBeShadowedBy(input) && !slices.Contains(inputs, f) }
+		if input.LastReplacement > 0 && slices.ContainsFunc(c.Segments[:slices.Index(c.Segments, input)], needs) {
+			left = left.with(input.replacements)
 		}
 	}
 	return left
@@ -150,7 +151,7 @@ func (c *contents) overridesLeft(inputs []*segmentFile) (left overrides) {
 
 // mayUncover reports whether j may take out a replacement, for a deletion that is not durable, while another segment
 // has the old value. That would show again if an override gave the deletion up, so that segment's purge comes first.
-func (l *layout) mayUncover(j job) bool {
+func (l *layout) mayUncover(j fileJob) bool {
 	if l.removals.index <= l.State.Index || j.kind == inspect || j.kind == expire || j.kind == free {
 		return false
 	}
@@ -160,7 +161,7 @@ func (l *layout) mayUncover(j job) bool {
 		})
 		for _, older := range l.Segments[:slices.Index(l.Segments, f)] {
 			hides := func(t *tombstone) bool { return t.hides(older) }
-			if older.mayBeOverriddenBy(f) && !slices.Contains(j.segments, older) && slices.ContainsFunc(unsealed, hides) {
+			if older.mayBeShadowedBy(f) && !slices.Contains(j.segments, older) && slices.ContainsFunc(unsealed, hides) {
 				return true
 			}
 		}

@@ -7,9 +7,16 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
+func TestReplacementsKeepTheirStoredName(t *testing.T) {
+	t.Parallel()
+	if text := string(must(json.Marshal(replacements{LastReplacement: 7}))); text != `{"Overrides":7}` {
+		t.Errorf("a manifest would say %s, unlike those of earlier releases", text)
+	}
+}
+
 func TestASegmentRecordsLittleOfReplacementsOnManyDays(t *testing.T) {
 	t.Parallel()
-	var all overrides
+	var all replacements
 	for i := range int64(200_000) {
 		all.add(7, epoch+3*i*day)
 	}

@@ -61,15 +61,15 @@ func appendPassed(records []byte, position series.Cursor) []byte {
 
 // A salvager has a reader pass over what is lost, and over what a lost sample may have replaced.
 type salvager struct {
-	store      *Store
-	reader     *reader
-	overriders []*overrider // in the order of the segments
-	codec      piece.Codec
-	scratch    piece.MaskScratch
+	store     *Store
+	reader    *reader
+	replacers []*replacer // in the order of the segments
+	codec     piece.Codec
+	scratch   piece.MaskScratch
 }
 
-// An overrider is a segment that may replace samples of the reader's others.
-type overrider struct {
+// A replacer is a segment that may replace samples of the reader's others.
+type replacer struct {
 	*segmentReader
 	older  []*segmentFile
 	cursor segment.Readable
@@ -79,9 +79,9 @@ type overrider struct {
 func newSalvager(s *Store, r *reader) *salvager {
 	in := &salvager{store: s, reader: r}
 	for i, f := range r.segments {
-		o := &overrider{segmentReader: f}
+		o := &replacer{segmentReader: f}
 		for _, older := range r.segments[:i] {
-			if older.mayBeOverriddenBy(f.segmentFile) {
+			if older.mayBeShadowedBy(f.segmentFile) {
 				o.older = append(o.older, older.segmentFile)
 			}
 		}
@@ -92,14 +92,14 @@ func newSalvager(s *Store, r *reader) *salvager {
 			o.lost = f.appendDays(o.lost, times)
 			_ = s.notice(cause)
 		}}
-		in.overriders = append(in.overriders, o)
+		in.replacers = append(in.replacers, o)
 	}
 	return in
 }
 
-// findLosses reads what the overriders have of a series in span. It comes before the reader's focus.
+// findLosses reads what the replacers have of a series in span. It comes before the reader's focus.
 func (in *salvager) findLosses(row table.Row, span piece.Range) error {
-	for _, o := range in.overriders {
+	for _, o := range in.replacers {
 		if o.lost = o.lost[:0]; !o.mayHold(row.Number) {
 			continue
 		}
@@ -122,7 +122,7 @@ func (in *salvager) findLosses(row table.Row, span piece.Range) error {
 func (in *salvager) layer(f *segmentReader) piece.Layer {
 	readable := &segment.Readable{Cursor: f.cursor, Codec: &in.codec, OnLoss: func(_ piece.Range, cause error) { _ = in.store.notice(cause) }}
 	var doubted []piece.Range
-	for _, o := range in.overriders {
+	for _, o := range in.replacers {
 		if slices.Contains(o.older, f.segmentFile) {
 			doubted = append(doubted, o.lost...)
 		}

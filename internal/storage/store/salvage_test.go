@@ -314,7 +314,7 @@ func knows(v *view, key series.Key, number uint64, t int64, bits uint64) bool {
 	}
 	return slices.ContainsFunc(v.Segments, func(f *segmentFile) bool {
 		has, _ := read(f)
-		return has && !slices.ContainsFunc(v.overriders(f), func(later *segmentFile) bool {
+		return has && !slices.ContainsFunc(v.replacers(f), func(later *segmentFile) bool {
 			_, err := read(later)
 			return err != nil && later.meet(piece.Range{Start: t, End: t})
 		})
@@ -393,6 +393,6 @@ func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 	sealed := must(s.acquire())
 	defer sealed.release()
 	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false)})
-	check(t, s.run(l, job{kind: merge, segments: sealed.Segments}))
+	check(t, s.run(l, fileJob{kind: merge, segments: sealed.Segments}))
 	return s, m
 }

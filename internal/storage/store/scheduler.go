@@ -134,7 +134,7 @@ func (q *scheduler) startExcerpt(v *view, l *layout) bool {
 }
 
 // startFirst starts the first of some jobs that has not just failed, if there is one. It sets isRunning until that ends.
-func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], isRunning *bool) bool {
+func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob], isRunning *bool) bool {
 	for j := range jobs {
 		name := j.String()
 		if q.failed[name] || !l.removals.allow(j) || l.mayUncover(j) {
@@ -248,7 +248,7 @@ type claim struct {
 
 // claim waits until no job uses a file. The claim is nil if there is no such file.
 //
-// It includes the segments that the file overrides. A mend leaves out the samples that those
+// It includes the segments that the file shadows. A mend leaves out the samples that those
 // have too, and a job would take just these out of them.
 func (q *scheduler) claim(ctx context.Context, number int64) (*claim, error) {
 	return q.claimFiles(ctx, func(v *view) (handles []*handle) {
@@ -258,7 +258,7 @@ func (q *scheduler) claim(ctx context.Context, number int64) (*claim, error) {
 			}
 		}
 		if i := slices.IndexFunc(v.Segments, func(f *segmentFile) bool { return f.Number == number }); i >= 0 {
-			for _, older := range v.overriddenBy(v.Segments[i]) {
+			for _, older := range v.shadowedBy(v.Segments[i]) {
 				handles = append(handles, older.handle)
 			}
 		}

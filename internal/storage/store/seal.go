@@ -29,7 +29,7 @@ func (f *frozen) isCostly() bool { return f.tombstone != nil && f.tombstone.filt
 // keep up with a burst, and free the disk at once after an edit.
 func (f *frozen) leisure() time.Duration {
 	filled := time.Since(f.changed)
-	if f.removes || f.overrides.Overrides > 0 || filled < time.Minute {
+	if f.removes || f.replacements.LastReplacement > 0 || filled < time.Minute {
 		return 0
 	}
 	return min(filled/2, maxLeisure)
@@ -41,10 +41,10 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		fresh      []*table.Fresh
 		tombstones []*tombstone
 		days       dayCounts
-		overriding overrides
+		replacing  replacements
 	)
 	for _, f := range batch {
-		fresh, overriding = append(fresh, f.series), overriding.with(f.overrides)
+		fresh, replacing = append(fresh, f.series), replacing.with(f.replacements)
 		days.addAll(&f.days)
 		if f.tombstone != nil {
 			tombstones = append(tombstones, f.tombstone)
@@ -84,7 +84,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	}
 	err = s.commit(added, batch, func(c *contents) {
 		for _, out := range segments {
-			out.Deleted, out.Replaced, out.overrides = deleted, last.end.Index, overriding.within(out.Times)
+			out.Deleted, out.Replaced, out.replacements = deleted, last.end.Index, replacing.within(out.Times)
 			out.Since = last.end.Index
 			out.covered.Store(true)
 		}

@@ -66,15 +66,15 @@ func (f *segmentFile) mayFreeFront() bool {
 }
 
 // frontJob returns the next step in splitting f, if f is too large for one. The kind is empty if that has to wait.
-func (l *layout) frontJob(f *segmentFile) (j job, tooLarge bool) {
+func (l *layout) frontJob(f *segmentFile) (j fileJob, tooLarge bool) {
 	bytes := min(l.longBytes(), l.room) / 2
 	switch {
 	case periodOf(f.Times).level == 0 || !l.mayDivide || f.front == frontStays:
-		return job{}, false
+		return fileJob{}, false
 	case f.holdsFront():
-		return job{}, true
+		return fileJob{}, true
 	case f.Size <= min(l.longBytes(), l.room) || f.PagesLeft() < 2 || bytes < minFrontBytes:
-		return job{}, false
+		return fileJob{}, false
 	}
-	return job{kind: split, segments: []*segmentFile{f}, cuts: cutsOf(f.Times), frontBytes: bytes}, true
+	return fileJob{kind: split, segments: []*segmentFile{f}, cuts: cutsOf(f.Times), frontBytes: bytes}, true
 }

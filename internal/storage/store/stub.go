@@ -91,7 +91,7 @@ func (w *segmentWriter) keepRows(row table.Row, r *reader, from *int64, end int6
 
 // Archived describes a store's stubs.
 type Archived struct {
-	// Sources has the start of each one's day.
+	// Sources maps each stub's source to the start of its day.
 	Sources map[string]int64
 	// Bytes is the size of their chunks in the archive.
 	Bytes int64

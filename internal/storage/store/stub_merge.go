@@ -18,8 +18,8 @@ type keyRange struct{ first, last series.Key }
 // stubFanIn is how many stubs of a day are merged although more may follow.
 const stubFanIn = 8
 
-// stubMerges makes one stub of those with the same source.
-func (l *layout) stubMerges(yield func(job) bool) bool {
+// stubMerges offers a merge of the stubs that have the same source.
+func (l *layout) stubMerges(yield func(fileJob) bool) bool {
 	bySource := make(map[string][]*segmentFile)
 	for _, f := range l.Segments {
 		if f.isStub() && f.available() && f.Provisional <= l.State.Index {
@@ -37,7 +37,7 @@ func (l *layout) stubMerges(yield func(job) bool) bool {
 	return true
 }
 
-// joinedKeys returns those of some attached stubs, or nil unless each lies wholly after the one before.
+// joinedKeys returns the range of keys of some attached stubs, or nil unless each lies wholly after the one before.
 func joinedKeys(stubs ...*segmentFile) *keyRange {
 	for i, f := range stubs {
 		if f.keys == nil || i > 0 && bytes.Compare(stubs[i-1].keys.last, f.keys.first) >= 0 {
@@ -48,9 +48,9 @@ func joinedKeys(stubs ...*segmentFile) *keyRange {
 }
 
 // joinable returns the joinedKeys of a job's inputs, if it would change none of their rows.
-func (l *layout) joinable(j job) *keyRange {
+func (l *layout) joinable(j fileJob) *keyRange {
 	mayChange := func(f *segmentFile) bool {
-		return l.removals.hide(f) || len(l.overriders(f)) > 0 || f.Times.Start < l.removals.purged
+		return l.removals.hide(f) || len(l.replacers(f)) > 0 || f.Times.Start < l.removals.purged
 	}
 	keys := joinedKeys(j.segments...)
 	if keys == nil || j.kind != lastMerge || slices.ContainsFunc(j.segments, mayChange) {

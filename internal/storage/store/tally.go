@@ -37,7 +37,7 @@ func (t Tally) Agrees(other Tally) bool { return t.Samples == other.Samples && t
 // FirstSlice returns the first of the slices that together cover the store. It is not yet cut by key.
 func (s *Store) FirstSlice() Slice { return s.sliceFrom(series.MinTime) }
 
-// NextSlice returns the one after a slice, if there is one.
+// NextSlice returns the slice that follows the given slice, if there is any.
 func (s *Store) NextSlice(last Slice) (next Slice, found bool) {
 	if len(last.Through) > 0 {
 		return Slice{After: last.Through, Start: last.Start, End: last.End}, true

@@ -60,7 +60,7 @@ func (s *Store) tick() {
 	holdsEndedDays := m.days.total > 0 && now.hasEnded(m.extent().times.End) ||
 		slices.ContainsFunc(m.days.above(busyShare), now.hasEnded)
 	settlesMend := len(v.ProvisionalMends) > 0 && s.Applied() >= v.Mended
-	due := now.isIdle() || holdsEndedDays || settlesMend || m.overrides.Overrides > 0 || m.stubs > 0 ||
+	due := now.isIdle() || holdsEndedDays || settlesMend || m.replacements.LastReplacement > 0 || m.stubs > 0 ||
 		m.series.Len() >= table.ManyFresh || time.Since(m.changed) >= maxMemtableAge
 	if unsealed && due && v.maySealMore() {
 		s.freeze(frozen{})

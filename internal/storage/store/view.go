@@ -16,7 +16,7 @@ type view struct {
 	*checkpoint
 	frozen []*frozen // oldest first; they wait to be sealed
 	active *memtable
-	// Segments are those of the checkpoint, and then the attached ones.
+	// Segments has the checkpoint's segments, and then the attached stubs.
 	Segments []*segmentFile
 	attached []*attachedStub
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
@@ -40,12 +40,12 @@ type memtable struct {
 	edit    uint64 // the last edit that samples reflect, together with the rest of their view
 
 	// These change under Store.applying, while the memtable is active.
-	changed    time.Time // when it took its first command, or zero
-	overrides  overrides
-	replayCost int64
-	days       dayCounts
-	stubs      int // that were attached
-	stubBytes  int64
+	changed      time.Time // when it took its first command, or zero
+	replacements replacements
+	replayCost   int64
+	days         dayCounts
+	stubs        int // that were attached
+	stubBytes    int64
 }
 
 // A frozen memtable takes no more commands. A deletion freezes the memtable, so that its

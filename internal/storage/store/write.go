@@ -198,6 +198,6 @@ func (w *writer) count(t int64, samples int) {
 	w.store.machine.recent.add(t, int64(samples))
 	w.store.machine.changes.noteSample(w.index, t)
 	if w.replace {
-		w.active.overrides.add(w.index, t)
+		w.active.replacements.add(w.index, t)
 	}
 }

@@ -35,8 +35,8 @@ func lineageOf(ctx context.Context, client *fetch.Client, shards int) (result.Li
 	}
 }
 
-// earlierShards returns how many the cluster had at the backup that the run must continue, or 0.
-func (r *run) earlierShards(ctx context.Context) int {
+// earlierShards returns how many shards the cluster had at the backup that the run must continue, or 0.
+func (r *backupRun) earlierShards(ctx context.Context) int {
 	head, _, _ := r.To.Head(ctx) // the claim meets the same errors
 	last, found := head.Latest()
 	if !found || r.TakeOver || last.Cluster != r.cluster.Cluster {
@@ -47,7 +47,7 @@ func (r *run) earlierShards(ctx context.Context) int {
 }
 
 // admit fails unless the run's cluster may add to the backups.
-func (r *run) admit(head catalog.Head) error {
+func (r *backupRun) admit(head catalog.Head) error {
 	for _, id := range r.Release {
 		if !head.Holds(id, 0) {
 			r.Notify(fmt.Sprintf("warning: %v has no holder %.64q; --list shows them", r.To, id))
@@ -81,7 +81,7 @@ func (r *run) admit(head catalog.Head) error {
 }
 
 // review fails if a finished manifest must not be published.
-func (r *run) review(m catalog.Manifest) error {
+func (r *backupRun) review(m catalog.Manifest) error {
 	if err := m.Lineage.CheckContinues(r.began); err != nil {
 		return fmt.Errorf("nothing is published, because of what has happened since the backup began: %w", err)
 	}

@@ -12,10 +12,10 @@ import (
 
 // An archive is a cluster's use of the day files in a repository.
 type archive struct {
-	// holder is empty if the cluster reads none.
+	// holder is the cluster's name in the catalog. It is empty if the repository is not the cluster's archive.
 	holder string
 	in     *repository.Repository
-	// heldLists asks the cluster once. From then on it can begin to read only backups that are still in the head.
+	// heldLists asks the cluster once. Afterwards the cluster can only begin to read backups that are still in the head.
 	heldLists func() ([]string, error)
 }
 

@@ -30,7 +30,7 @@ type Job struct {
 	TakeOver bool
 	// Rewrite lists the starts of days that are written anew, whatever the catalog says of them.
 	Rewrite []int64
-	// Keep, if set, removes afterwards what no backup of that long ago or later needs.
+	// Keep, if set, is the age beyond which backups are removed afterwards, with the files that only they need.
 	Keep *time.Duration
 	// Release lists holders that are gone for good.
 	Release []string
@@ -39,18 +39,19 @@ type Job struct {
 	// SliceBytes, if set, takes the place of DefaultSliceBytes.
 	SliceBytes int64
 
-	// Notify and Progress are called from any goroutine. The latter is told of more bytes written.
+	// Notify and Progress are called from any goroutine. Progress is given the size of each new file.
 	Notify   func(message string)
 	Progress func(bytes int64)
 }
 
-// A Report says what a run has done. Its Backup is zero unless that was published.
+// A Report says what a run has done. Its Backup is zero unless the run has published one.
 type Report struct {
 	catalog.Backup
 	Removed
 }
 
-type run struct {
+// A backupRun is a Job under way.
+type backupRun struct {
 	Job
 	claim   *claim
 	cluster *cluster
@@ -69,7 +70,7 @@ type run struct {
 
 // Run makes a backup.
 func (j Job) Run(ctx context.Context) (report Report, err error) {
-	r := &run{Job: j}
+	r := &backupRun{Job: j}
 	if err := r.look(ctx); err != nil {
 		return report, err
 	}
@@ -96,7 +97,7 @@ func (j Job) Run(ctx context.Context) (report Report, err error) {
 }
 
 // look asks the cluster about itself, and changes nothing.
-func (r *run) look(ctx context.Context) (err error) {
+func (r *backupRun) look(ctx context.Context) (err error) {
 	if err := r.meet(ctx, 0); err != nil {
 		return err
 	}
@@ -109,8 +110,8 @@ func (r *run) look(ctx context.Context) (err error) {
 	return err
 }
 
-// meet learns the lineage and the shape of a cluster that should have at least so many shards.
-func (r *run) meet(ctx context.Context, shards int) (err error) {
+// meet learns the lineage and the shape of a cluster that should have at least the given number of shards.
+func (r *backupRun) meet(ctx context.Context, shards int) (err error) {
 	if r.began, err = lineageOf(ctx, r.Client, shards); err == nil {
 		r.cluster, err = meet(ctx, r.Client)
 	}
@@ -118,7 +119,7 @@ func (r *run) meet(ctx context.Context, shards int) (err error) {
 }
 
 // begin claims the repository, if this cluster may add to it.
-func (r *run) begin(ctx context.Context) (err error) {
+func (r *backupRun) begin(ctx context.Context) (err error) {
 	r.claim, err = newClaim(ctx, r.To, func(head *catalog.Head) (err error) {
 		head.Cluster = cmp.Or(head.Cluster, r.cluster.Cluster)
 		if r.drafted = (catalog.Manifest{}); head.Draft != "" {
@@ -137,7 +138,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *run) publish(ctx context.Context) (catalog.Backup, error) {
+func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	ended, err := lineageOf(ctx, r.Client, len(r.began.Logs))
 	if err != nil {
 		return catalog.Backup{}, err

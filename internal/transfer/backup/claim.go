@@ -39,7 +39,7 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 	return &claim{on, head.Run, id}, on.CheckConditions(ctx, head)
 }
 
-// checkUnused also keeps a place whose head was lost from beginning again, after which --keep would remove all its files.
+// checkUnused refuses a place that has files but no head. If the head was lost, --keep would remove all those files.
 func checkUnused(ctx context.Context, place *repository.Repository) error {
 	names, err := place.Folder.List(ctx, "")
 	if slices.Contains(names, catalog.HeadName) { // another run has just written it, so this one's write will be refused

@@ -29,7 +29,7 @@ const (
 type cluster struct {
 	task.Shape
 	client *fetch.Client
-	// cutoff is the latest of retention that the run has met.
+	// cutoff is the latest retention cutoff that the run has met.
 	cutoff atomic.Int64
 }
 
@@ -51,7 +51,8 @@ func (c *cluster) query(first, last int64) fetch.Query {
 	return q
 }
 
-// whileRetained calls read with the query for some days, again if the cutoff overtakes it, and not if they have all expired.
+// whileRetained calls read with the query for the days from first to last, and again whenever the cutoff passes
+// the query's start. Once all the days have expired, it returns nil.
 func (c *cluster) whileRetained(ctx context.Context, first, last int64, read func(fetch.Query) error) error {
 	for q := c.query(first, last); q.Start <= q.End; q = c.query(first, last) {
 		err := read(q)
@@ -118,7 +119,7 @@ func (c *cluster) occupied(ctx context.Context, spans []span) (occupied []span, 
 	return occupied, err
 }
 
-// forEach works on so many items at once, until one fails.
+// forEach calls work for up to atOnce items at a time, until a call fails.
 func forEach[T any](ctx context.Context, items []T, atOnce int, work func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)

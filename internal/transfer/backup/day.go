@@ -13,7 +13,7 @@ import (
 )
 
 // backUpDays puts every day into the draft. It begins with the newest, which are needed first after a loss.
-func (r *run) backUpDays(ctx context.Context) error {
+func (r *backupRun) backUpDays(ctx context.Context) error {
 	days, err := r.cluster.findDays(ctx, append(r.latest.Starts(), r.drafted.Starts()...))
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func (r *run) backUpDays(ctx context.Context) error {
 
 // A dayRun is a run's work on one day.
 type dayRun struct {
-	*run
+	*backupRun
 	start int64
 	query fetch.Query
 }

@@ -31,7 +31,7 @@ type draft struct {
 	// open has the finished parts of the days that are being worked on.
 	open map[int64]catalog.List
 
-	// These are save's own. scraps are the objects that only the last saved draft names.
+	// Only save uses these. scraps are the objects that only the last saved draft names.
 	savedAt int64 // bytes written
 	scraps  []string
 }
@@ -60,7 +60,7 @@ func (d *draft) finishDay(start int64, entry catalog.Day) {
 	}
 }
 
-// finishedDays is for when finishDay has been called for all days, those of the earlier draft included.
+// finishedDays returns the days in order. finishDay must have been called for each, including the earlier draft's.
 func (d *draft) finishedDays() []catalog.Day { return inOrder(d.days) }
 
 func inOrder(days map[int64]catalog.Day) []catalog.Day {
@@ -119,14 +119,15 @@ func (d *draft) save(ctx context.Context) (err error) {
 	return nil
 }
 
-// dropScraps is for when the run has replaced its draft in the head. It still had the claim then, so no other has read that.
+// dropScraps removes the last saved draft, once the run has replaced it in the head.
+// The run still had the claim then, so no other run builds on that draft.
 func (d *draft) dropScraps(ctx context.Context) {
 	for _, name := range d.scraps {
 		_ = d.claim.on.Folder.Remove(ctx, name) // --keep removes it otherwise
 	}
 }
 
-// addList writes a list, and returns its entry for a manifest. That is zero if the list has no samples.
+// addList writes a list, and returns its entry for a manifest. The entry is zero if the list has no samples.
 func addList(ctx context.Context, c *claim, list catalog.List) (catalog.Day, error) {
 	day := list.Day(catalog.NewListName(list.Start, c.run))
 	if day.Samples == 0 {

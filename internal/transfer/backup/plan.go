@@ -9,16 +9,16 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// A part is written whole if it has grown by a wholeShare-th, or if its patches have reached two of those.
+// A part is written whole if its samples have grown by over 1/wholeShare, or its patches exceed 2/wholeShare of its slices' size.
 const wholeShare = 4
 
 // A plan says how one shard's day gets into a backup.
 type plan struct {
 	// Part has the earlier files to keep. Without any, the day is written whole.
 	catalog.Part
-	// isCurrent says that they hold all that the shard does, so nothing need be written.
+	// isCurrent says that the files hold all that the shard does, so nothing need be written.
 	isCurrent bool
-	// stale lists those that must go all the same.
+	// stale has the indexes of the files that must be replaced even so.
 	stale []int
 }
 
@@ -70,8 +70,8 @@ func sizeOf(files []catalog.File) (bytes int64) {
 	return bytes
 }
 
-// orphans returns plans for the parts that still have a file from before a split, which another half has given up.
-// Otherwise that file would stay for their sake, with all that the other half has deleted.
+// orphans returns plans to rewrite the files that two halves of a split shard shared, and that one half has dropped.
+// Otherwise the other half would keep such a file in the backup, with all the samples that the first has deleted.
 func orphans(parts []catalog.Part, cluster series.Placement, earlier ...catalog.List) (plans []plan) {
 	givenUp := make(map[string]bool)
 	for _, list := range earlier {

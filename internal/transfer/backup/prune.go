@@ -21,10 +21,10 @@ const requestsAtOnce = 8
 // Removed counts what --keep has removed.
 type Removed struct{ Backups, Objects int64 }
 
-// A sweep removes the objects that nothing needs. It takes only those of its own run and earlier ones.
-// A later run may begin meanwhile, but that builds on this one's backup, and its new objects have its number.
+// A sweep removes the objects that nothing needs, but only if its own run or an earlier run wrote them.
+// A later run that begins meanwhile is safe: it builds on this run's backup, and its new objects have a higher number.
 type sweep struct {
-	*run
+	*backupRun
 	// days has the entries of the backups that stay, by their starts.
 	days map[int64][]catalog.Day
 	// heldThrough is the last run whose day files another cluster may read.
@@ -33,7 +33,7 @@ type sweep struct {
 }
 
 // prune takes the backups that are too old out of the head, and only then removes objects.
-func (r *run) prune(ctx context.Context, finished time.Time) (removed Removed, _ error) {
+func (r *backupRun) prune(ctx context.Context, finished time.Time) (removed Removed, _ error) {
 	// One wrong clock must not remove every earlier backup.
 	oldest := slices.MinFunc([]time.Time{finished, time.Now()}, time.Time.Compare).Add(-*r.Keep)
 	head, err := r.claim.update(ctx, func(head *catalog.Head) {
@@ -47,7 +47,7 @@ func (r *run) prune(ctx context.Context, finished time.Time) (removed Removed, _
 	if err != nil {
 		return Removed{}, err
 	}
-	s := &sweep{run: r}
+	s := &sweep{backupRun: r}
 	for _, h := range head.Holders {
 		if h.ID != r.archive.holder {
 			s.heldThrough = max(s.heldThrough, h.Through)
@@ -115,7 +115,7 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	return s.remove(ctx, unneeded)
 }
 
-// others lists the objects in a folder that this run or an earlier one has written, but for the needed.
+// others lists the objects in a folder that this run or an earlier one has written, and that are not needed.
 func (s *sweep) others(ctx context.Context, folder string, needed map[string]bool) (names []string, _ error) {
 	entries, err := s.To.Folder.List(ctx, folder)
 	if err != nil {

@@ -48,7 +48,7 @@ func TestWhatKeepRemoves(t *testing.T) {
 	} {
 		to, err := repository.Open(t.Context(), t.TempDir(), s3.Link{})
 		must(t, err)
-		r, files := &run{Job: Job{To: to, Keep: new(2 * day), Notify: func(string) {}}}, make([]string, 5)
+		r, files := &backupRun{Job: Job{To: to, Keep: new(2 * day), Notify: func(string) {}}}, make([]string, 5)
 		for i, age := range []time.Duration{4 * day, 3 * day, day, -c.clockAhead} {
 			r.claim, files[i] = addBackup(t, to, time.Now().Add(-age))
 		}

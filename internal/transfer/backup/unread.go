@@ -18,7 +18,7 @@ type unreadDays struct {
 	cause error
 }
 
-// note keeps a day if err says that of it.
+// note records a day if err says that the archive cannot be read.
 func (u *unreadDays) note(start int64, err error) (isUnread bool) {
 	if fault.ReasonOf(err) != fault.ArchiveUnreadable {
 		return false
@@ -30,7 +30,7 @@ func (u *unreadDays) note(start int64, err error) (isUnread bool) {
 	return true
 }
 
-// err is for when all days are done.
+// err names the recorded days, if there are any. It must not be called before all days are done.
 func (u *unreadDays) err() error {
 	if u.cause == nil {
 		return nil

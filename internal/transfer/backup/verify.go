@@ -19,7 +19,7 @@ import (
 )
 
 // Verify reads every byte that the backups need, each once, and decodes every chunk. progress is told of more bytes read.
-// It goes on after a lost object, or one that only old backups need would hide all others until those are removed.
+// It goes on after a lost object. Otherwise a loss that concerns only old backups would hide every other loss.
 func Verify(ctx context.Context, from *repository.Repository, backups []catalog.Backup, runner repository.Runner, progress func(bytes int64)) error {
 	v := verifier{from, runner, progress, make(map[string]bool)}
 	var failures []error
@@ -81,7 +81,7 @@ func (v verifier) run(ctx context.Context, check task.Day) error {
 	return err
 }
 
-// checksOf returns a task for each new part of a day. Only the first that has a file decodes it.
+// checksOf returns a task for each new part of a day. A file that several parts share is decoded only by the first task.
 func (v verifier) checksOf(ctx context.Context, day catalog.Day) (checks []task.Day, _ error) {
 	if v.meetsAgain(fmt.Sprintf("%#v", day)) {
 		return nil, nil

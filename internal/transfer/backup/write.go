@@ -11,12 +11,12 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/driver"
 )
 
-// A shard's day is cut into slices by key, so that a deletion costs only those that hold its series.
+// A shard's day is cut into slices by key, so that a deletion rewrites only the slices that hold its series.
 // Patches span all keys: late readings lie everywhere, and a patch for each slice would multiply the catalog again.
 const (
 	// DefaultSliceBytes cuts a full shard's day into sixteen. Each is a line in a list that all storage nodes read.
 	DefaultSliceBytes = 256 << 20
-	// No slice is smaller than a sliceShare-th of those before it, so that a task can always name them all.
+	// A slice may grow to 1/sliceShare of all slices before it together. So there are never too many for a task to name.
 	sliceShare = 64
 	// maxPatches bounds what a reader of one part must merge. The next patch then replaces the earlier ones.
 	maxPatches = 7

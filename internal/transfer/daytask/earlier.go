@@ -35,7 +35,7 @@ func (e *earlier) skipThrough(key series.Key) {
 	}
 }
 
-// take returns the tally that the scan's next series has in the files, given the one that it has now.
+// take returns the files' tally for the scan's next series. It marks the files as stale if the series has fewer samples now.
 func (e *earlier) take(key series.Key, now stream.Tally) (was stream.Tally, _ error) {
 	for ; e.row != nil && bytes.Compare(e.row.Key, key) < 0; e.advance() {
 		e.noteStale(e.filesOfRow())

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A stretch goes on over that many unchanged series, which cost about as much as opening the next.
+	// A stretch of keys may span maxGapSeries unchanged series. Reading them costs about as much as opening another scan.
 	maxGapSeries = 64
 	// Beyond maxStretchBytes, the last stretch takes in all further series that differ.
 	maxStretchBytes = 2 << 20
@@ -27,11 +27,11 @@ var errNeedsWhole = errors.New("the day must be written whole")
 
 // changes are what a scan of digests has found.
 type changes struct {
-	// stretches hold all series that differ, and hashes has those of their keys.
+	// stretches hold all series that differ, and hashes has the hashes of their keys.
 	stretches []stream.Bounds
 	hashes    []uint64
 	bytes     int
-	// unchanged counts the series since the last that differed, and last is the one before this.
+	// unchanged counts the series since the last difference, and last is the key of the previous series.
 	unchanged int
 	last      series.Key
 	// before is the tally of the earlier files. Of their samples, superseded belong to series that differ.

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// write makes a slice in one scan. A patch takes one of digests, and then one of each stretch of keys that differ.
+// write makes a slice in one scan. A patch takes a scan of digests, and then a scan of each stretch of keys that differ.
 func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 	w := &fileWriter{job: j, file: dayfile.NewWriter(j.Out, j.Start)}
 	switch {

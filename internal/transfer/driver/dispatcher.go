@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -98,7 +99,7 @@ func (d *dispatcher) run(ctx context.Context, c call) (_ task.Outcome, list []by
 
 // poll goes on until ctx ends, and returns what it has fetched of the list of series.
 func (d *dispatcher) poll(ctx context.Context, work call) (list []byte) {
-	pause, renewed := pollPause, time.Now()
+	backoff, renewed := timing.Backoff{Min: pollPause, Max: task.PollWait}, time.Now()
 	for poll := (task.Poll{ID: work.task.ID}); ctx.Err() == nil; {
 		asked := time.Now()
 		poll.ListBytes = len(list)
@@ -118,11 +119,7 @@ func (d *dispatcher) poll(ctx context.Context, work call) (list []byte) {
 			})
 		}
 		if len(status.Unsigned) == 0 && len(status.List) == 0 {
-			select {
-			case <-time.After(pause - time.Since(asked)):
-			case <-ctx.Done():
-			}
-			pause = min(2*pause, task.PollWait)
+			timing.Sleep(ctx, backoff.Next()-time.Since(asked))
 		}
 	}
 	return list

@@ -160,7 +160,9 @@ func (p *Pool) prepare(ctx context.Context, a *attempt) func() {
 func (d *dayAttempt) run(ctx context.Context) {
 	p := d.pool
 	if d.task.Day.Sources, d.err = d.signSources(ctx); d.err != nil {
-		p.send(ctx, func() error { return d.err })
+		if ctx.Err() == nil { // a rival's win also ends the signing, and is no failure of the job
+			p.send(ctx, func() error { return d.err })
+		}
 		return
 	}
 	if d.NewName != nil {

@@ -2,10 +2,13 @@ package driver
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -68,11 +71,15 @@ func (f *restoringRoot) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func TestALongTaskGetsNewSourcesAndAFrozenOneIsWithdrawn(t *testing.T) {
-	for _, setting := range s3test.Environment("http://store.invalid") {
+func useUnreachableStore(t *testing.T, moreSettings ...string) {
+	for _, setting := range append(s3test.Environment("http://store.invalid"), moreSettings...) {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
+}
+
+func TestALongTaskGetsNewSourcesAndAFrozenOneIsWithdrawn(t *testing.T) {
+	useUnreachableStore(t)
 	synctest.Test(t, func(t *testing.T) {
 		root := &restoringRoot{attempts: make(map[string][]string), sources: make(map[string]bool)}
 		client, clientErr := fetch.New(fetch.Config{Servers: []string{"http://root.invalid"}})
@@ -97,4 +104,36 @@ func TestALongTaskGetsNewSourcesAndAFrozenOneIsWithdrawn(t *testing.T) {
 			t.Errorf("polls brought %d URLs in ten minutes", len(root.sources))
 		}
 	})
+}
+
+func TestAnAttemptThatLosesWhileItSignsItsSourcesFailsNoJob(t *testing.T) {
+	// These credentials have always expired, so each signature waits for a renewal.
+	const expiring = `[default]
+credential_process = echo '{"Version":1,"AccessKeyId":"a","SecretAccessKey":"b","Expiration":"2001-01-01T00:00:00Z"}'`
+	config := filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(config, []byte(expiring), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	useUnreachableStore(t, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_CONFIG_FILE="+config)
+	client, clientErr := fetch.New(fetch.Config{Servers: []string{"http://root.invalid"}})
+	root := new(restoringRoot)
+	bucket, err := s3.Open(t.Context(), s3test.Bucket, s3.Link{Transport: root})
+	if err := cmp.Or(clientErr, err); err != nil {
+		t.Fatal(err)
+	}
+	client.Simulate(root)
+	p := &Pool{Client: client, Bucket: bucket, Workers: []task.Worker{{Name: "sound", Cores: 1}}}
+	p.Start(t.Context())
+	defer p.Close(t.Context())
+
+	lost, lose := context.WithCancel(t.Context())
+	lose()
+	check := &order{Order: Order{Day: task.Day{Action: task.Check, Part: catalog.Part{Files: []catalog.File{{Name: "a.day"}}}}}}
+	for range 64 { // since a select picks at random
+		loser := &dayAttempt{order: check, pool: p, call: call{attempt: new(attempt), route: p.router.To("sound"), task: task.Task{Day: new(check.Day)}}}
+		loser.run(lost)
+		if !p.send(p.ctx, func() error { return nil }) {
+			t.Fatalf("the job has ended: %v", context.Cause(p.ctx))
+		}
+	}
 }

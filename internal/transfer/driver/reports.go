@@ -38,9 +38,9 @@ func (s *schedule) believes(a *attempt, now time.Time, reports ...report) bool {
 			t = &testimony{first: a}
 			s.reports[r] = t
 		}
-		witness := t.first.worker
-		if t.confirmed.IsZero() && distance(a.worker, witness) >= s.furthestFrom(witness) {
-			t.confirmed, witness.shunnedUntil = now, time.Time{}
+		reporter := t.first.worker
+		if t.confirmed.IsZero() && distance(a.worker, reporter) >= s.furthestFrom(reporter) {
+			t.confirmed, reporter.shunnedUntil = now, time.Time{}
 		}
 		all = all && !t.confirmed.IsZero()
 	}
@@ -63,10 +63,10 @@ func distance(a, b *workerState) int {
 }
 
 // furthestFrom returns the distance of the best second opinion that can be had.
-func (s *schedule) furthestFrom(witness *workerState) (furthest int) {
+func (s *schedule) furthestFrom(reporter *workerState) (furthest int) {
 	for _, w := range s.workers {
 		if !w.retired {
-			furthest = max(furthest, distance(w, witness))
+			furthest = max(furthest, distance(w, reporter))
 		}
 	}
 	return furthest

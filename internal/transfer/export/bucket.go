@@ -41,7 +41,7 @@ type bucketDestination struct {
 }
 
 // openBucket makes sure that the job can run before it takes the place over from another.
-func (r *run) openBucket(ctx context.Context) (_ *bucketDestination, err error) {
+func (r *exportRun) openBucket(ctx context.Context) (_ *bucketDestination, err error) {
 	b, err := newBucketDestination(ctx, r.Job, r.format, r.id)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
-	// ShardCount is that of the lanes' gaps.
+	// ShardCount is the count of shards by which the lanes' gaps are numbered.
 	ShardCount int `json:"shard_count,omitempty"`
 	// Before is what the cluster said before the first sample was read, if it answered.
 	Before result.Lineage `json:"before,omitzero"`

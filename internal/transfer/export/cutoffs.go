@@ -13,7 +13,7 @@ import (
 var errCutoffWentBack = errors.New("samples that had expired when the export began are back")
 
 // pinCutoff has all lanes, and all later runs of the job, read from one retention cutoff.
-func (r *run) pinCutoff(ctx context.Context) error {
+func (r *exportRun) pinCutoff(ctx context.Context) error {
 	now, unchecked, err := r.Client.Cutoff(ctx, r.query())
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func (r *run) pinCutoff(ctx context.Context) error {
 }
 
 // orOvertaken rejects what a run has fetched, if err says that its cutoff can no longer be read from.
-func (r *run) orOvertaken(err error) error {
+func (r *exportRun) orOvertaken(err error) error {
 	if overtaken := r.Query.OrOvertaken(err); errors.Is(overtaken, result.ErrExpiredMidway) && !errors.Is(err, errRejected) {
 		return fmt.Errorf("%w; %w", overtaken, errRejected)
 	}

@@ -12,7 +12,7 @@ import (
 
 // divide cuts the query into lanes.
 // For a bucket it always asks a server, which shows that the job can run.
-func (r *run) divide(ctx context.Context) (err error) {
+func (r *exportRun) divide(ctx context.Context) (err error) {
 	var survey result.Survey
 	switch {
 	case r.InCluster:
@@ -40,14 +40,14 @@ func newLaneState(part fetch.Query) laneState {
 }
 
 // query returns the job's query, which only the cluster that has answered so far may answer.
-func (r *run) query() fetch.Query {
+func (r *exportRun) query() fetch.Query {
 	query := r.Query
 	query.Cluster = r.checkpoint.Cluster
 	return query
 }
 
 // restOf returns the query for what a lane still lacks.
-func (r *run) restOf(lane laneState) fetch.Query {
+func (r *exportRun) restOf(lane laneState) fetch.Query {
 	query := r.query()
 	query.After, query.Through = lane.State.Position, lane.Through
 	return query

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/lake"
 )
 
-func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
+func (r *exportRun) findWorkers(ctx context.Context, b *bucketDestination) error {
 	address, err := b.store.Address(ctx, b.place.PartKey(0, 0))
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
 	return err
 }
 
-func (r *run) driverJob() driver.Job {
+func (r *exportRun) driverJob() driver.Job {
 	return driver.Job{
 		ID: r.id, Client: r.Client, Query: r.query(), Workers: r.workers, Tasks: r.Parallel,
 		LabelColumns: r.LabelColumns, PlainValues: r.PlainValues, Layout: r.Layout, List: r.draft != nil, Notify: r.Notify,
@@ -37,7 +37,7 @@ func (r *run) driverJob() driver.Job {
 }
 
 // drive has the servers do the lanes that are not done. However it ends, the checkpoint has the finished files.
-func (r *run) drive(ctx context.Context) error {
+func (r *exportRun) drive(ctx context.Context) error {
 	var ranges []driver.Range
 	for _, lane := range r.checkpoint.Lanes {
 		ranges = append(ranges,

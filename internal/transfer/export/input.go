@@ -11,7 +11,7 @@ import (
 // a scan, and so is done only for a job with IfChanged.
 
 // tallyBefore comes before the run reads or compares any sample.
-func (r *run) tallyBefore(ctx context.Context) (err error) {
+func (r *exportRun) tallyBefore(ctx context.Context) (err error) {
 	switch {
 	case !r.IfChanged || r.Query.Step == 0:
 	case r.comparison.manifest != nil:
@@ -23,7 +23,7 @@ func (r *run) tallyBefore(ctx context.Context) (err error) {
 }
 
 // input returns what the finished run was made from, or nil if that is unknown. The export is whole without it.
-func (r *run) input(ctx context.Context, lineage result.Lineage) *result.Input {
+func (r *exportRun) input(ctx context.Context, lineage result.Lineage) *result.Input {
 	c := &r.checkpoint
 	switch {
 	case c.trailer().Partial():

@@ -107,8 +107,8 @@ type Progress struct {
 	WireBytes int64
 }
 
-// A run is one attempt at a Job.
-type run struct {
+// An exportRun is one attempt at a Job.
+type exportRun struct {
 	Job
 	id          string
 	format      format
@@ -128,8 +128,8 @@ type run struct {
 	checkpoint checkpoint
 }
 
-func newRun(job Job, format format) *run {
-	return &run{
+func newRun(job Job, format format) *exportRun {
+	return &exportRun{
 		Job: job, id: bucket.NewID(), format: format, saving: make(chan struct{}, 1), checkpoint: job.newCheckpoint(),
 	}
 }
@@ -210,7 +210,7 @@ func (j Job) check() (format, error) {
 	return f, err
 }
 
-func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
+func (r *exportRun) do(ctx context.Context) (trailer result.Trailer, err error) {
 	if r.IfChanged {
 		if r.stays, err = r.confirm(ctx); err != nil {
 			return trailer, err
@@ -250,7 +250,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	return r.checkpoint.trailer(), nil
 }
 
-func (r *run) produce(ctx context.Context) (err error) {
+func (r *exportRun) produce(ctx context.Context) (err error) {
 	r.checkpoint.JobMinimum, r.checkpoint.JobKeys, r.checkpoint.DateZone = r.JobMinimum, r.JobKeys, r.DateZone
 	if r.checkpoint.trailer().Partial() { // the cluster may have grown since the run that is resumed
 		r.Query.ShardCount = r.checkpoint.ShardCount
@@ -318,14 +318,14 @@ func (r *run) produce(ctx context.Context) (err error) {
 
 // resumable reports whether a run that ended with err leaves something to go on from.
 // A wrong trailer puts all that its response brought in doubt, checkpoints included.
-func (r *run) resumable(err error) bool {
+func (r *exportRun) resumable(err error) bool {
 	if err == nil || errors.Is(err, errRejected) || errors.Is(err, fetch.ErrWrongTrailer) {
 		return false
 	}
 	return r.checkpoint.Sealed || r.checkpoint.hasWork()
 }
 
-func (r *run) runLanes(ctx context.Context) error {
+func (r *exportRun) runLanes(ctx context.Context) error {
 	var lanes []*lane
 	for _, i := range r.checkpoint.unfinished() {
 		lanes = append(lanes, r.newLane(i, r.checkpoint.Lanes[i]))
@@ -352,7 +352,7 @@ func (r *run) runLanes(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (r *run) report(more Progress) {
+func (r *exportRun) report(more Progress) {
 	r.reporting.Lock()
 	defer r.reporting.Unlock()
 	r.progress.Series += more.Series
@@ -364,7 +364,7 @@ func (r *run) report(more Progress) {
 }
 
 // save records what a lane has made durable.
-func (r *run) save(index int, state laneState, origin fetch.Origin) error {
+func (r *exportRun) save(index int, state laneState, origin fetch.Origin) error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
 	state.Through = r.checkpoint.Lanes[index].Through // which a splitter may have moved

@@ -14,7 +14,7 @@ import (
 
 // A lane fetches one range of keys through a pipeline into a sink, and makes checkpoints on the way.
 type lane struct {
-	job      *run
+	job      *exportRun
 	index    int
 	saved    laneState
 	intake   *intake
@@ -29,7 +29,7 @@ type lane struct {
 	cuts []cut // belongs to the checkpoint that is on its way
 }
 
-func (r *run) newLane(index int, saved laneState) *lane {
+func (r *exportRun) newLane(index int, saved laneState) *lane {
 	l := &lane{job: r, index: index, saved: saved, cuts: saved.Cuts}
 	l.intake = newIntake(r.Client.Open(r.restOf(saved), saved.State.Missing, index))
 	p := &l.pipeline

@@ -16,7 +16,7 @@ func (j Job) recordsLineage() bool {
 }
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
-func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
+func (r *exportRun) lineageBefore(ctx context.Context) (result.Lineage, error) {
 	if !r.recordsLineage() {
 		return result.Lineage{}, nil
 	}
@@ -25,7 +25,7 @@ func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
 
 // noteLineage records the cluster's lineage, if the job does that, and returns it. The export is whole
 // without it, so a failure is only recorded.
-func (r *run) noteLineage(ctx context.Context) result.Lineage {
+func (r *exportRun) noteLineage(ctx context.Context) result.Lineage {
 	if !r.recordsLineage() {
 		return result.Lineage{}
 	}

@@ -18,7 +18,7 @@ const parallelChecks = 16
 
 // recheck has a resumed job begin those lanes again whose data has changed since they were saved.
 // The export is then as fresh as one that began now. Where that cannot be told, it says what the export holds.
-func (r *run) recheck(ctx context.Context) error {
+func (r *exportRun) recheck(ctx context.Context) error {
 	c, began := &r.checkpoint, time.Now().UTC()
 	if r.Query.End >= c.Began.UnixMilli() { // it changes all the time, so such a job would never resume
 		return r.keepUnchecked(ctx, "its range had not ended")
@@ -50,7 +50,7 @@ func (r *run) recheck(ctx context.Context) error {
 	return r.destination.save(c)
 }
 
-func (r *run) keepUnchecked(ctx context.Context, reason string) error {
+func (r *exportRun) keepUnchecked(ctx context.Context, reason string) error {
 	r.checkpoint.unchecked = true
 	r.Warn(fmt.Sprintf("warning: the series that are kept may lack what was written or deleted after %s, "+
 		"and are not compared with the cluster: %s", r.checkpoint.Began.Format(time.RFC3339), reason))
@@ -63,7 +63,7 @@ func (r *run) keepUnchecked(ctx context.Context, reason string) error {
 }
 
 // changedLanes compares each lane's totals with those that the cluster has now, up to the lane's position.
-func (r *run) changedLanes(ctx context.Context) ([]bool, error) {
+func (r *exportRun) changedLanes(ctx context.Context) ([]bool, error) {
 	changed := make([]bool, len(r.checkpoint.Lanes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
@@ -86,7 +86,7 @@ func (r *run) changedLanes(ctx context.Context) ([]bool, error) {
 }
 
 // startOf returns the position of a lane that has not begun.
-func (r *run) startOf(lane int) series.Cursor {
+func (r *exportRun) startOf(lane int) series.Cursor {
 	if lane == 0 {
 		return r.Query.After.Clone()
 	}

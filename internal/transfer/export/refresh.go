@@ -29,7 +29,7 @@ type keptRange struct {
 var partStem = regexp.MustCompile(`^part-\d+-\d+`)
 
 // confirm returns the export at the job's place if that is to stay as it is. It changes nothing.
-func (r *run) confirm(ctx context.Context) (*files.Manifest, error) {
+func (r *exportRun) confirm(ctx context.Context) (*files.Manifest, error) {
 	was, err := r.look(ctx)
 	if err != nil || was.manifest == nil || was.isUnsettled {
 		return nil, err
@@ -37,7 +37,7 @@ func (r *run) confirm(ctx context.Context) (*files.Manifest, error) {
 	return r.judge(ctx, was)
 }
 
-func (r *run) look(ctx context.Context) (earlier, error) {
+func (r *exportRun) look(ctx context.Context) (earlier, error) {
 	if !r.toBucket() {
 		out, err := ospath.Target(r.Out)
 		if err != nil {
@@ -54,7 +54,7 @@ func (r *run) look(ctx context.Context) (earlier, error) {
 }
 
 // judge returns was's manifest if that export is to stay as it is. It fails if the export may not be replaced either.
-func (r *run) judge(ctx context.Context, was earlier) (stays *files.Manifest, err error) {
+func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manifest, err error) {
 	m := was.manifest
 	if m == nil || !r.isSameExport(m) || m.Trailer.Partial() {
 		return nil, nil
@@ -81,7 +81,7 @@ func (r *run) judge(ctx context.Context, was earlier) (stays *files.Manifest, er
 }
 
 // isSameExport reports whether m describes what the job would write. The rules of a zone matter only if they change the result.
-func (r *run) isSameExport(m *files.Manifest) bool {
+func (r *exportRun) isSameExport(m *files.Manifest) bool {
 	was, wanted := specOf(m), r.spec()
 	was.NativeVersion, was.Query.ZoneRules = wanted.NativeVersion, wanted.Query.ZoneRules
 	if sameSet(was.Query.Match, wanted.Query.Match) {
@@ -91,7 +91,7 @@ func (r *run) isSameExport(m *files.Manifest) bool {
 }
 
 // compare sets r.comparison, unless that is of was already.
-func (r *run) compare(ctx context.Context, was earlier) (err error) {
+func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 	if reflect.DeepEqual(r.comparison.manifest, was.manifest) {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (r *run) compare(ctx context.Context, was earlier) (err error) {
 
 // keepFreshRanges has the lanes follow the ranges of the export that was judged, and keeps those that are fresh.
 // An export that is stale throughout is cut anew. A resumed run stays with its lanes.
-func (r *run) keepFreshRanges() {
+func (r *exportRun) keepFreshRanges() {
 	c, m := &r.checkpoint, r.comparison.manifest
 	if !c.hasWork() {
 		c.Tag = "-" + r.id
@@ -154,7 +154,7 @@ func (r *run) keepFreshRanges() {
 }
 
 // lanesOf returns a lane for each of m's ranges, and the stem of its files' names. It returns none if m's ranges do not fit its files.
-func (r *run) lanesOf(m *files.Manifest) (lanes []laneState, stems []string) {
+func (r *exportRun) lanesOf(m *files.Manifest) (lanes []laneState, stems []string) {
 	rest, borders := m.Files, bordersOf(rangesOf(m))
 	for i, was := range m.Ranges {
 		if was.Files < 1 || was.Files > len(rest) || !partStem.MatchString(rest[0].Name) {
@@ -179,7 +179,7 @@ func (c *checkpoint) keptFiles() (kept []table.File) {
 }
 
 // reviewRefresh keeps a whole export from being replaced, unasked, by a partial one, or by one that a loss or retention has changed.
-func (r *run) reviewRefresh(after result.Lineage) error {
+func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	m := r.earlier.manifest
 	if !r.IfChanged || m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
 		return nil
@@ -195,7 +195,7 @@ func (r *run) reviewRefresh(after result.Lineage) error {
 	return r.checkContinues(r.earlier, after)
 }
 
-func (r *run) checkContinues(was earlier, now result.Lineage) error {
+func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {
 	if r.Overwrite || !was.holdsData {
 		return nil
 	}

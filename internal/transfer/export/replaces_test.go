@@ -39,7 +39,7 @@ func TestZonesDifferByTheirClocksAndNotTheirNames(t *testing.T) {
 		{"UTC", "No/Where", winter, true},
 	} {
 		query := files.Query{Start: winter, End: c.end}
-		r := run{Job: Job{DateZone: c.b}, checkpoint: checkpoint{Spec: spec{Query: query}}}
+		r := exportRun{Job: Job{DateZone: c.b}, checkpoint: checkpoint{Spec: spec{Query: query}}}
 		err := r.checkReplaces(earlier{manifest: &files.Manifest{DateZone: c.a, Query: query}, holdsData: true})
 		if (err != nil) != c.other {
 			t.Errorf("%+v gives %v", c, err)
@@ -65,7 +65,7 @@ func TestAClearlyShorterRangeNeedsOverwrite(t *testing.T) {
 		"from 0 to now, for all time": {allTime, between(0, today+day), false},
 	} {
 		for _, overwrite := range []bool{false, true} {
-			r := run{Job: Job{Overwrite: overwrite}, checkpoint: checkpoint{Spec: spec{Query: c.now}}}
+			r := exportRun{Job: Job{Overwrite: overwrite}, checkpoint: checkpoint{Spec: spec{Query: c.now}}}
 			err := r.checkReplaces(earlier{manifest: &files.Manifest{Query: c.was, Finished: finished}, holdsData: true})
 			if errors.Is(err, errRejected) != (c.refused && !overwrite) {
 				t.Errorf("%s, with overwrite %v: %v", name, overwrite, err)

@@ -25,7 +25,7 @@ type emptyError struct{ error }
 func (e emptyError) Unwrap() error { return e.error }
 
 // review looks for the signs of a mistyped selector or label in a whole result, before it is published.
-func (r *run) review() error {
+func (r *exportRun) review() error {
 	if err := r.checkpoint.checkUnexpired(); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (r *run) review() error {
 	return nil
 }
 
-func (r *run) checkMinimum(found series.Totals, was earlier) error {
+func (r *exportRun) checkMinimum(found series.Totals, was earlier) error {
 	switch err := r.Minimum.Check(found); {
 	case err == nil:
 		return nil
@@ -73,7 +73,7 @@ func (r *run) checkMinimum(found series.Totals, was earlier) error {
 }
 
 // checkReplaces keeps what may be another cluster's only backup, or the work of another job with the same --out.
-func (r *run) checkReplaces(replaced earlier) error {
+func (r *exportRun) checkReplaces(replaced earlier) error {
 	if err := r.checkReadable(replaced); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func otherQuery(was, now files.Query) string {
 
 // otherPart says that was has series which this run leaves to other parts of its job.
 // Only from one run of a split job to the next may the borders move, and that has another plan or another range of time.
-func (r *run) otherPart(was *files.Manifest) string {
+func (r *exportRun) otherPart(was *files.Manifest) string {
 	old, now := was.Query, r.checkpoint.Spec.Query
 	reachesEnd := len(now.Through) == 0 || len(old.Through) > 0 && bytes.Compare(old.Through, now.Through) <= 0
 	switch {

@@ -17,7 +17,7 @@ import (
 
 // splitsLater reports whether the job begins as one lane, although it may have several.
 // A PromQL query does not wait, since it may need its ranges to fit the servers' memory.
-func (r *run) splitsLater() bool {
+func (r *exportRun) splitsLater() bool {
 	return r.Parallel > 1 && r.SplitAfter > 0 && r.Query.PromQL == "" && (r.format.folder || !r.toBucket())
 }
 
@@ -32,7 +32,7 @@ const keptShare = 0.6
 // So it waits, surveys, tries the last range beside the lane, and only then starts the others. The lane goes on
 // meanwhile, and keeps its output. The methods belong to the goroutine that reads its stream.
 type splitter struct {
-	job    *run
+	job    *exportRun
 	stream *fetch.Stream
 	start  func(index int, state laneState)
 	// step is called before each frame, and is nil once all is decided.

@@ -101,7 +101,7 @@ func TestATrialThatHalvesTheRateStartsNoFurtherLanes(t *testing.T) {
 	for beside, want := range map[int][]int{500: {3}, 900: {3, 1, 2}} {
 		synctest.Test(t, func(t *testing.T) {
 			var started []int
-			r := &run{Job: Job{Client: client, SplitAfter: time.Second}, destination: new(output), saving: make(chan struct{}, 1)}
+			r := &exportRun{Job: Job{Client: client, SplitAfter: time.Second}, destination: new(output), saving: make(chan struct{}, 1)}
 			r.checkpoint.Lanes = make([]laneState, 1)
 			s := newSplitter(r.newLane(0, laneState{}), func(i int, _ laneState) { started = append(started, i) })
 			s.step = s.beginTrial

@@ -95,7 +95,7 @@ func (c *checkpoint) skipParts() {
 }
 
 // reserveParts raises the run's limit above last. It fails if another run has taken over.
-func (r *run) reserveParts(last int32) error {
+func (r *exportRun) reserveParts(last int32) error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
 	r.checkpoint.PartLimit = max(r.checkpoint.PartLimit, last+spareParts)

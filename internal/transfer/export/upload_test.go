@@ -84,7 +84,7 @@ func TestARunSendsNoPartThatItsSuccessorMayUse(t *testing.T) {
 	const partBytes = 16
 	job := newJob(t, apitest.Serve(t, apitest.Options{Data: apitest.Generate(1, 1)}), "out.native")
 	job.Out, job.Store, job.Resume, job.Notify = "s3://lake/file", handlerTransport{new(s3test.Memory)}, true, func(string) {}
-	begin := func() *run {
+	begin := func() *exportRun {
 		r := newRun(job, format{})
 		var err error
 		if r.bucket, err = r.openBucket(t.Context()); err != nil {

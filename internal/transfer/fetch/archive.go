@@ -22,7 +22,7 @@ func (c *Client) ArchiveHolder(ctx context.Context, place string) (string, error
 	return archive.Holder, nil
 }
 
-// HasArchive reports whether the cluster has one.
+// HasArchive reports whether the cluster keeps its old days in a bucket.
 func (c *Client) HasArchive(ctx context.Context) (bool, error) {
 	archive, err := c.archive(ctx)
 	return archive.URL != "", err

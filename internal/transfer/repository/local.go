@@ -100,9 +100,8 @@ func (l local) save(ctx context.Context, action task.Action, records []byte) (ta
 	restored := task.Restored{Saved: answer.Saved, Expired: answer.Expired}
 	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status == http.StatusBadRequest {
 		restored.Refused = int64(request.Samples()) - answer.Saved - answer.Expired
-		said := err.Error()[strings.LastIndexByte(err.Error(), '\n')+1:]
-		_, examples, _ := strings.Cut(said, " refused; ") // one request's counts would only confuse
-		restored.Refusal = cmp.Or(examples, said)
+		reasons, _ := upload.Refusals(err)
+		restored.Refusal, _, _ = strings.Cut(cmp.Or(reasons, err.Error()), "\n")
 		return restored, nil
 	}
 	return restored, err

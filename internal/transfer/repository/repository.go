@@ -76,7 +76,7 @@ func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	return head, err
 }
 
-// findBackups does without the head. It cannot tell when a backup began, nor its sizes.
+// findBackups lists the backups from their manifests, for when the head is lost. It cannot tell when a backup began, nor its sizes.
 func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _ error) {
 	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
 	for _, entry := range entries {
@@ -96,7 +96,7 @@ func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _
 }
 
 // Update changes the head in one step, and returns the result. change is called again if another write
-// has come between. That may be its own, whose answer was lost, so calling it twice must do no harm.
+// has come between. That write may be Update's own, whose answer was lost, so change must be idempotent.
 func (r *Repository) Update(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	for range contests {
 		head, tag, err := r.Head(ctx)

@@ -20,11 +20,11 @@ type Runner interface {
 	Close(context.Context) error
 }
 
-// Tasks describes those of a Runner.
+// Tasks describes the work that a Runner will be given.
 type Tasks struct {
-	// Client may be nil if they only read files, and do that locally.
+	// Client may be nil if the tasks only read files, and run in this process.
 	Client *fetch.Client
-	// Saves says that they write to the cluster.
+	// Saves says that the tasks write to the cluster.
 	Saves bool
 	// Parallel is how many run at once. Zero means what there are cores for.
 	Parallel int
@@ -53,7 +53,7 @@ func (r *Repository) InCluster(ctx context.Context, t Tasks) (Runner, error) {
 	return pool, nil
 }
 
-// Fastest is InCluster, or Local if the servers cannot read r, or may not for this client.
+// Fastest returns the InCluster runner. It falls back to Local if the servers cannot reach r, or refuse this client.
 func (r *Repository) Fastest(ctx context.Context, t Tasks) (Runner, error) {
 	if t.Client == nil || !r.IsInBucket() {
 		return r.Local(t), nil

@@ -18,7 +18,7 @@ const attachedAtOnce = 8
 
 // takeAttachable divides the days into those that the cluster can read where they are, and those that must be written.
 // It has the catalog keep the first kind for the cluster.
-func (r *run) takeAttachable(ctx context.Context, days []catalog.Day) (attachable, others []catalog.Day, _ error) {
+func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (attachable, others []catalog.Day, _ error) {
 	for _, day := range days {
 		end := day.Start + calendar.Day
 		if r.action() == task.Restore && r.selectsAll(day.Start, end-1) && r.cutoff <= day.Start && end <= r.report.Backup.Began.UnixMilli() {
@@ -47,8 +47,9 @@ func (r *run) takeAttachable(ctx context.Context, days []catalog.Day) (attachabl
 	return attachable, others, nil
 }
 
-// attach begins with the newest day. It returns those that must be written too: some series has other samples, or a file is lost.
-func (r *run) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
+// attach has the cluster read days from its archive, the newest first. It returns the days that must
+// be written as well, because the cluster has other samples for some series, or because a file is lost.
+func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(attachedAtOnce)
 	for _, day := range slices.Backward(days) {

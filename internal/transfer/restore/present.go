@@ -13,7 +13,7 @@ import (
 // isPresent reports whether the cluster has exactly a day's samples, so that a restore
 // which is run again goes on where it was. If the cluster cannot tell, the day is sent.
 // With an archive it cannot: a stub keeps its tally though its file is lost.
-func (r *run) isPresent(ctx context.Context, day catalog.Day) bool {
+func (r *restoreRun) isPresent(ctx context.Context, day catalog.Day) bool {
 	if r.action() != task.Restore || r.cluster.Shards == 0 || r.hasArchive {
 		return false
 	}

@@ -12,7 +12,7 @@ import (
 
 // record notes in the catalog that the cluster has been given a whole backup, which lets it take over.
 // The samples are saved without that, so a failure is only reported.
-func (r *run) record(ctx context.Context) {
+func (r *restoreRun) record(ctx context.Context) {
 	if r.DryRun || r.lacksHead || !r.selectsAll(series.MinTime, series.MaxTime) {
 		return
 	}

@@ -46,7 +46,7 @@ type Job struct {
 	// Parallel is how many tasks run at once. Zero means what the cluster can take.
 	Parallel int
 
-	// Notify and Progress are called from any goroutine. The latter is told how many of the days' samples have been gone through.
+	// Notify and Progress are called from any goroutine. Progress counts all samples of the selected days, even skipped ones.
 	Notify   func(message string)
 	Progress func(done, total int64)
 }
@@ -57,7 +57,8 @@ type Report struct {
 	task.Restored
 }
 
-type run struct {
+// A restoreRun is a Job under way.
+type restoreRun struct {
 	Job
 	selectors []selector.Selector
 	// cluster is zero if the client may not read.
@@ -65,9 +66,9 @@ type run struct {
 	cutoff  int64
 	runner  repository.Runner
 	losses  repository.Losses
-	// hasArchive says that the cluster has one.
+	// hasArchive says that the cluster keeps its old days in a bucket.
 	hasArchive bool
-	// lacksHead says that nothing may be recorded there, since a new head would disown the backups.
+	// lacksHead says that the catalog's head is lost. Nothing may be recorded then, since a new head would list no backup.
 	lacksHead bool
 
 	mu          sync.Mutex
@@ -77,7 +78,7 @@ type run struct {
 
 // Run restores. The report counts the tasks that were finished, also after a failure.
 func (j Job) Run(ctx context.Context) (_ Report, err error) {
-	r := &run{Job: j, cutoff: series.MinTime}
+	r := &restoreRun{Job: j, cutoff: series.MinTime}
 	if len(j.Match) == 0 {
 		r.Match = []string{selector.Everything}
 	}
@@ -108,12 +109,12 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 	return r.report, nil
 }
 
-func (r *run) leavesOut(date string) bool {
+func (r *restoreRun) leavesOut(date string) bool {
 	day, _ := time.Parse(time.DateOnly, date)
 	return day.UnixMilli() > r.End || day.UnixMilli()+calendar.Day <= r.Start
 }
 
-func (r *run) choose(ctx context.Context) (catalog.Backup, error) {
+func (r *restoreRun) choose(ctx context.Context) (catalog.Backup, error) {
 	head, err := r.From.Backups(ctx)
 	if r.lacksHead = errors.Is(err, repository.ErrHeadLost); r.lacksHead {
 		r.Notify(fmt.Sprintf("warning: %v", err))
@@ -129,7 +130,7 @@ func (r *run) choose(ctx context.Context) (catalog.Backup, error) {
 		r.From, result.FormatTime(r.AsOf), result.FormatTime(head.Backups[0].Finished.UnixMilli()))
 }
 
-func (r *run) meetCluster(ctx context.Context) (err error) {
+func (r *restoreRun) meetCluster(ctx context.Context) (err error) {
 	if r.Client == nil {
 		return nil
 	}
@@ -144,7 +145,7 @@ func (r *run) meetCluster(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *run) action() task.Action {
+func (r *restoreRun) action() task.Action {
 	switch {
 	case r.DryRun:
 		return task.Count
@@ -155,7 +156,7 @@ func (r *run) action() task.Action {
 }
 
 // restore begins with the newest day, which users miss first.
-func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
+func (r *restoreRun) restore(ctx context.Context, m catalog.Manifest) (err error) {
 	days := slices.DeleteFunc(m.Days, func(day catalog.Day) bool { return day.Start > r.End || day.Start+calendar.Day <= r.Start })
 	for _, day := range days {
 		r.total += day.Samples
@@ -182,7 +183,7 @@ func (r *run) restore(ctx context.Context, m catalog.Manifest) (err error) {
 	return cmp.Or(tasks.Wait(), err, r.runner.Close(context.WithoutCancel(ctx)))
 }
 
-func (r *run) startDays(ctx context.Context, tasks *errgroup.Group, days []catalog.Day) error {
+func (r *restoreRun) startDays(ctx context.Context, tasks *errgroup.Group, days []catalog.Day) error {
 	for _, day := range slices.Backward(days) {
 		if err := cmp.Or(r.losses.Note(r.startDay(ctx, tasks, day)), context.Cause(ctx)); err != nil {
 			return err
@@ -192,7 +193,7 @@ func (r *run) startDays(ctx context.Context, tasks *errgroup.Group, days []catal
 }
 
 // startDay adds a task for each of a day's parts that may have selected series.
-func (r *run) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.Day) error {
+func (r *restoreRun) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.Day) error {
 	action, isExpired := r.action(), day.Start+calendar.Day <= r.cutoff
 	if isExpired {
 		action = task.Count
@@ -232,12 +233,13 @@ func (r *run) startDay(ctx context.Context, tasks *errgroup.Group, day catalog.D
 }
 
 // selectsAll reports whether the job takes every sample from start to end.
-func (r *run) selectsAll(start, end int64) bool {
+func (r *restoreRun) selectsAll(start, end int64) bool {
 	return slices.Contains(r.Match, selector.Everything) && r.Start <= start && end <= r.End
 }
 
-// mayHaveSelected is false if the selectors spell out values of the label that placed the series, and none has those hashes.
-func (r *run) mayHaveSelected(hashes series.Residue, shardBy string) bool {
+// mayHaveSelected reports whether a part with the given hashes may hold a selected series.
+// It cannot if each selector spells out its values of the label shardBy, and no such value hashes to the part.
+func (r *restoreRun) mayHaveSelected(hashes series.Residue, shardBy string) bool {
 	isAmong := func(value string) bool {
 		return series.Placement{Shards: hashes.Modulus}.ShardOfValue([]byte(value)) == hashes.Remainder
 	}
@@ -247,7 +249,7 @@ func (r *run) mayHaveSelected(hashes series.Residue, shardBy string) bool {
 	})
 }
 
-func (r *run) note(samples int64, restored task.Restored) {
+func (r *restoreRun) note(samples int64, restored task.Restored) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Add(restored)

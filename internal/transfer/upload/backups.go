@@ -104,7 +104,7 @@ func residueOf(h *files.History, shard, shardCount int) series.Residue {
 	return cmp.Or(h.Placement(shardCount), series.Placement{Shards: topology.MaxShards}).Residue(shard)
 }
 
-// askedResidues returns those of a query's --shards.
+// askedResidues returns the residues that a query's --shards stand for.
 func askedResidues(h *files.History, q files.Query) (residues []series.Residue) {
 	for _, shard := range q.Shards {
 		residues = append(residues, residueOf(h, shard, q.ShardCount))

@@ -66,7 +66,7 @@ func exported(t *testing.T, began int64, samples string, change func(*files.Mani
 
 // restored returns what an import would send, in order and in the notation of exported.
 func restored(t *testing.T, cfg Config) (string, Report) {
-	j := &job{Config: cfg, spool: newSpool()}
+	j := &importJob{Config: cfg, spool: newSpool()}
 	defer j.close()
 	var sent []string
 	err := j.check(t.Context())

@@ -37,7 +37,7 @@ type resolver struct {
 }
 
 // resolve shows the spool's samples to visit, and counts those that it leaves out.
-func (j *job) resolve(ctx context.Context, visit files.Visitor) (Skipped, error) {
+func (j *importJob) resolve(ctx context.Context, visit files.Visitor) (Skipped, error) {
 	r := &resolver{Config: &j.Config, origins: j.origins, visit: visit}
 	r.midnight = midnightWatch{origins: j.origins, files: make(map[int64]*dateCounts)}
 	if err := j.spool.each(ctx, r.add); err != nil {

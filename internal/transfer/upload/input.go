@@ -27,7 +27,7 @@ type input struct {
 }
 
 // findInputs lists what the paths stand for, in their order.
-func (j *job) findInputs(ctx context.Context) error {
+func (j *importJob) findInputs(ctx context.Context) error {
 	before, after := j.Paths, []string(nil)
 	at := slices.Index(j.Paths, Stdin)
 	if at >= 0 {
@@ -44,7 +44,7 @@ func (j *job) findInputs(ctx context.Context) error {
 	return j.findFiles(ctx, after)
 }
 
-func (j *job) findFiles(ctx context.Context, paths []string) error {
+func (j *importJob) findFiles(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (in *input) close() {
 }
 
 // inspect decides how an input is to be read. It verifies an export.
-func (j *job) inspect(ctx context.Context, in *input) error {
+func (j *importJob) inspect(ctx context.Context, in *input) error {
 	r, err := in.open()
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 	return nil
 }
 
-func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
+func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, times := in.unread.Manifest, span{oldest: series.MaxTime, newest: series.MinTime}
 	in.hasManifest = manifest != nil
 	labels := relabeler{labels: j.Mapping.Labels}
@@ -144,13 +144,13 @@ func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 	return err
 }
 
-func (j *job) spoolExport(ctx context.Context, in *input) error {
+func (j *importJob) spoolExport(ctx context.Context, in *input) error {
 	var row int64
 	return j.readCurrent(ctx, in, j.spooler(origin{name: in.Name}, func() int64 { row++; return row }))
 }
 
 // spooler returns a Visitor that relabels samples and spools them. It asks line for each one's place.
-func (j *job) spooler(from origin, line func() int64) files.Visitor {
+func (j *importJob) spooler(from origin, line func() int64) files.Visitor {
 	labels := relabeler{labels: j.Mapping.Labels}
 	var list []mapping.Sample
 	return labels.before(func(key series.Key, samples chunk.Samples) error {
@@ -162,7 +162,7 @@ func (j *job) spooler(from origin, line func() int64) files.Visitor {
 	})
 }
 
-func (j *job) spoolJSONLines(ctx context.Context, in *input) error {
+func (j *importJob) spoolJSONLines(ctx context.Context, in *input) error {
 	r, err := in.open()
 	if err != nil {
 		return err

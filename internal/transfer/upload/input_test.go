@@ -37,7 +37,7 @@ func delivered(t *testing.T, cfg Config) (string, Report) {
 	if cfg.Note == nil {
 		cfg.Note = func(string) {}
 	}
-	j := &job{Config: cfg, spool: newSpool()}
+	j := &importJob{Config: cfg, spool: newSpool()}
 	defer j.close()
 	var words []string
 	var last series.Key

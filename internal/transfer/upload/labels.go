@@ -13,7 +13,7 @@ import (
 
 // checkLabels fails if one of the unknown labels changes within a series, anywhere in the input.
 // It sorts the keys again without those labels, and so needs no more memory than the spool did.
-func (j *job) checkLabels(ctx context.Context) error {
+func (j *importJob) checkLabels(ctx context.Context) error {
 	unknown := j.roles.Unknown()
 	if len(unknown) == 0 {
 		return nil

@@ -41,7 +41,7 @@ type tally struct {
 }
 
 // checkBackups orders the backups, and fails if they differ in a way that neither they nor the flags explain.
-func (j *job) checkBackups(ctx context.Context) error {
+func (j *importJob) checkBackups(ctx context.Context) error {
 	if err := j.orderBackups(ctx); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (j *job) checkBackups(ctx context.Context) error {
 }
 
 // compare reads a backup beside its successors, unless their manifests settle everything.
-func (j *job) compare(ctx context.Context, earlier *backup) (tallies []*tally, _ error) {
+func (j *importJob) compare(ctx context.Context, earlier *backup) (tallies []*tally, _ error) {
 	hasDoubt := slices.ContainsFunc(earlier.successors, func(later *successor) bool { return later.doubt != "" })
 	if !hasDoubt && !slices.ContainsFunc(earlier.successors, (*successor).leavesDoubt) {
 		return nil, nil
@@ -157,7 +157,7 @@ func (s *sieve) revival(sample series.Cursor) difference {
 }
 
 // choices returns what the user can do about a difference, or nothing if the flags settle it.
-func (j *job) choices(d difference) string {
+func (j *importJob) choices(d difference) string {
 	laterWins := j.Lost == Skip && !d.later.cannotDecide
 	choosesValue := j.Duplicates == First || j.Duplicates == Last || j.Replace && d.later.isForeign
 	switch {
@@ -195,7 +195,7 @@ func (t *tally) describe() string {
 }
 
 // checkRestored fails if later backups have left nothing of the input, which is never what a restore is for.
-func (j *job) checkRestored(delivered int64) error {
+func (j *importJob) checkRestored(delivered int64) error {
 	if delivered == 0 && j.report.Superseded > 0 && j.Lost != Skip {
 		return errNothingRestored
 	}

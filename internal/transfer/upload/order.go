@@ -26,7 +26,7 @@ type successor struct {
 }
 
 // orderBackups gives each backup its successors.
-func (j *job) orderBackups(ctx context.Context) error {
+func (j *importJob) orderBackups(ctx context.Context) error {
 	if !j.InOrder {
 		slices.SortStableFunc(j.backups, (*backup).compareAge)
 	}
@@ -56,7 +56,7 @@ func (j *job) orderBackups(ctx context.Context) error {
 }
 
 // relate returns other as b sees it, or nil if it has no say over b. follows says that it comes after b in the list.
-func (j *job) relate(ctx context.Context, b, other *backup, follows bool, clusters *clusterSeries) (*successor, error) {
+func (j *importJob) relate(ctx context.Context, b, other *backup, follows bool, clusters *clusterSeries) (*successor, error) {
 	s := &successor{backup: other, isForeign: b.manifest.Cluster != other.manifest.Cluster || !b.isDated()}
 	if s.isForeign {
 		if related, err := clusters.shareSeries(ctx, b.manifest.Cluster, other.manifest.Cluster); err != nil || !related {
@@ -84,7 +84,7 @@ func (j *job) relate(ctx context.Context, b, other *backup, follows bool, cluste
 }
 
 // addUndated gives a backup as its last successors the exports without a manifest that have some of its series and time.
-func (j *job) addUndated(ctx context.Context, b *backup, clusters *clusterSeries) error {
+func (j *importJob) addUndated(ctx context.Context, b *backup, clusters *clusterSeries) error {
 	for _, other := range j.backups {
 		if other.hasManifest || !b.overlaps(other) || other.newest < b.oldest {
 			continue
@@ -239,7 +239,7 @@ const mayHaveLost = "the cluster may have lost data between the two: "
 
 // clusterSeries tells a cluster that has taken another's place from one that has nothing to do with it.
 type clusterSeries struct {
-	job     *job
+	job     *importJob
 	hashes  map[string]map[uint64]struct{} // of the series in each cluster's backups
 	related map[[2]string]bool
 }

@@ -9,7 +9,7 @@ import (
 
 // checkParts fails if the input has several parts of a split job, but not all. A lone part only makes the import partial,
 // since each machine may import its own. Ranges of keys that name no plan may be just what was asked for.
-func (j *job) checkParts() error {
+func (j *importJob) checkParts() error {
 	var plans [][]files.Verified
 	for _, part := range j.parts {
 		i := slices.IndexFunc(plans, func(plan []files.Verified) bool { return plan[0].Manifest.Planned.Equal(part.Manifest.Planned) })

@@ -151,7 +151,7 @@ type sieve struct {
 }
 
 // newSieve returns the sieve for a backup. If that is nil, it lets everything through.
-func (j *job) newSieve(earlier *backup) *sieve {
+func (j *importJob) newSieve(earlier *backup) *sieve {
 	s := &sieve{trustsLater: j.Lost == Skip}
 	if earlier == nil {
 		return s

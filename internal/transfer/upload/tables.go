@@ -12,7 +12,7 @@ import (
 )
 
 // spoolTables reads an input by its columns. Each part of an export is a table of its own.
-func (j *job) spoolTables(ctx context.Context, in *input) error {
+func (j *importJob) spoolTables(ctx context.Context, in *input) error {
 	if !in.isFolder {
 		return j.spoolTable(ctx, in)
 	}
@@ -25,7 +25,7 @@ func (j *job) spoolTables(ctx context.Context, in *input) error {
 	return err
 }
 
-func (j *job) spoolTable(ctx context.Context, in *input) error {
+func (j *importJob) spoolTable(ctx context.Context, in *input) error {
 	r, err := in.open()
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (j *job) spoolTable(ctx context.Context, in *input) error {
 	return nil
 }
 
-func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
+func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 	source, err := j.table(r)
 	if err != nil {
 		return err
@@ -85,13 +85,13 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 	return context.Cause(ctx)
 }
 
-func (j *job) table(r *files.Reader) (table.Source, error) {
+func (j *importJob) table(r *files.Reader) (table.Source, error) {
 	options := j.CSV
 	options.TimeColumns, options.ValueColumns = j.Mapping.TimeColumns, j.Mapping.ValueColumns
 	return r.Table(options)
 }
 
-func (j *job) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
+func (j *importJob) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
 	r, err := in.open()
 	if err != nil {
 		return nil, nil, err

@@ -57,8 +57,8 @@ type Config struct {
 	Progress func(samples int64)
 }
 
-// A job is an import under way.
-type job struct {
+// An importJob is an import under way.
+type importJob struct {
 	Config
 	report  Report
 	spool   *spool
@@ -75,7 +75,7 @@ type job struct {
 
 // Run imports the files. A bad file saves nothing.
 func Run(ctx context.Context, cfg Config) (Report, error) {
-	j := &job{Config: cfg, spool: newSpool()}
+	j := &importJob{Config: cfg, spool: newSpool()}
 	defer j.close()
 	if err := j.check(ctx); err != nil {
 		return Report{}, err
@@ -95,7 +95,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 
 // DryRun does all that Run does but send, and so needs no Cluster.
 func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
-	j := &job{Config: cfg, spool: newSpool()}
+	j := &importJob{Config: cfg, spool: newSpool()}
 	defer j.close()
 	if err := j.check(ctx); err != nil {
 		return Preview{}, Report{}, err
@@ -112,7 +112,7 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	return p.Preview, j.report, cmp.Or(err, j.checkRestored(p.Samples))
 }
 
-func (j *job) check(ctx context.Context) error {
+func (j *importJob) check(ctx context.Context) error {
 	if j.Note == nil {
 		j.Note = func(string) {}
 	}
@@ -154,7 +154,7 @@ func (j *job) check(ctx context.Context) error {
 
 func ignore(series.Key, chunk.Samples) error { return nil }
 
-func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
+func (j *importJob) deliver(ctx context.Context, visit files.Visitor) error {
 	for _, in := range j.inputs {
 		if in.spool != nil {
 			continue
@@ -175,7 +175,7 @@ func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 }
 
 // readCurrent is readExport without the samples that a later backup has superseded.
-func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
+func (j *importJob) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
 	sieve := j.newSieve(in.backup)
 	defer sieve.close()
 	err := j.readExport(ctx, in, sieve.before(visit))
@@ -184,7 +184,7 @@ func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) e
 }
 
 // readExport reads an export to its end, and verifies it on the way unless the user said not to.
-func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) error {
+func (j *importJob) readExport(ctx context.Context, in *input, visit files.Visitor) error {
 	if in.held != nil {
 		return in.held.each(ctx, visit)
 	}
@@ -215,7 +215,7 @@ func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) er
 	return nil
 }
 
-func (j *job) close() {
+func (j *importJob) close() {
 	j.spool.close()
 	for _, in := range j.inputs {
 		in.close()

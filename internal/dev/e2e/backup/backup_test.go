@@ -88,7 +88,8 @@ func TestBackupRestoreAndMove(t *testing.T) {
 	t.Parallel()
 	o, today := newOperator(t, "--retention", "30d"), today()
 	early := sample("a", today-20*day).With(sample("b", today-2*day)).With(sample("a", today-day))
-	late := sample("a", today-1).With(sample("c", today-2))
+	// Just after midnight, the comparison of clusters leaves out the end of yesterday.
+	late := sample("a", today-1).With(sample("c", today-2)).With(sample("c", today-day/2))
 	o.old.Save(early)
 	o.run(full, o.old).Succeeded()
 	o.run(daily, o.old).Succeeded()

@@ -3,7 +3,6 @@ package edits_test
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -16,8 +15,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
-
-var slow = flag.Bool("slow", false, "also wait for deleted bytes to leave the disks")
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
@@ -295,7 +292,10 @@ func TestImportReplaces(t *testing.T) {
 	added := e2e.Samples{{Name: "meter1", Time: newYear + hour*3/2}: 8.5}
 	revised := saved.With(added).With(e2e.Samples{{Name: "meter1", Time: newYear + hour}: 7.5})
 
-	c.Sluice("import", revision).Exited(1, "another value is already saved")
+	refusal := c.Sluice("import", revision).Exited(1, "another value is already saved", "--replace", "\n1 sample saved")
+	if strings.Count(refusal.Stderr, "1 sample") != 1 {
+		t.Errorf("it repeats its count: %s", refusal.Stderr)
+	}
 	c.RequireHolds(0, saved.With(added))
 	c.Sluice("import", "--replace", revision).Succeeded()
 	c.RequireEveryPairHolds(0, revised)
@@ -321,9 +321,6 @@ func TestReplacementsAreLogged(t *testing.T) {
 }
 
 func TestDeletedBytesLeaveTheDisks(t *testing.T) {
-	if !*slow {
-		t.Skip("it takes minutes; add -slow")
-	}
 	c := oneShard(t)
 	secret := fmt.Sprint("secret", rand.Uint64())
 	c.Save(meters(100).With(e2e.Samples{{Name: secret, Time: newYear}: 1}))

@@ -24,7 +24,8 @@ func TestVerifyTakesAFolderOfSeveralJobs(t *testing.T) {
 	split(folder, "second", ".native")
 	e2e.Run(t, "verify", "--min-series", "1000000", folder).Exited(1, "--min-series")
 	whole := c.Sluice("export", generated("--out", filepath.Join(folder, "whole.native"))...).Succeeded().LastLine()
-	if got := e2e.Run(t, "verify", folder).Succeeded().Stdout; got != strings.Repeat(whole+"\n", 3) {
+	verified := e2e.Run(t, "verify", folder).Exited(0, "first0.native and 1 other part:", "second0.native and", "whole.native:")
+	if got := verified.Stdout; got != strings.Repeat(whole+"\n", 3) {
 		t.Errorf("got %s, want three of %s", got, whole)
 	}
 	for _, name := range []string{"first1.native", "first1.native.manifest.json"} {

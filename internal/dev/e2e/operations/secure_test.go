@@ -86,7 +86,7 @@ func TestCredentials(t *testing.T) {
 func TestARefusalComesInTheEnvelopeOfItsRoute(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--secure")
-	const prometheus, own = `{"status":"error","errorType":"`, `{"error":{"code":"unauthorized"`
+	const prometheus, own = `{"status":"error","errorType":"unauthorized"`, `{"error":{"code":"unauthorized"`
 	for route, want := range map[string]string{
 		"GET query": prometheus, "POST query_range": prometheus, "GET series": prometheus, "GET labels": prometheus,
 		"GET label/job/values": prometheus, "GET metadata": prometheus, "GET status/buildinfo": prometheus,

@@ -142,23 +142,26 @@ func TestAlertRules(t *testing.T) {
 	c := e2e.New(t)
 	c.Environment = s3test.Environment(store.URL)
 	c.Up("--shards", "1", "--leaves", "1", "--mids", "1", "--secure", "--archive", "s3://lake/backup", "--keep-local", "2d")
-	var served string
-	for _, name := range []string{"root-0", "storage-0-a"} {
-		_, text, err := send(c.HTTP, http.MethodGet, c.Node(name).URL+"/metrics", "", nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		served += text
-	}
 	rules, err := os.ReadFile(deploy + "alerts.yml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, metric := range regexp.MustCompile(`sluice_\w+`).FindAllString(string(rules), -1) {
-		if !strings.Contains(served, "# TYPE "+metric+" ") {
-			t.Errorf("the rules use %s, which no node serves", metric)
+	e2e.Eventually(t, func() error { // a placer serves its metric only after a round of calls to the others
+		var served string
+		for _, name := range []string{"root-0", "storage-0-a"} {
+			_, text, err := send(c.HTTP, http.MethodGet, c.Node(name).URL+"/metrics", "", nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			served += text
 		}
-	}
+		for _, metric := range regexp.MustCompile(`sluice_\w+`).FindAllString(string(rules), -1) {
+			if !strings.Contains(served, "# TYPE "+metric+" ") {
+				return fmt.Errorf("the rules use %s, which no node serves", metric)
+			}
+		}
+		return nil
+	})
 	runbooks, err := os.ReadFile(deploy + "../docs/runbooks.md")
 	if err != nil {
 		t.Fatal(err)

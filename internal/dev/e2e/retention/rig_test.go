@@ -36,10 +36,6 @@ func TestMain(m *testing.M) {
 		}
 		return wrongclock.Build(context.Background(), dir)
 	})
-	// The tests name whole days, so none may run across a midnight.
-	if left := time.Until(time.Now().Truncate(day).Add(day)); left < 4*time.Minute {
-		time.Sleep(left)
-	}
 	e2e.Main(m)
 }
 

@@ -34,12 +34,12 @@ type sorter struct {
 	paths []string
 	bytes int64
 
-	runs    []run
+	runs    []sampleRun
 	samples []sample // in the order of the logs
 }
 
-// A run is some consecutive samples of a sorter.
-type run struct {
+// A sampleRun is some consecutive samples of a sorter.
+type sampleRun struct {
 	key        series.Key
 	start, end int
 }
@@ -94,7 +94,7 @@ func (s *sorter) addLog(path string) error {
 }
 
 func (s *sorter) add(key series.Key, samples chunk.Samples) error {
-	s.runs = append(s.runs, run{key, len(s.samples), len(s.samples) + samples.Len()})
+	s.runs = append(s.runs, sampleRun{key, len(s.samples), len(s.samples) + samples.Len()})
 	for i, t := range samples.Times {
 		s.samples = append(s.samples, sample{t, samples.Values[i]})
 	}
@@ -144,7 +144,7 @@ func (s *sorter) drain(to io.Writer) error {
 
 // eachSeries yields the series in order. Of several values for one time, the last wins.
 func (s *sorter) eachSeries(yield func(series.Key, chunk.Samples)) {
-	slices.SortFunc(s.runs, func(a, b run) int { return cmp.Or(bytes.Compare(a.key, b.key), a.start-b.start) })
+	slices.SortFunc(s.runs, func(a, b sampleRun) int { return cmp.Or(bytes.Compare(a.key, b.key), a.start-b.start) })
 	var all []sample
 	var kept chunk.Samples
 	for i, r := range s.runs {

@@ -49,8 +49,8 @@ type Proposer struct {
 	// cached is the latest value that it has seen, and chosen the ballot of the last that it has written.
 	cached Value
 	chosen Ballot
-	// metFork says that the last round has.
-	metFork bool
+	// needsForce says that the last round has failed as any would but a forced one.
+	needsForce bool
 }
 
 // A Change is what a round is to do.
@@ -76,14 +76,14 @@ const forceStep = 1 << 32
 // Run makes one attempt, and returns the value that it has written.
 // After an error the change may yet take effect, but not behind a later round.
 func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
-	if p.metFork && !c.Force { // rounds that are bound to fail would overtake the one that ends the fork
+	if p.needsForce && !c.Force { // rounds that are bound to fail would overtake the forced one
 		look := &round{Proposer: p, change: c, have: p.cached}
-		if _, err := look.gather(ctx); errors.Is(err, ErrForked) {
+		if _, err := look.gather(ctx); needsForce(err) {
 			return Value{}, err
 		}
 	}
 	v, err := p.run(ctx, c)
-	p.metFork = errors.Is(err, ErrForked)
+	p.needsForce = needsForce(err)
 	if err == nil && !v.Descent.isSettled() { // nobody may act on a line that its members cannot defend yet
 		_, err = p.run(ctx, Change{})
 	}
@@ -91,6 +91,12 @@ func (p *Proposer) Run(ctx context.Context, c Change) (Value, error) {
 		return Value{}, err
 	}
 	return v, nil
+}
+
+// needsForce reports whether a round has met a fork, or too many empty disks though all members have answered.
+func needsForce(err error) bool {
+	lack, lacksQuorum := errors.AsType[*QuorumError](err)
+	return errors.Is(err, ErrForked) || lacksQuorum && len(lack.Absent) == 0
 }
 
 func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {

@@ -31,7 +31,7 @@ type Dir struct {
 	Log  *slog.Logger
 }
 
-// Path returns that of a file or folder in it.
+// Path returns the path of a file or folder in the directory.
 func (d Dir) Path(name string) string { return d.FS.PathJoin(d.Root, name) }
 
 // Sync makes the folder durable as it is. An operator may just have copied it in, and a replica syncs only what it writes.

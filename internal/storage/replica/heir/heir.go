@@ -120,18 +120,18 @@ func (h *Heir) lineAt(applied uint64) raft.Line {
 // Run fails only if the Heir's context ends, or no store is open any more.
 func (h *Heir) Run() (*Inheritance, error) {
 	defer h.end(errors.New("it is no heir any more"))
-	for pause := minPause; h.ctx.Err() == nil; {
+	backoff := timing.Backoff{Min: minPause, Max: maxPause}
+	for h.ctx.Err() == nil {
 		inheritance, isOver, err := h.step()
 		switch h.failure.Store(&err); {
 		case err != nil:
 			h.parents.source = (h.parents.source + 1) % raft.Size
-			timing.Sleep(h.ctx, pause)
-			pause = min(2*pause, maxPause)
+			timing.Sleep(h.ctx, backoff.Next())
 		case isOver:
 			h.refiller.DropCopy()
 			return inheritance, nil
 		default:
-			pause = minPause
+			backoff.Reset()
 		}
 	}
 	return nil, context.Cause(h.ctx)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // The pause before a chore that has failed is tried again doubles between these.
@@ -33,7 +34,8 @@ func (c *chore) ask() {
 func (c *chore) isPending() bool { return c.requests.Load() > 0 }
 
 func (c *chore) run(ctx context.Context, work func() error) {
-	for pause := minPause; ctx.Err() == nil; {
+	backoff := timing.Backoff{Min: minPause, Max: maxPause}
+	for ctx.Err() == nil {
 		requests := c.requests.Load()
 		if requests == 0 {
 			select {
@@ -45,14 +47,10 @@ func (c *chore) run(ctx context.Context, work func() error) {
 		err := work()
 		if err == nil || ctx.Err() != nil {
 			c.requests.Add(-requests)
-			pause = minPause
+			backoff.Reset()
 			continue
 		}
 		c.log.Info(c.what+" will be tried again", "error", err)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
-		pause = min(2*pause, maxPause)
+		timing.Sleep(ctx, backoff.Next())
 	}
 }

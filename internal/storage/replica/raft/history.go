@@ -201,7 +201,7 @@ func (n *Node) sharesHistory(m Message) bool {
 	if n.isBlank() && own.ID.IsFounding() && own.ID < m.History.ID {
 		n.enter(m.History)
 		// What peers or the map have said was of the other history.
-		n.newest, n.recovery = Roster{}, recovery{witnessed: n.recovery.witnessed, saved: n.recovery.saved}
+		n.newest, n.recovery = Roster{}, recovery{hasAskedWriters: n.recovery.hasAskedWriters, saved: n.recovery.saved}
 	}
 	shares := own.ID == m.History.ID || own.ID.IsFounding() && m.History.ID.IsFounding() && n.sharesFounding(m)
 	if p := &n.peers[m.From]; m.Node == p.node {

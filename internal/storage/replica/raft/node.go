@@ -110,6 +110,8 @@ func (n *Node) Request(to int) (Message, bool) {
 		return n.fetchRequest(to), true
 	case p.hello, n.role == Recovering: // also with a target, since the peers may have dropped its entry
 		return n.message(Hello), true
+	case n.role != Leader && n.IsGuest(): // nobody calls it, and it may be the learner
+		return n.message(Hello), true
 	default:
 		return Message{}, false
 	}

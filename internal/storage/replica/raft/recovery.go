@@ -29,9 +29,9 @@ type recovery struct {
 	// asked says that the map has answered since the start, and mark is from its last answer.
 	asked bool
 	mark  Position
-	// witnessed says that those who write were asked, and saved is the last entry of which they were told.
-	witnessed bool
-	saved     Position
+	// hasAskedWriters says that those who write were asked, and saved is the last entry of which they were told.
+	hasAskedWriters bool
+	saved           Position
 	// planned says that the target is known. The peers were in term then.
 	planned bool
 	target  Position
@@ -94,10 +94,10 @@ func (d *durable) hasBadDisk(peer int, s Status) bool {
 	return s.Lost || s.Joined[peer] < d.state.Joined[peer]
 }
 
-// Witnessed gives the last entry of which writers were told before this start, as far as they remember.
+// HeardFromWriters gives the last entry of which writers were told before this start, as far as they remember.
 // Beside a peer that recovers too, a Node waits for that, since the two may have lost the same entries.
-func (n *Node) Witnessed(saved Position) {
-	n.recovery.witnessed, n.recovery.saved = true, saved
+func (n *Node) HeardFromWriters(saved Position) {
+	n.recovery.hasAskedWriters, n.recovery.saved = true, saved
 	n.plan()
 	n.recover()
 }
@@ -252,5 +252,5 @@ func (n *Node) believe(voucher Status) ([]Status, Obstacle) {
 // hasAskedAround reports whether the roots and both peers have answered or failed.
 func (n *Node) hasAskedAround() bool {
 	peers := Peers(n.self)
-	return n.recovery.witnessed && n.recovery.tried[peers[0]] && n.recovery.tried[peers[1]]
+	return n.recovery.hasAskedWriters && n.recovery.tried[peers[0]] && n.recovery.tried[peers[1]]
 }

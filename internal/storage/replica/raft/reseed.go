@@ -20,6 +20,12 @@ const eraTerms = 1 << 32
 // Era returns how many times the shard had given up entries before a term.
 func Era(term uint64) uint64 { return term / eraTerms }
 
+// Undoes reports whether p has a later term than a committed position, and yet cannot follow it in any log.
+// Only an override may do that, and it begins an era. So p is from replicas that have gone on from old disks.
+func (p Position) Undoes(committed Position) bool {
+	return p.Term > committed.Term && p.Index <= committed.Index && Era(p.Term) == Era(committed.Term)
+}
+
 // IsAdopted reports whether p is the end of a store that was ahead of every log when it became a seed.
 // Nobody knows that entry's term. It gets the last one before an era, which no leader reaches.
 func (p Position) IsAdopted() bool { return p.Term%eraTerms == eraTerms-1 }

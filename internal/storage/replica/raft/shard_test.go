@@ -150,7 +150,7 @@ func (s *shard) start(r *replica) {
 	if !s.forgetful {
 		saved = s.saved
 	}
-	s.do(r, "starts", func(n *raft.Node) { n.Witnessed(saved) })
+	s.do(r, "starts", func(n *raft.Node) { n.HeardFromWriters(saved) })
 }
 
 // matchHistories sets aside the log or the store if they are of different histories, as package replica does.

@@ -56,7 +56,7 @@ func newPartialCopy(target *datadir.Store, source int) *partialCopy {
 	return &partialCopy{Copy: c, source: source, dir: dir, bytes: c.Bytes(), grew: time.Now()}
 }
 
-// findPartialCopy returns the one that an earlier Refiller has left, or nil.
+// findPartialCopy returns the unfinished copy that an earlier Refiller has left, or nil.
 func findPartialCopy(target *datadir.Store) *partialCopy {
 	for source := range raft.Size {
 		if c := newPartialCopy(target, source); c.bytes > 0 {

@@ -79,7 +79,7 @@ type Progress struct {
 // New returns a Refiller, which resumes any copy that it finds.
 func New(cfg Config) *Refiller { return &Refiller{cfg: cfg, dir: cfg.Store.Dir} }
 
-// Progress returns that of the attempt under way, or nil.
+// Progress says how far the attempt under way has got. It is nil if there is none.
 func (r *Refiller) Progress() *Progress { return r.progress.Load() }
 
 // Refill makes one attempt with each peer that is worth it, for a store that has applied the entry needed.

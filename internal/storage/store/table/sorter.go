@@ -146,7 +146,7 @@ func (s *sorter) openRuns() (runs runHeap, _ error) {
 	for _, size := range s.runs {
 		section := io.NewSectionReader(s.file, offset, size)
 		offset += size
-		r := &run{src: bufio.NewReaderSize(section, max(int(s.memory)/len(s.runs), 256))}
+		r := &sortedRun{src: bufio.NewReaderSize(section, max(int(s.memory)/len(s.runs), 256))}
 		if size == 0 {
 			continue
 		}
@@ -166,22 +166,22 @@ func (s *sorter) close() {
 	}
 }
 
-type run struct {
+type sortedRun struct {
 	src  *bufio.Reader
 	head [1]record
 }
 
-func (r *run) next() error {
+func (r *sortedRun) next() error {
 	_, err := io.ReadFull(r.src, unsafecast.Slice[byte](r.head[:]))
 	return err
 }
 
-type runHeap []*run
+type runHeap []*sortedRun
 
 func (h runHeap) Len() int           { return len(h) }
 func (h runHeap) Less(i, j int) bool { return h[i].head[0].compare(h[j].head[0]) < 0 }
 func (h runHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *runHeap) Push(r any)        { *h = append(*h, r.(*run)) }
+func (h *runHeap) Push(r any)        { *h = append(*h, r.(*sortedRun)) }
 
 func (h *runHeap) Pop() any {
 	last := (*h)[len(*h)-1]

@@ -3,6 +3,19 @@
 //
 // Numbers are given in rising order, so the table is a sequence of parts that each hold a range of
 // them: immutable Files, and Fresh parts in memory. A Merged cursor reads them as one, in key order.
+//
+// # Format
+//
+// A file is four trees of package tree, and a Bloom filter of its series' IDs. An ID is the 128-bit SipHash-2-4
+// of the key, keyed by the cluster's id.
+//
+//	keys      the last key of a block of series → their numbers and keys; see keys.go
+//	postings  a group of series and a label → the ordinals of those that have it; see postings.go
+//	IDs       an ID → the uvarint number
+//	numbers   a uint64 number → the uvarint ordinal
+//
+// Each group also has postings under the bytes 0x01 0x00 0x00, for surveys. They list the series for which
+// the upper half of the key's XXH64 is a multiple of 64.
 package table
 
 import (

@@ -17,7 +17,7 @@ import (
 type stretch struct {
 	last    uint64
 	isEnded bool
-	// times are those of the samples, and edited those of the edit.
+	// times spans the samples, and edited spans the edit.
 	times, edited piece.Range
 	// numbered holds the new series, and the entries that give them their numbers.
 	numbered map[series.ID]uint64

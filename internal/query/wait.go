@@ -12,9 +12,9 @@ import (
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// refill gets the input's next frame, or its end. While the input is dry it holds up its
-// whole run, and refill does the I/O for the hedge.Machine that decides which nodes to ask.
-func (in *input) refill() error {
+// awaitFrame gets the input's next frame, or its end. While the input is dry it holds up its
+// whole run, and awaitFrame does the I/O for the hedge.Machine that decides which nodes to ask.
+func (in *input) awaitFrame() error {
 	in.starved = false
 	if a := in.primary; a != nil {
 		if frame, ok, _ := a.stream.Poll(); ok {

@@ -11,7 +11,7 @@ import (
 
 // A replacement leaves no tombstone: until a purge, only its own sample hides the old one. If that is given
 // up, here or on the peer that a mend asks, the old value would show again. And no purge can read which it is.
-// So in a shard that gives up samples, a mend first purges the segments that the damaged one overrides. It takes
+// So in a shard that gives up samples, a mend first purges the segments that the damaged one shadows. It takes
 // each of their fragments that a replacement may touch for lost, and asks this store for it before the peers.
 
 // errMendAgain says that a file is still damaged, and that the next try will get further.
@@ -22,12 +22,12 @@ func (m *segmentMend) unpurged() *segmentFile {
 	if !m.acceptLoss && (m.hasLost == nil || !m.hasLost()) {
 		return nil
 	}
-	return m.oldestOverridden()
+	return m.oldestShadowed()
 }
 
-// oldestOverridden returns a segment that the file overrides and that overrides no other, or nil.
-func (m *segmentMend) oldestOverridden() *segmentFile {
-	older := m.contents.overriddenBy(m.file)
+// oldestShadowed returns a segment that the file shadows and that shadows no other, or nil.
+func (m *segmentMend) oldestShadowed() *segmentFile {
+	older := m.contents.shadowedBy(m.file)
 	if len(older) == 0 {
 		return nil
 	}
@@ -41,7 +41,7 @@ func (m *mender) purge(f *segmentFile, lossy bool) error {
 		if err != nil {
 			return err
 		}
-		mend := &segmentMend{mender: m, file: f, Part: part, overriders: m.contents.overriders(f)}
+		mend := &segmentMend{mender: m, file: f, Part: part, replacers: m.contents.replacers(f)}
 		return mend.try(mend.trustingAttempt(lossy))
 	})
 }
@@ -49,31 +49,31 @@ func (m *mender) purge(f *segmentFile, lossy bool) error {
 // replaced returns the Replaced of the new segment.
 func (m *segmentMend) replaced() uint64 {
 	index := m.file.Replaced
-	for _, later := range m.overriders {
-		index = max(index, later.Overrides)
+	for _, later := range m.replacers {
+		index = max(index, later.LastReplacement)
 	}
 	return index
 }
 
-// replacements are cursors of the segments that a purge takes into account.
-type replacements []*segment.Cursor
+// replacerCursors are cursors of the segments that a purge takes into account.
+type replacerCursors []*segment.Cursor
 
-func openReplacements(overriders []*segmentFile) (r replacements) {
+func openReplacers(replacers []*segmentFile) (r replacerCursors) {
 	pool := segment.NewPool(cursorBytes / 4)
-	for _, f := range overriders {
+	for _, f := range replacers {
 		r = append(r, pool.Cursor(f.open(), 0))
 	}
 	return r
 }
 
-func (r replacements) focus(row table.Row) {
+func (r replacerCursors) focus(row table.Row) {
 	for _, c := range r {
 		c.Focus(row.Key, row.Number)
 	}
 }
 
 // mayTouch reports whether they may have a sample of the current series in times.
-func (r replacements) mayTouch(times piece.Range) bool {
+func (r replacerCursors) mayTouch(times piece.Range) bool {
 	return slices.ContainsFunc(r, func(c *segment.Cursor) bool {
 		s, err := c.At(times.Start)
 		return err != nil || s.Count > 0 && s.MinTime <= times.End

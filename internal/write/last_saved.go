@@ -27,9 +27,9 @@ type inquiries struct {
 	next func() map[int]wire.Position
 }
 
-// witness answers wire.Witness. If two disks of a shard go back in time, and the third had missed
+// answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (c *Coordinator) witness(from *topology.Node, req wire.WitnessRequest) (wire.Position, error) {
+func (c *Coordinator) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Position, error) {
 	shard := *cmp.Or(req.Shard, &from.Shard)
 	if shard < 0 {
 		return wire.Position{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)

@@ -8,9 +8,9 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// askWitnesses tells the node of the last entry that the roots, and the servers below them, know to be saved.
-// That can only show a loss, which takes two bad disks. So a root that does not answer is done without.
-func (s *session) askWitnesses() {
+// askWriters tells the node of the last entry that the roots, and the servers below them, know to be saved.
+// Their answers can only reveal a loss, which takes two bad disks. So the replica does not wait for a silent root.
+func (s *session) askWriters() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
 	roots := s.cfg.Nodes.Snapshot().Tier(s.cfg.Nodes.Snapshot().Height())
@@ -18,11 +18,11 @@ func (s *session) askWitnesses() {
 	var calls sync.WaitGroup
 	for i, root := range roots {
 		calls.Go(func() {
-			saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.Witness, wire.WitnessRequest{Shard: &s.cfg.Self.Shard})
+			saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.LastSaved, wire.LastSavedRequest{Shard: &s.cfg.Self.Shard})
 		})
 	}
 	calls.Wait()
-	// A disk from before version 5 cannot insist on a map, since there may be none. So it takes that as one more witness.
+	// A disk from before version 5 cannot insist on a map, since there may be none. So it only waits for one attempt to read the map.
 	if s.view.Load().Version < raft.NamesNodes {
 		_, _ = receive(ctx, s.loop, s.liaison.tried)
 	}
@@ -32,5 +32,5 @@ func (s *session) askWitnesses() {
 			last = raft.Position(position)
 		}
 	}
-	s.tell(func() { s.node.Witnessed(last) })
+	s.tell(func() { s.node.HeardFromWriters(last) })
 }

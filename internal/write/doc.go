@@ -1,0 +1,22 @@
+// Package write takes samples and edits to the leaders of their shards. It runs on every
+// query server, and keeps nothing that must survive.
+//
+// A request of 2,000 series has two or three samples for each of 800 shards, and a call
+// and its syncs cost as much as a thousand samples. So calls are shared:
+//
+//	source ──▶ items by shard ── span ──▶ the shard's queue ──▶ a call to its leader
+//
+// An idle queue sends at once, and a busy one gathers the spans of many requests into one call.
+// A request is answered when its last span is saved, or when its first span fails.
+//
+// # A shard in trouble
+//
+// Only the requests that touch the shard wait for it. They follow a lead that moves, wait out an election, and go
+// through a follower if only that one reaches the leader. They fail, for their sender to repeat, in these cases:
+//
+//   - The shard has no leader for 3 s, or its leader saves nothing for 10 s.
+//   - Their late samples stand behind over 10 s of comparisons.
+//   - A call got no answer, and a deletion has reached the shard since, which a retry might undo.
+//
+// When the server's own link is full, new requests stand in line before any part is sent, and fail after 15 s there.
+package write
