@@ -3,7 +3,9 @@ package releases_test
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +22,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
+	"kestrelgrid.example/sluice/internal/format/envelope"
 )
 
 // The archive "generated" is a cluster of generated series, and "unfinished" has jobs for it that stopped halfway.
@@ -108,6 +112,21 @@ func replay(t *testing.T, path string, store http.Handler) {
 	}
 }
 
+// stoppedJustNow dates the last save of the job at out anew, since a job that was left for long starts again.
+func stoppedJustNow(t *testing.T, store http.Handler, out string) {
+	path, old := strings.TrimPrefix(out, "s3:/")+"/_job.json", httptest.NewRecorder()
+	store.ServeHTTP(old, httptest.NewRequest(http.MethodGet, path, nil))
+	var job struct {
+		Version int
+		Content json.RawMessage
+	}
+	now := fmt.Appendf(nil, `"saved": %q`, time.Now().Format(time.RFC3339Nano))
+	must(t, json.Unmarshal(regexp.MustCompile(`"saved": "[^"]*"`).ReplaceAll(old.Body.Bytes(), now), &job))
+	file, err := envelope.Marshal(job.Version, job.Content)
+	must(t, err)
+	store.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, path, bytes.NewReader(file)))
+}
+
 func TestUnfinishedExportsGoOnWhereTheyStopped(t *testing.T) {
 	forEach(t, first, func(t *testing.T, r release) {
 		c, dir, bucket := r.unpack(t, "generated"), t.TempDir(), new(s3test.Memory)
@@ -131,6 +150,7 @@ func TestUnfinishedExportsGoOnWhereTheyStopped(t *testing.T) {
 		}
 		if r.isSince(third) {
 			replay(t, filepath.Join(dir, bucketFile), bucket)
+			stoppedJustNow(t, bucket, unfinishedObjects)
 			requireHolds(finishedObjects)
 			outputs = append(outputs, unfinishedObjects)
 		}
