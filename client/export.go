@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -29,6 +30,7 @@ type Query struct {
 	Step time.Duration
 	Agg  string
 	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar, as this machine's tzdata has it.
+	// The days begin at Start's time of day there, or at midnight if there is no Start.
 	Zone string
 	// Lookback is how far a step looks back for a series' newest sample. The default is the cluster's.
 	Lookback time.Duration
@@ -150,6 +152,13 @@ func (q Query) request() (fetch.Query, error) {
 	}.WithZoneRules()
 	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
 		return request, fmt.Errorf("the step %v or the look-back %v is not a whole number of milliseconds", q.Step, q.Lookback)
+	}
+	if request.Start == series.MinTime {
+		zone, err := calendar.Load(request.Zone, request.ZoneRules)
+		if err != nil {
+			return request, fmt.Errorf("the zone: %w", err)
+		}
+		request.Start = zone.FirstStep(request.Start, request.Step)
 	}
 	if q.ShardWait != 0 {
 		request.ShardWait = &q.ShardWait

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,5 +26,30 @@ func TestALookbackIsNeverRounded(t *testing.T) {
 	query.Start, query.Step, query.Lookback = query.End, time.Minute, 300 // as if in seconds
 	if _, err := c.Export(t.Context(), query, nil); err == nil {
 		t.Error("300 ns pass for the default")
+	}
+}
+
+func TestDaysWithoutAStartBeginAtTheZonesMidnight(t *testing.T) {
+	c, s := connectToCluster(t, serverURL), hourly(48)
+	if err := c.Write(t.Context(), s); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string][]float64{"Europe/Oslo": {23, 24, 1}, "America/New_York": {5, 24, 19}} {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var sums []float64
+		query := client.Query{Match: []string{s.Labels["__name__"]}, Step: 24 * time.Hour, Agg: "sum", Zone: name}
+		_, err = c.Export(t.Context(), query, func(days client.Series) error {
+			if first := time.UnixMilli(days.Timestamps[0]).In(zone); first.Format(time.TimeOnly) != "00:00:00" {
+				t.Errorf("a day begins at %v", first)
+			}
+			sums = append(sums, days.Values...)
+			return nil
+		})
+		if err != nil || !slices.Equal(sums, want) {
+			t.Errorf("%s has the sums %v (%v), want %v", name, sums, err, want)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
@@ -124,7 +125,8 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	if err != nil && report.Saved == 0 && !fault.Is(err, fault.Unavailable) && findRepository(cmd, paths[0], &f.server) != nil {
 		return usagef("%s holds backups, which go in with `sluice restore --from`", paths[0])
 	}
-	if reasons, ok := upload.Refusals(err); ok {
+	if refusal, ok := fetch.RefusalOf(err); ok {
+		reasons := strings.Join(refusal.Reasons, "\n")
 		if !cfg.Replace {
 			reasons += "\nWhere the cluster has another value, --replace overwrites it."
 		}

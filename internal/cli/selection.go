@@ -66,8 +66,7 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 
 // followCalendar gives req a Zone if that changes its steps, or the days that its query has.
 func (f *selectionFlags) followCalendar(req *stream.Request, hasDays bool) error {
-	isDaily := req.Step != 0 && req.Step%calendar.Day == 0
-	if !isDaily && !hasDays {
+	if isDaily := req.Step != 0 && req.Step%calendar.Day == 0; !isDaily && !hasDays {
 		return nil
 	}
 	zone, err := calendar.Load(f.times.zone, "")
@@ -76,8 +75,8 @@ func (f *selectionFlags) followCalendar(req *stream.Request, hasDays bool) error
 	}
 	if zone != nil {
 		req.Zone, req.ZoneRules = f.times.zone, zone.Rules()
-		if isDaily && f.times.allTime { // which begins at a midnight in UTC
-			req.Start = zone.Reaches(req.Start + calendar.Day)
+		if f.times.allTime {
+			req.Start = zone.FirstStep(req.Start, req.Step)
 		}
 	}
 	return nil

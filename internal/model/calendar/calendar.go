@@ -127,6 +127,15 @@ func (z *Zone) Reaches(reading int64) int64 {
 	return from + int64(sort.Search(int(after-before), func(i int) bool { return z.offset(from+int64(i)) == after }))
 }
 
+// FirstStep returns where steps begin if the user has named no start. earliest is a midnight in UTC,
+// and steps of whole days begin at a midnight of the zone after it.
+func (z *Zone) FirstStep(earliest, step int64) int64 {
+	if z == nil || step == 0 || step%Day != 0 {
+		return earliest
+	}
+	return z.Reaches(earliest + Day)
+}
+
 // AddDays returns the time, some days after t, at which the clocks show the same. The start of a day gives
 // the start of a day, also where midnight is skipped. More days always give a later time.
 func (z *Zone) AddDays(t, days int64) int64 {

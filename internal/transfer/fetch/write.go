@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
@@ -46,4 +48,22 @@ func (c *Client) PostSamples(ctx context.Context, path string, version writeprot
 			"the server answered %q, but confirmed no samples; is it a query server?", response.Status)
 	}
 	return nil
+}
+
+// A Refusal is the answer to a write of which some samples were refused for good, and all others saved.
+type Refusal struct {
+	Saved int64
+	// Reasons name a few of the refused samples.
+	Reasons []string
+}
+
+// RefusalOf returns the refusal that an error of PostSamples stands for, if it is one.
+func RefusalOf(err error) (Refusal, bool) {
+	answer, ok := errors.AsType[*StatusError](err)
+	if !ok || answer.Status != http.StatusBadRequest {
+		return Refusal{}, false
+	}
+	saved, err := strconv.ParseInt(answer.Header.Get(writeproto.WrittenHeader), 10, 64)
+	lines := strings.Split(strings.TrimSpace(answer.Error()), "\n")
+	return Refusal{saved, lines[1:]}, err == nil // the first line has the counts
 }

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"net/http"
 	"runtime"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -100,8 +99,8 @@ func (l local) save(ctx context.Context, action task.Action, records []byte) (ta
 	restored := task.Restored{Saved: answer.Saved, Expired: answer.Expired}
 	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status == http.StatusBadRequest {
 		restored.Refused = int64(request.Samples()) - answer.Saved - answer.Expired
-		reasons, _ := upload.Refusals(err)
-		restored.Refusal, _, _ = strings.Cut(cmp.Or(reasons, err.Error()), "\n")
+		named, _ := fetch.RefusalOf(err)
+		restored.Refusal = cmp.Or(append(named.Reasons, err.Error())...)
 		return restored, nil
 	}
 	return restored, err

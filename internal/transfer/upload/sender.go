@@ -3,9 +3,7 @@ package upload
 import (
 	"context"
 	"errors"
-	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -139,14 +137,4 @@ func Post(ctx context.Context, cluster *fetch.Client, replace bool, request *wri
 		return answer, nil
 	}
 	return answer, err
-}
-
-// Refusals returns the server's reasons, a line each, if an error of Post says that samples were refused for good.
-func Refusals(err error) (reasons string, ok bool) {
-	refusal, ok := errors.AsType[*fetch.StatusError](err)
-	if !ok || refusal.Status != http.StatusBadRequest || refusal.Header.Get(writeproto.WrittenHeader) == "" {
-		return "", false
-	}
-	_, reasons, ok = strings.Cut(refusal.Error(), "\n") // the first line counts the samples of just one request
-	return reasons, ok
 }
