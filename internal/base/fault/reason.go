@@ -40,6 +40,8 @@ const (
 	ArchiveUnreadable Reason = "archive_unreadable"
 	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.
 	ObjectLost Reason = "object_lost"
+	// ObjectUnreadable means that a stored object may be sound, but cannot be read as it is, as when it must be thawed.
+	ObjectUnreadable Reason = "object_unreadable"
 	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
 	Contested Reason = "contested"
 )

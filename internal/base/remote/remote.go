@@ -60,7 +60,7 @@ type Client struct {
 	isProbing atomic.Bool
 
 	Requests, Failures, Bytes atomic.Int64
-	// BadReads have found an object missing or damaged.
+	// BadReads have found an object missing or damaged, or were denied, which Amazon answers for a missing one too.
 	BadReads atomic.Int64
 }
 
@@ -107,6 +107,9 @@ func (c *Client) fail(object string, cause error) error {
 	if errors.Is(cause, fs.ErrNotExist) {
 		c.BadReads.Add(1)
 		return unreadable("%s is missing", object)
+	}
+	if fault.ReasonOf(cause) == fault.ObjectLost || fault.Is(cause, fault.Unauthorized) {
+		c.BadReads.Add(1)
 	}
 	err := unreadable("%v", cause)
 	if fault.Is(cause, fault.Unavailable) {

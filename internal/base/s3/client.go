@@ -42,6 +42,7 @@ type Bucket struct {
 	signer     *v4.Signer
 	encryption encryption
 	root       func() (target, error)
+	reads      *throttle
 
 	probing        atomic.Bool
 	probed         chan struct{} // closed once checksTrailers is known
@@ -80,7 +81,7 @@ func Open(ctx context.Context, name string, link Link) (*Bucket, error) {
 		link.Transport = transport
 	}
 	link.Patience = cmp.Or(link.Patience, DefaultPatience)
-	b := &Bucket{name: name, link: link, keys: settings.Credentials, probed: make(chan struct{})}
+	b := &Bucket{name: name, link: link, keys: settings.Credentials, reads: newThrottle(), probed: make(chan struct{})}
 	b.signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }) // as S3 wants
 	if b.encryption, err = encryptionFromEnvironment(); err != nil {
 		return nil, err
@@ -122,12 +123,12 @@ func (b *Bucket) via(link Link, wanted body) func(*s3.Options) {
 
 // call runs a request, which does something to key, until it succeeds or fails for good.
 func (b *Bucket) call(ctx context.Context, doing, key string, try func(Link) error) error {
-	return b.callWith(ctx, 0, doing, key, try)
+	return b.callWith(ctx, patience{}, doing, key, try)
 }
 
-// callWith is call for a request that the store may work on in silence for as long as slowest.
-func (b *Bucket) callWith(ctx context.Context, slowest time.Duration, doing, key string, try func(Link) error) error {
-	p := patience{usual: b.link.Patience, afterSilence: slowest}
+// callWith is call for a request that needs more than the usual patience.
+func (b *Bucket) callWith(ctx context.Context, p patience, doing, key string, try func(Link) error) error {
+	p.usual = b.link.Patience
 	if !b.answered.Load() {
 		p.usual = min(p.usual, firstContact)
 	}

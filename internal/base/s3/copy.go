@@ -17,7 +17,7 @@ func (b *Bucket) Copy(ctx context.Context, from Location, size int64, key string
 		Bucket: &b.name, Key: &key, CopySource: new(escapeSource(from)),
 		ServerSideEncryption: b.encryption.kind, SSEKMSKeyId: b.encryption.key,
 	}
-	return b.callWith(ctx, slowestCompletion, "copying to", key, func(link Link) error {
+	return b.callWith(ctx, patience{afterSilence: slowestCompletion}, "copying to", key, func(link Link) error {
 		if _, err := b.client.CopyObject(ctx, &in, b.via(link, resultBody)); err != nil {
 			return err
 		}

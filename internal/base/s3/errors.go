@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"regexp"
 
-	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -42,14 +41,13 @@ func (r *refusal) Unwrap() error {
 		return fault.New(fault.BadRequest, "the store answers %d, and redirects are not followed; "+
 			"check AWS_REGION and AWS_ENDPOINT_URL", r.status)
 	}
-	return fault.New(r.kind(), "the store answers %d %.100s: %.300s", r.status, redact(r.code), redact(r.message))
+	return fault.New(r.kind(), "the store answers %d %.100s: %.300s", r.status, redact(r.code), redact(r.message)).Because(r.reason())
 }
 
 func redact(text string) string { return secrets.ReplaceAllString(text, "[redacted]") }
 
 // kind is fault.Unavailable if the cause may pass. The code counts first, since any error can come inside a 200.
 func (r *refusal) kind() fault.Code {
-	_, throttled := awsretry.DefaultThrottleErrorCodes[r.code]
 	switch r.code {
 	case "IncompleteBody", "RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "KMS.ThrottlingException":
 		return fault.Unavailable
@@ -59,7 +57,7 @@ func (r *refusal) kind() fault.Code {
 	switch {
 	case r.Is(ErrUploadLost), r.status == http.StatusNotImplemented:
 		return fault.BadRequest
-	case throttled, r.isDamage(), r.status/100 != 4, r.status == http.StatusRequestTimeout, r.status == http.StatusTooManyRequests:
+	case r.isThrottling(), r.isDamage(), r.status/100 != 4, r.status == http.StatusRequestTimeout, r.status == http.StatusTooManyRequests:
 		return fault.Unavailable
 	case r.isExpiry(), r.status == http.StatusUnauthorized, r.status == http.StatusForbidden:
 		return fault.Unauthorized

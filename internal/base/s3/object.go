@@ -184,14 +184,25 @@ func (b *Bucket) ifMatch(ctx context.Context, key, etag string, write func(condi
 }
 
 // List returns the names in the folder whose keys begin with prefix. Those of further folders end with a slash.
-func (b *Bucket) List(ctx context.Context, prefix string) (names []string, err error) {
-	add := func(key *string) {
+func (b *Bucket) List(ctx context.Context, prefix string) (names []string, _ error) {
+	err := b.eachEntry(ctx, prefix, func(name string, _ int64) { names = append(names, name) })
+	return names, err
+}
+
+// Sizes is List with the size of each entry.
+func (b *Bucket) Sizes(ctx context.Context, prefix string) (map[string]int64, error) {
+	sizes := make(map[string]int64)
+	return sizes, b.eachEntry(ctx, prefix, func(name string, size int64) { sizes[name] = size })
+}
+
+func (b *Bucket) eachEntry(ctx context.Context, prefix string, visit func(name string, size int64)) error {
+	add := func(key *string, size int64) {
 		if name := strings.TrimPrefix(aws.ToString(key), prefix); name != "" { // or it marks the folder itself
-			names = append(names, name)
+			visit(name, size)
 		}
 	}
 	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, Delimiter: new("/")}
-	err = b.eachPage(ctx, "listing", prefix, func(link Link) (bool, error) {
+	return b.eachPage(ctx, "listing", prefix, func(link Link) (bool, error) {
 		page, err := b.client.ListObjectsV2(ctx, &in, b.via(link, resultBody))
 		if err != nil {
 			return false, err
@@ -201,14 +212,13 @@ func (b *Bucket) List(ctx context.Context, prefix string) (names []string, err e
 			return false, err
 		}
 		for _, object := range page.Contents {
-			add(object.Key)
+			add(object.Key, aws.ToInt64(object.Size))
 		}
 		for _, folder := range page.CommonPrefixes {
-			add(folder.Prefix)
+			add(folder.Prefix, 0)
 		}
 		return more, nil
 	})
-	return names, err
 }
 
 // eachPage calls read until it reports that no page follows.

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // emptyPayload is the SHA-256 of no bytes.
@@ -19,7 +22,7 @@ const emptyPayload = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b78
 //
 // One query of archived days makes thousands of these, so the library only signs them.
 func (b *Bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
-	return b.call(ctx, "reading", key, func(link Link) error {
+	return b.callWith(ctx, patience{throttle: b.reads}, "reading", key, func(link Link) error {
 		request, err := b.rangeRequest(ctx, key, offset, offset+int64(len(p)))
 		if err != nil {
 			return err
@@ -36,12 +39,28 @@ func (l Link) readRange(request *http.Request, p []byte, offset int64) error {
 		return err
 	}
 	defer response.Body.Close()
-	// A whole object, or a gateway's page, must not pass for the bytes at offset.
-	if !strings.HasPrefix(response.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-		return lacks("the range that was asked for")
+	if err := checkRange(response, offset, offset+int64(len(p))); err != nil {
+		return err
 	}
 	if _, err := io.ReadFull(response.Body, p); err != nil {
 		return cutShort(err)
+	}
+	return nil
+}
+
+// checkRange keeps other bytes, or a gateway's page, from passing for those from start to end.
+// Only the object's stated size shows that it is cut short, since a short body may be the network's fault.
+func checkRange(response *http.Response, start, end int64) error {
+	stated := response.Header.Get("Content-Range")
+	if stated == "" && start == 0 && response.ContentLength == end && response.Header.Get("ETag") != "" {
+		return nil // RFC 9110, 14.2, lets a server send the whole object
+	}
+	if !strings.HasPrefix(stated, fmt.Sprintf("bytes %d-", start)) {
+		return lacks("the range that was asked for")
+	}
+	_, total, _ := strings.Cut(stated, "/")
+	if size, err := strconv.ParseInt(total, 10, 64); err == nil && size < end {
+		return fault.New(fault.BadRequest, "the object is cut short, to %d bytes", size).Because(fault.ObjectLost)
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ type patience struct {
 	usual time.Duration
 	// afterSilence, if it is longer, holds once a try has timed out.
 	afterSilence time.Duration
+	// throttle, if set, paces the tries that follow a Throttled answer.
+	throttle *throttle
 }
 
 // refusalsToBelieve is how often the store must give the same final refusal. One refusal may be for
@@ -24,12 +26,15 @@ const refusalsToBelieve = 3
 
 // retry calls try until it succeeds, fails for good, or has failed for longer than p allows.
 // A try that follows a timeout gets a link that waits twice as long.
-func (l Link) retry(ctx context.Context, p patience, try func(Link) error) error {
+func (l Link) retry(ctx context.Context, p patience, try func(Link) error) (err error) {
+	turn := turn{throttle: p.throttle}
+	defer func() { turn.end(err == nil) }()
 	backoff := timing.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 	var failing time.Time
 	limit, refusals := p.usual, make(map[string]int)
 	for {
 		err := try(l)
+		isThrottled := ClassOf(err) == Throttled
 		if failing.IsZero() {
 			failing = time.Now()
 		}
@@ -40,7 +45,7 @@ func (l Link) retry(ctx context.Context, p patience, try func(Link) error) error
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
 		case fault.Is(err, fault.Unavailable):
-			if time.Since(failing) >= limit {
+			if time.Since(failing) >= limit && (!isThrottled || !turn.mayGoOn(limit)) {
 				return fmt.Errorf("%w (gave up after %v)", err, time.Since(failing).Round(time.Second))
 			}
 		case answered && r.code != noUpload:
@@ -53,7 +58,7 @@ func (l Link) retry(ctx context.Context, p patience, try func(Link) error) error
 		default:
 			return err
 		}
-		if pause := backoff.Next(); !timing.Sleep(ctx, pause/2+rand.N(pause)) {
+		if pause := backoff.Next(); !timing.Sleep(ctx, pause/2+rand.N(pause)) || isThrottled && !turn.take(ctx) {
 			return context.Cause(ctx)
 		}
 	}

@@ -80,7 +80,7 @@ func (b *Bucket) complete(ctx context.Context, u Upload) error {
 		list.Parts = append(list.Parts, types.CompletedPart{PartNumber: &part.Number, ETag: &part.ETag})
 	}
 	in := s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: &u.Key, UploadId: &u.ID, MultipartUpload: list}
-	return b.callWith(ctx, slowestCompletion, "completing", u.Key, func(link Link) error {
+	return b.callWith(ctx, patience{afterSilence: slowestCompletion}, "completing", u.Key, func(link Link) error {
 		out, err := b.client.CompleteMultipartUpload(ctx, &in, b.via(link, resultBody))
 		switch {
 		case err == nil && aws.ToString(out.ETag) == "":

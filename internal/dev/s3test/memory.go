@@ -232,7 +232,7 @@ func (m *Memory) list(w io.Writer, prefix, after string) {
 		if strings.HasSuffix(name, "/") {
 			fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", name)
 		} else {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", name)
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", name, len(m.objects[name].Content))
 		}
 	}
 	if more {

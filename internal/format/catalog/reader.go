@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/format/envelope"
 )
@@ -29,16 +30,25 @@ type Reader struct {
 }
 
 // IsLost reports whether err says that one object of the backups is missing or damaged.
-func IsLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, dayfile.ErrDamaged) || fault.ReasonOf(err) == fault.ObjectLost
+func IsLost(err error) bool { return s3.ClassOf(err) == s3.Lost || errors.Is(err, dayfile.ErrDamaged) }
+
+// IsUnusable reports whether err says that one object of the backups is lost, or cannot be read as it is. Others may be sound.
+func IsUnusable(err error) bool { return IsLost(err) || s3.ClassOf(err) == s3.Unreadable }
+
+// MarkLost converts err so that IsLost and IsUnusable still recognize it after it has crossed the network.
+func MarkLost(err error) error {
+	switch {
+	case IsLost(err):
+		return Lost("%v", err)
+	case IsUnusable(err):
+		return fault.New(fault.Internal, "%v", err).Because(fault.ObjectUnreadable)
+	}
+	return err
 }
 
-// MarkLost converts err so that IsLost still recognizes it after it has crossed the network.
-func MarkLost(err error) error {
-	if !IsLost(err) {
-		return err
-	}
-	return fault.New(fault.Internal, "%v", err).Because(fault.ObjectLost)
+// Lost returns the error for an object that is missing, or is not what was written.
+func Lost(format string, args ...any) error {
+	return fault.New(fault.Internal, format, args...).Because(fault.ObjectLost)
 }
 
 // Encode returns the bytes of an object.
@@ -52,7 +62,7 @@ func (r Reader) read(ctx context.Context, name string, object any) (tag string, 
 		return "", err
 	}
 	if err := envelope.Unmarshal(text, Version, object); err != nil {
-		return "", fault.New(fault.Internal, "%s: %v", name, err).Because(fault.ObjectLost)
+		return "", Lost("%s: %v", name, err)
 	}
 	return tag, nil
 }
@@ -85,7 +95,7 @@ func (r Reader) Manifest(ctx context.Context, name string) (m Manifest, err erro
 func (r Reader) List(ctx context.Context, day Day) (List, error) {
 	l, err := r.ListNamed(ctx, day.Start, day.List)
 	if err == nil && (l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() })) {
-		return List{}, fmt.Errorf("%s is not as its manifest says", day.List)
+		return List{}, Lost("%s is not as its manifest says", day.List)
 	}
 	return l, err
 }
@@ -98,7 +108,7 @@ func (r Reader) ListNamed(ctx context.Context, day int64, name string) (l List, 
 	}
 	for _, f := range l.Files() {
 		if !isIn(folder, f.Name) {
-			return List{}, fmt.Errorf("%s names %.200q, which is no day file", name, f.Name)
+			return List{}, Lost("%s names %.200q, which is no day file", name, f.Name)
 		}
 	}
 	return l, nil

@@ -74,7 +74,7 @@ func (c *cursor) readTail() error {
 	case string(footer[20:]) != magic:
 		return damaged("it has no footer")
 	case version != Version:
-		return fmt.Errorf("the day file has version %d, and this release reads only %d", version, Version)
+		return damaged(fmt.Sprintf("it has version %d, and its catalog is for version %d", version, Version))
 	case at < 0 || checksum(c.tail[at:len(c.tail)-uncheckedBytes]) != sum:
 		return damaged("its directory has the wrong checksum")
 	case sum != c.Checksum || day != c.day:

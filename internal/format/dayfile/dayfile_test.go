@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -128,7 +127,7 @@ func TestEveryChangedByteIsNoticed(t *testing.T) {
 	data, file := randomContent(rand.New(rand.NewPCG(3, 3)), 10, 100).write(t)
 	for i := range data {
 		data[i] ^= 0x10
-		if _, err := readAll(nil, file); !errors.Is(err, ErrDamaged) && !strings.Contains(fmt.Sprint(err), "version") {
+		if _, err := readAll(nil, file); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("byte %d of %d: %v", i, len(data), err)
 		}
 		data[i] ^= 0x10

@@ -26,7 +26,7 @@ func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 	}
 	if stale, ok := errors.AsType[staleError](err); ok {
 		return task.DayOutcome{Stale: stale}, nil
-	} else if errors.Is(err, errNeedsWhole) || len(j.Files) > 0 && catalog.IsLost(err) {
+	} else if errors.Is(err, errNeedsWhole) || len(j.Files) > 0 && catalog.IsUnusable(err) {
 		return task.DayOutcome{NeedsWhole: true}, nil
 	}
 	if err == nil {

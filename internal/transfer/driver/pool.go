@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -103,7 +104,7 @@ func (p *Pool) Close(ctx context.Context) error {
 }
 
 // Do returns once a worker has done an order, and its file is an object. Any goroutine may call it.
-// If the order cannot be done, all others fail with it, unless its time has expired, one of its files is lost, or the archive fails.
+// If the order cannot be done, all others fail with it, unless its time has expired, one of its files is unusable, or the archive fails.
 func (p *Pool) Do(ctx context.Context, o Order) (Done, error) {
 	pending := &order{o, make(chan *dayAttempt, 1)}
 	p.send(p.ctx, func() error {
@@ -199,7 +200,7 @@ func (p *Pool) settle(d *dayAttempt) (hasWon bool, fatal error) {
 		p.schedule.excuse(a)
 		return false, nil
 	case d.err != nil && fault.From(d.err).EarliestStart == nil: // expired time is the caller's to deal with
-		if fatal := p.fail(d.call, d.err); fault.ReasonOf(fatal) != fault.ObjectLost && fault.ReasonOf(fatal) != fault.ArchiveUnreadable {
+		if fatal := p.fail(d.call, d.err); !catalog.IsUnusable(fatal) && fault.ReasonOf(fatal) != fault.ArchiveUnreadable {
 			return false, fatal
 		}
 	}

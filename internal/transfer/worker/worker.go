@@ -240,7 +240,7 @@ func blameStore(err error) error {
 	if !fault.Is(err, fault.Unavailable) && !s3.IsRefusal(err) {
 		return err
 	}
-	return &fault.Error{Code: fault.From(err).Code, Message: err.Error(), Store: true}
+	return &fault.Error{Code: fault.From(err).Code, Message: err.Error(), Reason: fault.ReasonOf(err), Store: true}
 }
 
 // sign is the task's s3.Signer.
