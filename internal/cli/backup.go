@@ -50,7 +50,7 @@ An interrupted backup goes on where it was when it is run again.`,
 	f.server.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.to, "to", "", "`place` of the backups: s3://BUCKET/PREFIX, or a folder")
-	flags.StringVar(&f.keep, "keep", "", "afterwards, remove what no backup of the last `duration` needs, such as 35d, and no cluster reads")
+	flags.StringVar(&f.keep, "keep", "", "afterwards, remove what no restore to a time in the last `duration` needs, such as 35d, and no cluster reads")
 	flags.BoolVar(&f.list, "list", false, "list the backups, and make none")
 	flags.BoolVar(&f.job.TakeOver, "take-over", false,
 		"go on with the backups of the cluster that this one was restored from, or after a loss; give it once")
@@ -131,7 +131,7 @@ func (f *backupFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	began := time.Now()
 	report, err := job.Run(cmd.Context())
 	_ = bar.Clear()
-	if report.Run > 0 && !f.quiet && fault.ReasonOf(err) != fault.ArchiveUnreadable {
+	if report.IsWhole && !f.quiet {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s; %s written\n", describeBackup(report.Backup), byteSize(report.Written))
 		if job.Keep != nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "removed %s and %s\n", count(report.Backups, "backup"), count(report.Objects, "object"))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -117,12 +118,13 @@ func (f *restoreFlags) end(cmd *cobra.Command, report restore.Report, err error)
 	if report.Expired > 0 {
 		outcome += "; skipped " + count(report.Expired, "expired sample")
 	}
+	if report.Refused > 0 {
+		err = errors.Join(err, fmt.Errorf("the cluster has refused %s, such as %s; --replace puts the backup's values in the place of saved ones",
+			count(report.Refused, "sample"), report.Refusal))
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w\nat least %s; restoring again is safe", err, outcome)
-	case report.Refused > 0:
-		return fmt.Errorf("the cluster has refused %s, such as %s; --replace puts the backup's values in the place of saved ones\n%s",
-			count(report.Refused, "sample"), report.Refusal, outcome)
 	case report.Saved+report.Expired == 0:
 		cmd.PrintErrln("sluice: warning: the backup has no sample of these series and times")
 	}

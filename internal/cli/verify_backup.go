@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -20,7 +22,11 @@ func findRepository(cmd *cobra.Command, path string, servers *serverFlags) *repo
 	if err != nil {
 		return nil
 	}
-	if _, err := from.Folder.Size(cmd.Context(), catalog.HeadName); err != nil {
+	if _, err := from.Folder.Size(cmd.Context(), catalog.HeadName); errors.Is(err, fs.ErrNotExist) {
+		if _, err := from.Backups(cmd.Context()); !errors.Is(err, repository.ErrHeadLost) {
+			return nil
+		}
+	} else if err != nil {
 		return nil
 	}
 	return from

@@ -225,6 +225,8 @@ func refuseItem(r *request, item batch.Item, refusal batch.Refusal, cutoff int64
 	if refusal.Reason == batch.Expired {
 		reason = reasonRetention
 		r.noteExpired(refusal.Count, cutoff)
+	} else {
+		r.noteConflicts(refusal.Count)
 	}
 	r.refuse(item.ID, refusal.Count, func() Refusal {
 		example := Refusal{Key: item.Key, Time: refusal.Time, Reason: reason}

@@ -26,7 +26,7 @@ func (c *Coordinator) SavePieces(ctx context.Context, kind wire.Kind, records []
 		}
 		all = Result{
 			Saved: all.Saved + result.Saved, Refused: all.Refused + result.Refused, Expired: all.Expired + result.Expired,
-			Cutoff:   cmp.Or(result.Cutoff, all.Cutoff),
+			Cutoff: cmp.Or(result.Cutoff, all.Cutoff), Conflicts: all.Conflicts + result.Conflicts,
 			Refusals: append(all.Refusals, result.Refusals[:min(len(result.Refusals), MaxRefusals-len(all.Refusals))]...),
 		}
 	}

@@ -112,6 +112,12 @@ func (r *request) refuse(id series.ID, count int, example func() Refusal) {
 	}
 }
 
+func (r *request) noteConflicts(count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.Conflicts += count
+}
+
 func (r *request) noteExpired(count int, cutoff int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -16,6 +16,8 @@ type Result struct {
 	// cutoff. If there are any, Cutoff is the latest such cutoff.
 	Expired int
 	Cutoff  int64
+	// Conflicts counts those of the refused for which another value is saved.
+	Conflicts int
 	// Refusals names a few that were refused.
 	Refusals []Refusal
 }

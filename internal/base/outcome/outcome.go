@@ -50,6 +50,9 @@ func (i *Item) End(failures ...error) {
 	}
 }
 
+// Fail adds an item that has failed already.
+func (l *List) Fail(err error) { l.Ask("").End(err) }
+
 // Err is nil if every item is done. Otherwise it has a line for each distinct failure, and for each item that has not ended.
 func (l *List) Err() error {
 	l.mu.Lock()

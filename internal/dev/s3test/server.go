@@ -161,6 +161,14 @@ func (s *Server) Read(key string) (content []byte, found bool) {
 	return s.request(http.MethodGet, "/"+key, "")
 }
 
+// Write replaces an object, or removes it if content is nil. It reports whether that has worked.
+func (s *Server) Write(key string, content []byte) bool {
+	if content == nil {
+		return s.send(http.MethodDelete, "/"+key, "")
+	}
+	return s.send(http.MethodPut, "/"+key, string(content))
+}
+
 func (s *Server) request(method, path, body string) (answer []byte, ok bool) {
 	const unsigned = "UNSIGNED-PAYLOAD"
 	r, err := http.NewRequest(method, s.URL+"/"+Bucket+path, strings.NewReader(body))

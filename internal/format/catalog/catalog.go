@@ -63,7 +63,7 @@ type Holder struct {
 	Through int    `json:"through_run"`
 }
 
-// A Restore records that a cluster has been given a whole backup, so that it may take over.
+// A Restore records that a cluster has been given the latest backup, so that it may take over.
 type Restore struct {
 	Cluster  string    `json:"cluster"`
 	Run      int       `json:"run"`

@@ -170,6 +170,9 @@ func (c *cursor) step(decompressor *zstd.Decoder) (err error) {
 	return c.nextRow()
 }
 
+// skipFile makes the next step leave the present file.
+func (c *cursor) skipFile() { c.tail, c.sections, c.blocks, c.rows = []byte{}, nil, nil, nil }
+
 func (f File) blame(err error) error {
 	if err == nil {
 		return nil

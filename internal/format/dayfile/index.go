@@ -14,6 +14,10 @@ const IndexBytes = 512 << 10
 // An Index yields the rows of a day's files, in order, and reads no chunk.
 // Each series comes whole from the last file that has it.
 type Index struct {
+	// PassOver, if set, is shown each error of a file. If it returns true, the Index goes on without what it could
+	// not read: some chunks, or the rest of that file.
+	PassOver func(file int, err error) bool
+
 	files        []File
 	cursors      []cursor
 	keeps        func(series.Key) bool
@@ -40,7 +44,7 @@ func NewIndex(day int64, files []File, keeps func(series.Key) bool) *Index {
 // Next returns a row that is valid until the next call, or nil after the last. After an error, x is of no more use.
 func (x *Index) Next() (*Row, error) {
 	if c := x.current; c != nil {
-		if err := c.advance(x.decompressor); err != nil {
+		if err := x.advance(c); err != nil {
 			return nil, err
 		} else if bytes.Equal(c.row.Key, x.key) {
 			return &c.row, nil
@@ -53,6 +57,19 @@ func (x *Index) Next() (*Row, error) {
 			return &x.current.row, nil
 		}
 	}
+}
+
+func (x *Index) advance(c *cursor) error {
+	for {
+		if err := c.advance(x.decompressor); err == nil || !x.passesOver(c.row.File, err) {
+			return err
+		}
+		c.skipFile()
+	}
+}
+
+func (x *Index) passesOver(file int, err error) bool {
+	return x.PassOver != nil && x.PassOver(file, err)
 }
 
 // AppendFiles appends all files that have the series of the last row, even if a later file supersedes them.
@@ -70,7 +87,7 @@ func (x *Index) nextSeries() error {
 	for i := range x.cursors {
 		c := &x.cursors[i]
 		for c.tail == nil || c.row.Key != nil && bytes.Equal(c.row.Key, x.key) {
-			if err := c.advance(x.decompressor); err != nil {
+			if err := x.advance(c); err != nil {
 				return err
 			}
 		}

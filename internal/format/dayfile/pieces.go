@@ -37,6 +37,7 @@ type read struct {
 	file       int
 	start, end int64
 	data       []byte
+	hasFailed  bool
 }
 
 // EachPiece shows visit each further row with its chunk, which has been decoded and found to be as the row says.
@@ -50,9 +51,16 @@ func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
 		}
 		for i := range b.rows {
 			row, from := &b.rows[i].Row, b.reads[b.rows[i].read]
+			if from.hasFailed {
+				continue
+			}
 			encoded := from.data[row.Offset-from.start:][:row.Size]
 			if found, err := decoder.Summarize(encoded); checksum(encoded) != row.Checksum || err != nil || found != row.Summary {
-				return x.files[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
+				err := x.files[row.File].blame(damaged(fmt.Sprintf("the chunk of %v is not as its index says", row.Key)))
+				if !x.passesOver(row.File, err) {
+					return err
+				}
+				continue
 			}
 			if err := visit(row, encoded); err != nil {
 				return err
@@ -80,8 +88,9 @@ func (b *batch) fill(x *Index) error {
 	for i := range b.reads {
 		r := &b.reads[i]
 		r.data, free = free[:r.end-r.start], free[r.end-r.start:]
-		if err := x.files[r.file].read(r.data, r.start); err != nil {
-			return x.files[r.file].blame(err)
+		err := x.files[r.file].blame(x.files[r.file].read(r.data, r.start))
+		if r.hasFailed = err != nil; r.hasFailed && !x.passesOver(r.file, err) {
+			return err
 		}
 	}
 	return nil

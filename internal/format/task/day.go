@@ -3,6 +3,7 @@ package task
 import (
 	"cmp"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/dayfile"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -48,6 +49,8 @@ type Day struct {
 	// A Write without files makes a slice. That begins after the key After, and ends with the series that reaches SliceBytes.
 	After      series.Key `json:"after,omitempty"`
 	SliceBytes int64      `json:"slice_bytes,omitempty"`
+	// PassesOver has a Check, a Count or a restore go on after an unusable file, and name it in the outcome.
+	PassesOver bool `json:"passes_over,omitempty"`
 	// Sources has a signed URL from which to read each of the part's files. Polls bring new ones.
 	Sources []string `json:"sources,omitempty"`
 	// Attempt is the name under which the driver can withdraw the task's writes.
@@ -67,8 +70,18 @@ type DayOutcome struct {
 	Stale []int `json:"stale,omitempty"`
 
 	Restored Restored `json:"restored,omitzero"`
+	// PassedOver has an error for each file that was not read whole.
+	PassedOver []*fault.Error `json:"passed_over,omitempty"`
 	// Epoch, if set, says that the task has stopped, and needs an Attempt of that epoch.
 	Epoch uint64 `json:"epoch,omitempty"`
+}
+
+// Losses returns PassedOver as errors.
+func (o DayOutcome) Losses() (losses []error) {
+	for _, err := range o.PassedOver {
+		losses = append(losses, err)
+	}
+	return losses
 }
 
 // Restored accounts for the samples that were sent to a cluster.
@@ -79,9 +92,13 @@ type Restored struct {
 	// Refused counts the others that were not saved, and Refusal gives an example.
 	Refused int64  `json:"refused,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
+	// Conflicts counts those of the refused for which the cluster has another value.
+	Conflicts int64 `json:"conflicts,omitempty"`
 }
 
 // Add counts more samples.
 func (r *Restored) Add(more Restored) {
-	*r = Restored{r.Saved + more.Saved, r.Expired + more.Expired, r.Refused + more.Refused, cmp.Or(r.Refusal, more.Refusal)}
+	*r = Restored{
+		r.Saved + more.Saved, r.Expired + more.Expired, r.Refused + more.Refused, cmp.Or(r.Refusal, more.Refusal), r.Conflicts + more.Conflicts,
+	}
 }

@@ -22,6 +22,9 @@ const ReplacePath = "/api/v1/admin/replace"
 // WrittenHeader says in a response how many samples were saved.
 const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
 
+// ConflictsHeader counts the samples that were refused because another value is saved, if there are any.
+const ConflictsHeader = "X-Sluice-Samples-Conflicting"
+
 // A response has these two headers if samples were refused because they lie before the retention cutoff.
 const (
 	// ExpiredHeader counts those samples.

@@ -45,7 +45,7 @@ func writeLimitsFor(ledger *flow.Ledger) writeLimits {
 
 // A receipt is what has become of a write request so far.
 type receipt struct {
-	saved int
+	saved, conflicts int
 	// expired counts the samples that lay before a retention cutoff, and cutoff is the latest of those.
 	expired  int
 	cutoff   int64
@@ -94,6 +94,9 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 		w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
+	if tally.conflicts > 0 {
+		w.Header().Set(writeproto.ConflictsHeader, strconv.Itoa(tally.conflicts))
 	}
 	if tally.expired > 0 {
 		w.Header().Set(writeproto.ExpiredHeader, strconv.Itoa(tally.expired))
@@ -231,6 +234,7 @@ func saveAll(ctx context.Context, save saveFunc, source *messageSource, tally *r
 			return err
 		}
 		tally.saved += result.Saved
+		tally.conflicts += result.Conflicts
 		if result.Expired > 0 && (tally.expired == 0 || result.Cutoff > tally.cutoff) {
 			tally.cutoff = result.Cutoff
 		}

@@ -61,7 +61,10 @@ func (s *server) restore(ctx context.Context, t task.Task, job *daytask.Job) (ta
 		if fault.Is(err, fault.ShardUnavailable) { // the driver waits only for what is merely unavailable
 			err = fault.New(fault.Unavailable, "%v", err)
 		}
-		restored := task.Restored{Saved: int64(result.Saved), Expired: int64(result.Expired), Refused: int64(result.Refused - result.Expired)}
+		restored := task.Restored{
+			Saved: int64(result.Saved), Expired: int64(result.Expired),
+			Refused: int64(result.Refused - result.Expired), Conflicts: int64(result.Conflicts),
+		}
 		if restored.Refused > 0 && len(result.Refusals) > 0 {
 			restored.Refusal = fmt.Sprintf("%.1000v", result.Refusals[0])
 		}

@@ -59,7 +59,7 @@ func (r *backupRun) admit(head catalog.Head) error {
 	switch isOther := head.Cluster != r.cluster.Cluster; {
 	case isOther && !isRestored:
 		return fault.New(fault.BadRequest, "%v holds the backups of another cluster, %.64q; choose another place, "+
-			"or restore all of a backup from there and then add --take-over", r.To, head.Cluster)
+			"or restore all of the latest backup from there and then add --take-over", r.To, head.Cluster)
 	case r.TakeOver:
 		return nil
 	case isOther:

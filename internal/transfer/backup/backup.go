@@ -8,14 +8,12 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -48,6 +46,8 @@ type Job struct {
 type Report struct {
 	catalog.Backup
 	Removed
+	// IsWhole says that the backup is published, and lacks nothing.
+	IsWhole bool
 }
 
 // A backupRun is a Job under way.
@@ -68,8 +68,17 @@ type backupRun struct {
 	unread unreadDays
 }
 
-// Run makes a backup.
-func (j Job) Run(ctx context.Context) (report Report, err error) {
+// Run makes a backup. If --keep finds that damaged, it makes a second, in which those days are written anew.
+func (j Job) Run(ctx context.Context) (Report, error) {
+	report, err := j.runOnce(ctx)
+	if damage, isDamaged := errors.AsType[*damageError](err); isDamaged {
+		j.Rewrite, j.Release = damage.days, nil
+		return j.runOnce(ctx)
+	}
+	return report, err
+}
+
+func (j Job) runOnce(ctx context.Context) (report Report, err error) {
 	r := &backupRun{Job: j}
 	if err := r.look(ctx); err != nil {
 		return report, err
@@ -87,10 +96,14 @@ func (j Job) Run(ctx context.Context) (report Report, err error) {
 	if err := r.draft.keepSaved(ctx, r.backUpDays); err != nil {
 		return report, err
 	}
-	if report.Backup, err = r.publish(ctx); err != nil || r.unread.err() != nil || j.Keep == nil {
-		return report, cmp.Or(err, r.unread.err())
+	report.Backup, err = r.publish(ctx)
+	err = cmp.Or(err, r.unread.err())
+	if report.IsWhole = err == nil; err != nil || j.Keep == nil {
+		return report, err
 	}
-	if report.Removed, err = r.prune(ctx, report.Finished); err != nil {
+	if report.Removed, err = r.prune(ctx, report.Backup); errors.As(err, new(*damageError)) {
+		report.IsWhole = false
+	} else if err != nil {
 		err = fmt.Errorf("the backup is whole, but --keep has not removed all that it should: %w", err)
 	}
 	return report, err
@@ -126,7 +139,7 @@ func (r *backupRun) begin(ctx context.Context) (err error) {
 			r.drafted, _ = r.To.Manifest(ctx, head.Draft) // without it, its work is done again
 		}
 		if last, found := head.Latest(); found {
-			if r.latest, err = r.To.Manifest(ctx, last.Manifest); fault.Is(err, fault.Unavailable) || s3.IsRefusal(err) {
+			if r.latest, err = r.To.Manifest(ctx, last.Manifest); err != nil && !catalog.IsLost(err) {
 				return err
 			} else if err != nil && !r.TakeOver {
 				return fmt.Errorf("%w; put back a copy of that file, or add --take-over once to write every day anew", err)
@@ -162,7 +175,7 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 			head.Backups = append(head.Backups, b)
 		}
 		head.Cluster, head.Copy, head.Draft = b.Cluster, r.cluster.Copy, ""
-		head.Restores = slices.DeleteFunc(head.Restores, func(restore catalog.Restore) bool { return restore.Cluster == b.Cluster })
+		head.Restores = nil // none has this backup
 		for _, id := range r.Release {
 			head.Release(id)
 		}

@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -49,14 +51,18 @@ func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
 	if err != nil {
 		return catalog.Day{}, err
 	}
-	latest, drafted := d.latest.Day(d.start), d.drafted.Day(d.start)
-	if slices.Contains(d.Rewrite, d.start) {
-		latest, drafted = catalog.Day{}, catalog.Day{}
+	latest, err := d.find(ctx, d.latest)
+	if err != nil {
+		return catalog.Day{}, err
+	}
+	drafted, err := d.find(ctx, d.drafted)
+	if err != nil {
+		return catalog.Day{}, err
 	}
 	now, isConfirmed := stream.SumTallies(tallies)
-	for _, was := range []catalog.Day{latest, drafted, {}} {
-		if isConfirmed && now == was.Tally && !was.Unfinished && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
-			return was, nil
+	for _, was := range []foundDay{latest, drafted, {}} {
+		if isConfirmed && now == was.Tally && was.isWhole() && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
+			return was.Day, nil
 		}
 	}
 	list := catalog.List{Start: d.start, ShardBy: d.cluster.ShardBy}
@@ -66,34 +72,52 @@ func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
 	return addList(ctx, d.claim, list)
 }
 
-// update returns a part for each shard.
-func (d dayRun) update(ctx context.Context, latest, drafted catalog.Day, tallies []*stream.Tally) ([]catalog.Part, error) {
-	published, err := d.list(ctx, latest)
-	if err != nil {
-		return nil, fmt.Errorf("%w; --rewrite %s writes that day anew", err, catalog.Date(d.start))
+// A foundDay is an earlier entry for a day, with what the repository now has of it.
+type foundDay struct {
+	catalog.Day
+	list    catalog.List
+	missing map[string]bool // by the files' names
+}
+
+func (f foundDay) isWhole() bool { return !f.Unfinished && len(f.missing) == 0 }
+
+// find looks for the files that a manifest has for the day. The result is zero if there is nothing to build on.
+func (d dayRun) find(ctx context.Context, m catalog.Manifest) (found foundDay, err error) {
+	if found.Day = m.Day(d.start); found.List == "" || slices.Contains(d.Rewrite, d.start) {
+		return foundDay{}, nil
 	}
-	unpublished, _ := d.list(ctx, drafted) // without it, its work is done again
+	if found.list, err = d.To.List(ctx, found.Day); catalog.IsUnusable(err) {
+		d.noteLoss(err)
+		return foundDay{}, nil
+	} else if err != nil {
+		return found, err
+	}
+	if found.missing, err = d.To.Missing(ctx, found.list); len(found.missing) > 0 {
+		d.noteLoss(fmt.Errorf("missing, or of the wrong size: %.500s", strings.Join(slices.Sorted(maps.Keys(found.missing)), ", ")))
+	}
+	return found, err
+}
+
+func (d dayRun) noteLoss(err error) {
+	d.Notify(fmt.Sprintf("warning: what the backups have lost of %s is written anew: %v", catalog.Date(d.start), err))
+}
+
+// update returns a part for each shard.
+func (d dayRun) update(ctx context.Context, latest, drafted foundDay, tallies []*stream.Tally) ([]catalog.Part, error) {
 	placement := d.cluster.Placement()
-	plans := planDay(published, placement, tallies)
-	for shard, p := range planDay(unpublished, placement, tallies) {
-		if len(p.Files) > 0 && !plans[shard].isCurrent {
-			plans[shard] = p
+	plans := planDay(latest.list, placement, tallies)
+	for shard, p := range planDay(drafted.list, placement, tallies) {
+		if plans[shard] = plans[shard].without(latest.missing); len(p.Files) > 0 && !plans[shard].isCurrent {
+			plans[shard] = p.without(drafted.missing)
 		}
 	}
 	parts := make([]catalog.Part, len(plans))
-	for ; len(plans) > 0; plans = orphans(parts, placement, published, unpublished) {
+	for ; len(plans) > 0; plans = orphans(parts, placement, latest.list, drafted.list) {
 		if err := d.carryOut(ctx, plans, parts); err != nil {
 			return nil, err
 		}
 	}
 	return parts, nil
-}
-
-func (d dayRun) list(ctx context.Context, day catalog.Day) (catalog.List, error) {
-	if day.List == "" {
-		return catalog.List{}, nil
-	}
-	return d.To.List(ctx, day)
 }
 
 // carryOut sets the parts of the plans' shards.
@@ -108,7 +132,7 @@ func (d dayRun) carryOut(ctx context.Context, plans []plan, parts []catalog.Part
 			part, err = d.write(ctx, part, p.stale)
 		}
 		if err == nil && d.archive.holder != "" {
-			part, err = d.readBack(ctx, part)
+			part, err = d.readBackOrRewrite(ctx, part)
 		}
 		if err == nil {
 			parts[part.Remainder] = part
@@ -125,6 +149,17 @@ func (d dayRun) order(action task.Action, part catalog.Part) driver.Order {
 		Name: fmt.Sprintf("backup of %s, shard %d", catalog.Date(d.start), part.Remainder), Query: query,
 		Day: task.Day{Action: action, Start: d.start, ShardBy: d.cluster.ShardBy, Part: part},
 	}
+}
+
+func (d dayRun) readBackOrRewrite(ctx context.Context, part catalog.Part) (_ catalog.Part, err error) {
+	if part, err = d.readBack(ctx, part); !catalog.IsUnusable(err) {
+		return part, err
+	}
+	d.noteLoss(err)
+	if part, err = d.writeWhole(ctx, part.Residue); err != nil {
+		return part, err
+	}
+	return d.readBack(ctx, part)
 }
 
 // readBack has a part's files fetched and decoded, since they may soon be the only copy.

@@ -14,6 +14,7 @@ var mutants = flag.Bool("mutants", false, "run tests on broken copies of the cod
 func TestBackupsCatchMutants(t *testing.T) {
 	const (
 		here, tasks, whole = "transfer/backup", "transfer/daytask", "dev/e2e/bucket"
+		folders            = "dev/e2e/backup"
 		patches            = "TestEachSeriesIsAsItWasAtSomeTimeOfTheTask"
 	)
 	t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
@@ -25,6 +26,11 @@ func TestBackupsCatchMutants(t *testing.T) {
 		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "was.Samples > now.Samples", "false"},
 		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},
 		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "run <= s.heldThrough", "run < 0"},
+		"a backup ages from its own end": {here, "TestWhatKeepRemoves", here + "/retire.go", "head.Backups[i+1].Finished.After(oldest)", "false"},
+		"a successor is not read":        {folders, "TestKeepRemovesNoBackupWhoseSuccessorIsDamaged", here + "/retire.go", "case damage != nil:", "case false:"},
+		"an unchanged day has its files": {folders, "TestABackupWritesAnewWhatTheLastOneHasLost", here + "/day.go", " && len(f.missing) == 0", ""},
+		"outdated values replace others": {folders, "TestOneBadFileCostsARestoreOnlyThatFile", tasks + "/losses.go", " || isPatch && l.Action == task.Replace", ""},
+		"any backup permits a take-over": {folders, "TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup", "transfer/restore/record.go", "b.Run <= r.report.Backup.Run", "true"},
 		"a sweep takes a later run's files": {
 			whole, "TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles", here + "/prune.go", "run <= s.claim.run", "run > 0",
 		},

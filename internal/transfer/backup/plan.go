@@ -22,6 +22,16 @@ type plan struct {
 	stale []int
 }
 
+// without returns a plan that also replaces those of p's files whose names are given.
+func (p plan) without(names map[string]bool) plan {
+	for i, f := range p.Files {
+		if names[f.Name] {
+			p.stale, p.isCurrent = append(p.stale, i), false
+		}
+	}
+	return p
+}
+
 // inherit returns, for each of a cluster's shards, the part of an earlier list that has all its hashes, or nil.
 func inherit(list catalog.List, cluster series.Placement) []*catalog.Part {
 	parts := make([]*catalog.Part, cluster.Shards)
@@ -84,13 +94,7 @@ func orphans(parts []catalog.Part, cluster series.Placement, earlier ...catalog.
 		}
 	}
 	for _, part := range parts {
-		p := plan{Part: part}
-		for i, f := range part.Files {
-			if givenUp[f.Name] {
-				p.stale = append(p.stale, i)
-			}
-		}
-		if len(p.stale) > 0 {
+		if p := (plan{Part: part}).without(givenUp); len(p.stale) > 0 {
 			plans = append(plans, p)
 		}
 	}

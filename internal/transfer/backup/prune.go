@@ -32,16 +32,32 @@ type sweep struct {
 	removed     atomic.Int64
 }
 
+// A damageError has the starts of the days that --keep has found damaged in the run's own backup.
+type damageError struct{ days []int64 }
+
+func (d *damageError) Error() string {
+	return fmt.Sprintf("the backup is published, but its files of %s are damaged, and nothing was removed", catalog.Date(d.days[0]))
+}
+
 // prune takes the backups that are too old out of the head, and only then removes objects.
-func (r *backupRun) prune(ctx context.Context, finished time.Time) (removed Removed, _ error) {
+func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Removed, _ error) {
+	head, _, err := r.To.Head(ctx)
+	if err != nil {
+		return Removed{}, err
+	}
 	// One wrong clock must not remove every earlier backup.
-	oldest := slices.MinFunc([]time.Time{finished, time.Now()}, time.Time.Compare).Add(-*r.Keep)
-	head, err := r.claim.update(ctx, func(head *catalog.Head) {
+	oldest := slices.MinFunc([]time.Time{own.Finished, time.Now()}, time.Time.Compare).Add(-*r.Keep)
+	retirement := newRetirement(r)
+	retired, err := retirement.choose(ctx, head, oldest)
+	if err != nil {
+		return Removed{}, err
+	}
+	if days, err := retirement.damagedDays(ctx, own); err != nil || len(days) > 0 {
+		return Removed{}, cmp.Or[error](err, &damageError{days})
+	}
+	head, err = r.claim.update(ctx, func(head *catalog.Head) {
 		before := len(head.Backups)
-		head.Backups = slices.DeleteFunc(head.Backups, func(b catalog.Backup) bool {
-			isHeld := slices.ContainsFunc(head.Holders, func(h catalog.Holder) bool { return h.Through == b.Run })
-			return b.Run != r.claim.run && b.Finished.Before(oldest) && !isHeld
-		})
+		head.Backups = slices.DeleteFunc(head.Backups, func(b catalog.Backup) bool { return retired[b.Run] && !isHeld(*head, b) })
 		removed.Backups = max(removed.Backups, int64(before-len(head.Backups)))
 	})
 	if err != nil {
@@ -89,7 +105,10 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	needed := make(map[string]bool)
 	for _, day := range s.days[start] {
 		list, err := s.To.List(ctx, day)
-		if err != nil {
+		if catalog.IsUnusable(err) {
+			s.Notify(fmt.Sprintf("warning: all files of %s stay, since it is unknown which a backup needs: %v", catalog.Date(start), err))
+			return nil
+		} else if err != nil {
 			return err
 		}
 		needed[day.List] = true

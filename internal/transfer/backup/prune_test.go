@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"io"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/dayfile"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
@@ -21,9 +25,19 @@ func must(t *testing.T, err error) {
 func addBackup(t *testing.T, to *repository.Repository, finished time.Time) (*claim, string) {
 	c, err := newClaim(t.Context(), to, func(*catalog.Head) error { return nil })
 	must(t, err)
-	part, manifest := partOf(0, 1, 1, "a", 0), catalog.NewManifestName(c.run)
+	part, manifest := partOf(0, 1, 0, "a", 0), catalog.NewManifestName(c.run)
 	part.Files[0].Name = catalog.NewFileName(0, c.run)
-	must(t, to.Folder.Create(t.Context(), part.Files[0].Name, func(io.Writer) error { return nil }))
+	key, err := series.KeyFromMap(map[string]string{"meter": "1"})
+	must(t, err)
+	var samples chunk.Samples
+	samples.Append(0, 1)
+	part.Add(key, samples.Summarize())
+	must(t, to.Folder.Create(t.Context(), part.Files[0].Name, func(out io.Writer) (err error) {
+		w := dayfile.NewWriter(out, 0)
+		must(t, w.Add(key, samples.Summarize(), new(chunk.Encoder).Append(nil, samples)))
+		part.Files[0].Info, err = w.Finish()
+		return err
+	}))
 	day, err := addList(t.Context(), c, catalog.List{Parts: []catalog.Part{part}})
 	must(t, err)
 	must(t, repository.Add(t.Context(), to, manifest, catalog.Manifest{Days: []catalog.Day{day}}))
@@ -39,9 +53,11 @@ func TestWhatKeepRemoves(t *testing.T) {
 	for name, c := range map[string]struct {
 		heldThrough int
 		clockAhead  time.Duration
+		lastAge     time.Duration // of the backup before the run's own
 		stays       [4]bool
 	}{
 		"all that is too old":                {stays: [4]bool{false, false, true, true}},
+		"none that --as-of gives":            {lastAge: day, stays: [4]bool{false, true, true, true}},
 		"nothing that another cluster reads": {heldThrough: 2, stays: [4]bool{true, true, true, true}},
 		"what was written after that":        {heldThrough: 1, stays: [4]bool{true, false, true, true}},
 		"no more by a server's wrong clock":  {clockAhead: 365 * day, stays: [4]bool{false, false, true, true}},
@@ -49,15 +65,16 @@ func TestWhatKeepRemoves(t *testing.T) {
 		to, err := repository.Open(t.Context(), t.TempDir(), s3.Link{})
 		must(t, err)
 		r, files := &backupRun{Job: Job{To: to, Keep: new(2 * day), Notify: func(string) {}}}, make([]string, 5)
-		for i, age := range []time.Duration{4 * day, 3 * day, day, -c.clockAhead} {
+		for i, age := range []time.Duration{5 * day, 4 * day, cmp.Or(c.lastAge, 3*day), -c.clockAhead} {
 			r.claim, files[i] = addBackup(t, to, time.Now().Add(-age))
 		}
-		_, err = r.claim.update(t.Context(), func(head *catalog.Head) { head.Hold("other", c.heldThrough) })
+		head, err := r.claim.update(t.Context(), func(head *catalog.Head) { head.Hold("other", c.heldThrough) })
 		must(t, err)
 		files[4] = catalog.FolderOf(0) + "/notes.day"
 		must(t, to.Folder.Create(t.Context(), files[4], func(io.Writer) error { return nil }))
 
-		_, err = r.prune(t.Context(), time.Now().Add(c.clockAhead))
+		r.runner = to.Local(repository.Tasks{})
+		_, err = r.prune(t.Context(), head.Backups[3])
 		must(t, err)
 		for i, stays := range append(c.stays[:], true) {
 			if _, err := to.Folder.Size(t.Context(), files[i]); (err == nil) != stays {

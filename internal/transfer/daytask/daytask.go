@@ -4,7 +4,6 @@ package daytask
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"iter"
 
@@ -47,20 +46,20 @@ func (j *Job) Bytes() int64 {
 }
 
 // Do carries out the job's action.
-func (j *Job) Do(ctx context.Context) (outcome task.DayOutcome, err error) {
+func (j *Job) Do(ctx context.Context) (outcome task.DayOutcome, _ error) {
 	switch j.Action {
 	case task.Write, task.Rewrite:
 		return j.write(ctx)
 	case task.Check:
-		return outcome, j.check()
+		return j.check()
 	case task.Count, task.Restore, task.Replace:
-		outcome.Restored, err = j.restore(ctx)
-		return outcome, err
+		return j.restore(ctx)
 	}
 	return outcome, fault.New(fault.Unavailable, "this server does not know the action %.32q", j.Action)
 }
 
-func (j *Job) check() error {
+func (j *Job) check() (task.DayOutcome, error) {
+	lost := newLosses(j.Day)
 	for i, f := range j.Files {
 		if j.Part.Files[i].ReadBack {
 			continue
@@ -70,17 +69,24 @@ func (j *Job) check() error {
 			j.Progress(row.Count, 0)
 			return nil
 		})
-		if err != nil {
-			return err
+		if err != nil && !lost.passOver(i, err) {
+			return task.DayOutcome{}, err
 		}
 	}
+	if len(lost.byFile) > 0 {
+		return task.DayOutcome{PassedOver: lost.list()}, nil
+	}
+	return task.DayOutcome{}, j.checkTally()
+}
+
+func (j *Job) checkTally() error {
 	var found stream.Tally
 	for index := dayfile.NewIndex(j.Start, j.Files, nil); ; {
 		switch row, err := index.Next(); {
 		case row != nil:
 			found.Add(row.Key, row.Summary)
 		case err == nil && found != j.Part.Tally:
-			return fmt.Errorf("the files of %s for the shard %v do not hold what the catalog says", catalog.Date(j.Start), j.Part.Residue)
+			return catalog.Lost("the files of %s for the shard %v do not hold what the catalog says", catalog.Date(j.Start), j.Part.Residue)
 		default:
 			return err
 		}

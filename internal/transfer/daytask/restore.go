@@ -30,21 +30,23 @@ type restorer struct {
 	restored task.Restored
 }
 
-func (j *Job) restore(ctx context.Context) (task.Restored, error) {
+func (j *Job) restore(ctx context.Context) (task.DayOutcome, error) {
 	filter, err := selector.Compile(j.Selectors)
 	if err != nil {
-		return task.Restored{}, err
+		return task.DayOutcome{}, err
 	}
 	r := &restorer{Job: j, free: make(chan []byte, j.Batches+1)}
 	r.saving, r.ctx = errgroup.WithContext(ctx)
 	for range j.Batches {
 		r.free <- nil
 	}
-	if err = dayfile.NewIndex(j.Start, j.Files, filter.Matches).EachPiece(r.add); err == nil && len(r.filling) > 0 {
+	index, lost := dayfile.NewIndex(j.Start, j.Files, filter.Matches), newLosses(j.Day)
+	index.PassOver = lost.passOver
+	if err = index.EachPiece(r.add); err == nil && len(r.filling) > 0 {
 		r.flush()
 	}
 	err = cmp.Or(r.saving.Wait(), err)
-	return r.restored, err
+	return task.DayOutcome{Restored: r.restored, PassedOver: lost.list()}, err
 }
 
 func (r *restorer) add(row *dayfile.Row, encoded []byte) error {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net/http"
 	"runtime"
+	"strconv"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -99,6 +100,7 @@ func (l local) save(ctx context.Context, action task.Action, records []byte) (ta
 	restored := task.Restored{Saved: answer.Saved, Expired: answer.Expired}
 	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status == http.StatusBadRequest {
 		restored.Refused = int64(request.Samples()) - answer.Saved - answer.Expired
+		restored.Conflicts, _ = strconv.ParseInt(refusal.Header.Get(writeproto.ConflictsHeader), 10, 64) // or there are none
 		named, _ := fetch.RefusalOf(err)
 		restored.Refusal = cmp.Or(append(named.Reasons, err.Error())...)
 		return restored, nil

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -48,24 +49,38 @@ func (r *Repository) IsInBucket() bool { return r.bucket != nil }
 
 type folderObjects struct{ objects.Folder }
 
+func (f folderObjects) Get(ctx context.Context, name string) ([]byte, string, error) {
+	content, tag, err := f.Folder.Get(ctx, name)
+	return content, tag, blameFile(err)
+}
+
 func (f folderObjects) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	file, err := f.Open(ctx, name)
 	if err != nil {
-		return err
+		return blameFile(err)
 	}
 	defer file.Close()
 	_, err = file.ReadAt(p, offset)
-	return err
+	return blameFile(err)
+}
+
+// blameFile marks a disk's error, such as a bad sector's, as concerning one file.
+func blameFile(err error) error {
+	if _, isOnDisk := errors.AsType[*fs.PathError](err); !isOnDisk || catalog.IsLost(err) {
+		return err
+	}
+	return fault.New(fault.Internal, "%v", err).Because(fault.ObjectUnreadable)
 }
 
 // ErrHeadLost comes with a head that has only the backups, as their manifests describe them.
+// Those whose manifests are unusable come first, and have neither Cluster nor Finished.
 var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the backups can still be restored, " +
 	"but new ones need a copy of that file, or another place")
 
 // Backups returns the head, and fails if it lists no backup.
 func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	head, tag, err := r.Head(ctx)
-	if tag == "" && (err == nil || catalog.IsLost(err)) {
+	if tag == "" && (err == nil || catalog.IsUnusable(err)) {
 		if found, err := r.findBackups(ctx); err != nil || len(found) > 0 {
 			return catalog.Head{Backups: found}, cmp.Or(err, ErrHeadLost)
 		}
@@ -85,9 +100,12 @@ func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _
 		if !isManifest {
 			continue
 		}
-		if m, err := r.Manifest(ctx, name); err != nil {
+		switch m, err := r.Manifest(ctx, name); {
+		case catalog.IsUnusable(err):
+			found = append(found, catalog.Backup{Run: run, Manifest: name})
+		case err != nil:
 			return nil, err
-		} else if m.Cluster != "" { // a draft names none
+		case m.Cluster != "": // a draft names none
 			found = append(found, catalog.Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC()})
 		}
 	}

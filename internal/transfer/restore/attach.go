@@ -56,10 +56,11 @@ func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []cat
 		calls.Go(func() error {
 			counts, err := r.Client.Attach(ctx, catalog.Attachment{Run: r.report.Backup.Run, Day: day})
 			switch {
-			case err != nil && !catalog.IsLost(err):
+			case err != nil && !catalog.IsUnusable(err) && !r.lacksFiles(ctx, day):
 				return fmt.Errorf("attaching %s: %w", catalog.Date(day.Start), err)
 			case err == nil && counts.Left == 0:
 				r.note(day.Samples, task.Restored{Saved: day.Samples})
+				r.days[day.Start].End()
 			default:
 				r.mu.Lock()
 				defer r.mu.Unlock()
@@ -70,4 +71,25 @@ func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []cat
 	}
 	err := calls.Wait()
 	return left, err
+}
+
+// lacksFiles reports whether a day's list or one of its files is known to be lost.
+// A storage node may not know, since Amazon only denies a missing object to a reader who may not list.
+func (r *restoreRun) lacksFiles(ctx context.Context, day catalog.Day) bool {
+	list, err := r.From.List(ctx, day)
+	if err != nil {
+		return catalog.IsLost(err)
+	}
+	missing, _ := r.From.Missing(ctx, list)
+	return len(missing) > 0
+}
+
+// checkAttached reads the samples of days that are attached, since attaching has read only their indexes.
+func (r *restoreRun) checkAttached(ctx context.Context, days []catalog.Day) error {
+	if len(days) == 0 {
+		return nil
+	}
+	r.Notify("the cluster now answers for all days; reading the attached files, to find any damage")
+	slices.Reverse(days)
+	return r.From.Checker(r.runner, func(int64) {}).Check(ctx, &r.asked, days...)
 }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,24 +11,44 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// record notes in the catalog that the cluster has been given a whole backup, which lets it take over.
+// record notes in the catalog that the cluster has been given all that is left of the latest backup, which lets it take over.
 // The samples are saved without that, so a failure is only reported.
 func (r *restoreRun) record(ctx context.Context) {
 	if r.DryRun || r.lacksHead || !r.selectsAll(series.MinTime, series.MaxTime) {
+		return
+	}
+	// A value of the cluster's own may be a later correction, so it bars nothing.
+	if !r.asked.IsDoneExcept(catalog.IsLost) || r.report.Refused > r.report.Conflicts {
 		return
 	}
 	lineage, err := r.Client.Lineage(ctx)
 	if err == nil {
 		restore := catalog.Restore{Cluster: r.cluster.Cluster, Run: r.report.Backup.Run, Finished: time.UnixMilli(lineage.Now).UTC()}
 		_, err = r.From.Update(ctx, func(head *catalog.Head) error {
+			if err := r.checkLatest(ctx, *head); err != nil {
+				return err
+			}
 			head.Restores = slices.DeleteFunc(head.Restores, func(other catalog.Restore) bool { return other.Cluster == restore.Cluster })
 			head.Restores = append(head.Restores[max(len(head.Restores)-maxRestores+1, 0):], restore)
 			return nil
 		})
 	}
 	if err != nil {
-		r.Notify(fmt.Sprintf("the restore could not be recorded in %v, so this cluster cannot take over those backups: %v", r.From, err))
+		r.Notify(fmt.Sprintf("this restore does not let a new cluster take over the backups in %v: %v", r.From, err))
 	}
+}
+
+// checkLatest fails if a later backup than the restored one can be restored.
+func (r *restoreRun) checkLatest(ctx context.Context, head catalog.Head) error {
+	for _, b := range head.Backups {
+		if b.Run <= r.report.Backup.Run {
+			continue
+		}
+		if _, err := r.From.Manifest(ctx, b.Manifest); !catalog.IsLost(err) {
+			return cmp.Or(err, fmt.Errorf("backup %d is a later one", b.Run))
+		}
+	}
+	return nil
 }
 
 // maxRestores keeps a nightly rehearsal from growing the head for ever.

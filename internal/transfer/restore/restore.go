@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/outcome"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -65,7 +66,9 @@ type restoreRun struct {
 	cluster task.Shape
 	cutoff  int64
 	runner  repository.Runner
-	losses  repository.Losses
+	// asked has each day and each task. An unusable object fails only its own item.
+	asked outcome.List
+	days  map[int64]*outcome.Item // by their starts
 	// hasArchive says that the cluster keeps its old days in a bucket.
 	hasArchive bool
 	// lacksHead says that the catalog's head is lost. Nothing may be recorded then, since a new head would list no backup.
@@ -78,7 +81,7 @@ type restoreRun struct {
 
 // Run restores. The report counts the tasks that were finished, also after a failure.
 func (j Job) Run(ctx context.Context) (_ Report, err error) {
-	r := &restoreRun{Job: j, cutoff: series.MinTime}
+	r := &restoreRun{Job: j, cutoff: series.MinTime, days: make(map[int64]*outcome.Item)}
 	if len(j.Match) == 0 {
 		r.Match = []string{selector.Everything}
 	}
@@ -98,15 +101,22 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 	if err = r.restore(ctx, manifest); err != nil {
 		return r.report, err
 	}
-	if lost := r.losses.Err(); lost != nil {
-		return r.report, fmt.Errorf("%w\nnothing else was left out; another copy, or an earlier backup (--as-of), may have those days", lost)
-	}
-	r.record(ctx)
 	if behind := slices.DeleteFunc(manifest.Behind, r.leavesOut); len(behind) > 0 {
-		return r.report, fmt.Errorf("all is restored, but the backup has %.200s only as the one before had it, "+
-			"since its cluster could not read the archive", strings.Join(behind, ", "))
+		r.asked.Fail(fmt.Errorf("the backup has %.200s only as the one before had it, "+
+			"since its cluster could not read the archive", strings.Join(behind, ", ")))
+	}
+	if undone := r.asked.Err(); undone != nil {
+		return r.report, fmt.Errorf("%w\n%s", undone, r.advice())
 	}
 	return r.report, nil
+}
+
+func (r *restoreRun) advice() string {
+	const elsewhere = "another copy, or an earlier backup (--as-of), may have those days"
+	if r.asked.IsDoneExcept(catalog.IsUnusable) && r.report.Refused == 0 {
+		return "nothing else was left out; " + elsewhere
+	}
+	return elsewhere
 }
 
 func (r *restoreRun) leavesOut(date string) bool {
@@ -121,13 +131,28 @@ func (r *restoreRun) choose(ctx context.Context) (catalog.Backup, error) {
 	} else if err != nil {
 		return catalog.Backup{}, err
 	}
-	for _, b := range slices.Backward(head.Backups) {
+	dated := slices.DeleteFunc(slices.Clone(head.Backups), func(b catalog.Backup) bool { return b.Finished.IsZero() })
+	var chosen catalog.Backup
+	for _, b := range dated {
 		if b.Finished.UnixMilli() <= r.AsOf {
-			return b, nil
+			chosen = b
 		}
 	}
-	return catalog.Backup{}, fault.New(fault.BadRequest, "no backup in %v had finished by %s; the oldest did at %s",
-		r.From, result.FormatTime(r.AsOf), result.FormatTime(head.Backups[0].Finished.UnixMilli()))
+	for _, b := range head.Backups[:len(head.Backups)-len(dated)] {
+		if _, err := r.From.Manifest(ctx, b.Manifest); b.Run > chosen.Run {
+			r.asked.Fail(fault.New(fault.Internal, "run %d may have made the backup that was asked for: %v", b.Run, err))
+		} else {
+			r.Notify(fmt.Sprintf("warning: an earlier backup is damaged: %v", err))
+		}
+	}
+	switch {
+	case len(dated) == 0:
+		return chosen, r.asked.Err()
+	case chosen.Run == 0:
+		return chosen, fault.New(fault.BadRequest, "no backup in %v had finished by %s; the oldest did at %s",
+			r.From, result.FormatTime(r.AsOf), result.FormatTime(dated[0].Finished.UnixMilli()))
+	}
+	return chosen, nil
 }
 
 func (r *restoreRun) meetCluster(ctx context.Context) (err error) {
@@ -160,6 +185,7 @@ func (r *restoreRun) restore(ctx context.Context, m catalog.Manifest) (err error
 	days := slices.DeleteFunc(m.Days, func(day catalog.Day) bool { return day.Start > r.End || day.Start+calendar.Day <= r.Start })
 	for _, day := range days {
 		r.total += day.Samples
+		r.days[day.Start] = r.asked.Ask("restore of " + catalog.Date(day.Start))
 	}
 	attachable, days, err := r.takeAttachable(ctx, days)
 	if err != nil {
@@ -172,20 +198,31 @@ func (r *restoreRun) restore(ctx context.Context, m catalog.Manifest) (err error
 	if err != nil {
 		return err
 	}
+	err = r.restoreDays(ctx, days, attachable)
+	return cmp.Or(err, r.runner.Close(context.WithoutCancel(ctx)))
+}
+
+func (r *restoreRun) restoreDays(ctx context.Context, written, attachable []catalog.Day) error {
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.SetLimit(r.runner.AtOnce())
-	if err = r.startDays(running, tasks, days); err == nil {
-		days, err = r.attach(running, attachable)
+	var left []catalog.Day
+	err := r.startDays(running, tasks, written)
+	if err == nil {
+		left, err = r.attach(running, attachable)
 	}
 	if err == nil {
-		err = r.startDays(running, tasks, days)
+		err = r.startDays(running, tasks, left)
 	}
-	return cmp.Or(tasks.Wait(), err, r.runner.Close(context.WithoutCancel(ctx)))
+	if err := cmp.Or(tasks.Wait(), err); err != nil {
+		return err
+	}
+	r.record(ctx) // already, since the cluster has all that it can get, and should not wait for the check to have backups
+	return r.checkAttached(ctx, slices.DeleteFunc(attachable, func(day catalog.Day) bool { return slices.Contains(left, day) }))
 }
 
 func (r *restoreRun) startDays(ctx context.Context, tasks *errgroup.Group, days []catalog.Day) error {
 	for _, day := range slices.Backward(days) {
-		if err := cmp.Or(r.losses.Note(r.startDay(ctx, tasks, day)), context.Cause(ctx)); err != nil {
+		if err := cmp.Or(repository.End(r.days[day.Start], r.startDay(ctx, tasks, day)), context.Cause(ctx)); err != nil {
 			return err
 		}
 	}
@@ -217,19 +254,37 @@ func (r *restoreRun) startDay(ctx context.Context, tasks *errgroup.Group, day ca
 			note(part.Samples, task.Restored{})
 			continue
 		}
+		order := driver.Order{
+			Name:  fmt.Sprintf("restore of %s, shard %d", catalog.Date(day.Start), part.Remainder),
+			Day:   task.Day{Action: action, Start: day.Start, ShardBy: list.ShardBy, Part: part, PassesOver: true},
+			Query: fetch.Query{Match: r.Match, Start: r.Start, End: r.End, Cluster: r.cluster.Cluster},
+		}
+		item := r.asked.Ask(order.Name)
 		tasks.Go(func() error {
-			done, err := r.runner.Do(ctx, driver.Order{
-				Name:  fmt.Sprintf("restore of %s, shard %d", catalog.Date(day.Start), part.Remainder),
-				Day:   task.Day{Action: action, Start: day.Start, ShardBy: list.ShardBy, Part: part},
-				Query: fetch.Query{Match: r.Match, Start: r.Start, End: r.End, Cluster: r.cluster.Cluster},
-			})
+			restored, err := r.restorePart(ctx, order, item)
 			if err == nil {
-				note(part.Samples, done.Restored)
+				note(part.Samples, restored)
 			}
-			return r.losses.Note(err)
+			return err
 		})
 	}
 	return nil
+}
+
+// restorePart has an order done, and ends its item. It returns only the errors that end the whole restore.
+func (r *restoreRun) restorePart(ctx context.Context, order driver.Order, item *outcome.Item) (task.Restored, error) {
+	done, err := r.runner.Do(ctx, order)
+	var unreplaced error
+	if catalog.IsUnusable(err) && order.Day.Action == task.Replace {
+		unreplaced = fmt.Errorf("%s: the cluster's values stay, since the backup's may be outdated: %w", order.Name, err)
+		order.Day.Action = task.Restore
+		done, err = r.runner.Do(ctx, order)
+	}
+	if catalog.IsUnusable(err) { // from a server that cannot pass over a file
+		item.End(fault.New(fault.Internal, "%s has stopped, and may lack sound files too: %v", order.Name, err))
+		return task.Restored{}, nil
+	}
+	return done.Restored, repository.End(item, err, append(done.Losses(), unreplaced)...)
 }
 
 // selectsAll reports whether the job takes every sample from start to end.

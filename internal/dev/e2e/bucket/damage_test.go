@@ -83,6 +83,7 @@ func TestAChangedDayThatTheArchiveHasLostKeepsNoOtherOutOfTheBackups(t *testing.
 	for _, place := range places {
 		r.run("backup", "--to", place, "--keep", "0s", "--retry-for", "2s").Exited(1, "lacks the changes to "+date, "is missing")
 	}
+	r.run("verify", places[0]).Exited(1, "lacks the changes to "+date)
 	into := r.other(1)
 	r.restore(into, "--day", catalog.Date(today())).Succeeded()
 	into.RequireHolds(0, live)

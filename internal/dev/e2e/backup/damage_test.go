@@ -1,0 +1,207 @@
+package backup_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
+)
+
+func cut(path string) error { return os.Truncate(path, 10) }
+
+// flip damages a day file's first chunk.
+func flip(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[1] ^= 1
+	return os.WriteFile(path, content, 0o600)
+}
+
+// block makes every read of a file fail, as a bad sector does.
+func block(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return os.Mkdir(path, 0o700)
+}
+
+// written returns the first list or day file of a run.
+func written(t *testing.T, dir string, run int, suffix string) string {
+	paths := objects(t, filepath.Join(dir, catalog.DaysFolder), suffix)
+	return paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), fmt.Sprintf("%06d-", run)) })]
+}
+
+func openBackups(t *testing.T, dir string) *repository.Repository {
+	backups, err := repository.Open(t.Context(), dir, s3.Link{})
+	must(t, err)
+	return backups
+}
+
+// latestFiles returns the paths of the slices and then the patches of a backup with one day of one shard.
+func latestFiles(t *testing.T, dir string) (paths []string) {
+	backups := openBackups(t, dir)
+	head, err := backups.Backups(t.Context())
+	must(t, err)
+	latest, _ := head.Latest()
+	manifest, err := backups.Manifest(t.Context(), latest.Manifest)
+	must(t, err)
+	list, err := backups.List(t.Context(), manifest.Days[0])
+	must(t, err)
+	for _, f := range list.Files() {
+		paths = append(paths, filepath.Join(dir, f.Name))
+	}
+	return paths
+}
+
+func lettered(names string) e2e.Samples {
+	samples := e2e.Samples{}
+	for _, name := range names {
+		samples = samples.With(sample(string(name), midnight))
+	}
+	return samples
+}
+
+func TestABackupWritesAnewWhatTheLastOneHasLost(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	c.Save(meters())
+	for _, harm := range []func(string) error{os.Remove, cut} {
+		for _, suffix := range []string{".day", ".json"} {
+			dir := t.TempDir()
+			c.Sluice("backup", "--to", dir, "--file-size", "300").Succeeded()
+			lost := written(t, dir, 1, suffix)
+			must(t, harm(lost))
+			c.Sluice("backup", "--to", dir).Exited(0, filepath.Base(lost))
+			if out := c.Sluice("restore", "--from", dir, "--dry-run", "--match", `{__name__=~"m.*"}`).Succeeded(); !strings.HasPrefix(out.Stdout, "2000 ") {
+				t.Errorf("after the loss of %s: %s", lost, out.Stdout)
+			}
+			c.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+			c.Sluice("verify", dir).Succeeded()
+		}
+	}
+}
+
+func TestKeepRemovesNoBackupWhoseSuccessorIsDamaged(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	c.Save(meters())
+	backUpTwice := func(deleted string) (dir string) {
+		dir = t.TempDir()
+		c.Sluice("backup", "--to", dir).Succeeded()
+		c.Sluice("delete", "--match", deleted, "--all-time", "--yes").Succeeded()
+		c.Sluice("backup", "--to", dir).Succeeded()
+		must(t, flip(written(t, dir, 2, ".day")))
+		return dir
+	}
+	mended := backUpTwice("m1")
+	c.Sluice("backup", "--to", mended, "--keep", "0s").Succeeded()
+	c.Sluice("verify", mended).Succeeded()
+
+	// The cluster cannot mend this one, so only the first backup can undo the last deletion.
+	dir := backUpTwice("m2")
+	_, err := openBackups(t, dir).Update(t.Context(), func(head *catalog.Head) error {
+		head.Backups[0].Finished, head.Backups[1].Finished = time.Now().AddDate(0, 0, -50), time.Now().AddDate(0, 0, -40)
+		return nil
+	})
+	must(t, err)
+	c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+	c.Sluice("backup", "--to", dir, "--keep", "35d").Exited(0, "backup 1 stays", "backup 2 has lost")
+	c.Sluice("restore", "--from", dir, "--as-of", "-45d").Succeeded()
+	c.RequireHolds(0, meters().Only(func(p e2e.Point) bool { return p.Name != "m1" }))
+}
+
+func TestOneBadFileCostsARestoreOnlyThatFile(t *testing.T) {
+	t.Parallel()
+	c, sound, late := up(t), t.TempDir(), sample("e", midnight+1)
+	for _, samples := range []e2e.Samples{lettered("abcde"), late} {
+		c.Save(samples)
+		c.Sluice("backup", "--to", sound, "--file-size", "1").Succeeded()
+	}
+	harmed := func(harm func(string) error, file int) (dir, name string) {
+		dir = t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(sound)))
+		files := latestFiles(t, dir) // ab, cd, e, and the patch
+		must(t, harm(files[file]))
+		c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+		return dir, filepath.Base(files[file])
+	}
+	for _, test := range []struct {
+		harm func(string) error
+		file int
+		want e2e.Samples
+	}{
+		{os.Remove, 0, lettered("cde").With(late)},
+		{cut, 1, lettered("abe").With(late)},
+		{block, 1, lettered("abe").With(late)},
+		{flip, 1, lettered("abde").With(late)},
+		{os.Remove, 3, lettered("abcde")},
+		{flip, 3, lettered("abcd")},
+	} {
+		dir, name := harmed(test.harm, test.file)
+		c.Sluice("restore", "--from", dir).Exited(1, name, fmt.Sprint(len(test.want), " samples saved"))
+		c.RequireHolds(0, test.want)
+	}
+
+	dir, name := harmed(os.Remove, 3)
+	corrected := e2e.Samples{{Name: "e", Time: midnight}: 2}
+	c.Save(corrected)
+	c.Sluice("restore", "--from", dir, "--replace").Exited(1, name)
+	c.RequireHolds(0, lettered("abcd").With(corrected))
+}
+
+func TestWithoutTheCatalogADamagedManifestCostsOnlyItsBackup(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	for _, name := range []string{"a", "b", "c"} {
+		c.Save(lettered(name))
+		c.Sluice("backup", "--to", dir).Succeeded()
+	}
+	must(t, os.Remove(filepath.Join(dir, catalog.HeadName)))
+	e2e.Run(t, "verify", dir).Exited(1, "catalog.json is missing")
+	manifests := objects(t, filepath.Join(dir, catalog.ManifestsFolder), ".json")
+	for _, test := range []struct {
+		manifest, status int
+		want             string
+	}{{0, 0, "abc"}, {2, 1, "ab"}} {
+		must(t, cut(manifests[test.manifest]))
+		c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+		c.Sluice("restore", "--from", dir).Exited(test.status, filepath.Base(manifests[test.manifest]))
+		c.RequireHolds(0, lettered(test.want))
+	}
+}
+
+func TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup(t *testing.T) {
+	t.Parallel()
+	old, heir, dir := up(t), up(t), t.TempDir()
+	backUp := func(samples e2e.Samples) {
+		old.Save(samples)
+		old.Sluice("backup", "--to", dir).Succeeded()
+	}
+	takeOver := func() e2e.Outcome { return heir.Sluice("backup", "--to", dir, "--take-over") }
+	backUp(lettered("a"))
+	heir.Sluice("restore", "--from", dir).Succeeded()
+	between := time.Now().Format(time.RFC3339Nano)
+	backUp(sample("a", midnight+day).With(sample("a", midnight+2*day)))
+	takeOver().Exited(1, "another cluster")
+	heir.Sluice("restore", "--from", dir, "--as-of", between).Succeeded()
+	takeOver().Exited(1, "another cluster")
+
+	file := written(t, dir, 2, ".day")
+	must(t, block(file))
+	heir.Save(e2e.Samples{{Name: "a", Time: midnight + 2*day}: 2})
+	heir.Sluice("restore", "--from", dir).Exited(1, filepath.Base(file))
+	takeOver().Exited(1, "another cluster")
+	must(t, os.Remove(file))
+	heir.Sluice("restore", "--from", dir).Exited(1, filepath.Base(file), "refused 1 sample")
+	takeOver().Succeeded()
+}

@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/outcome"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+)
+
+// A retirement decides which backups --keep may take out of the head.
+//
+// A backup is what `restore --as-of` gives until the next one has finished, so its age counts from then. And it leaves only
+// if its successor, the next backup that stays, has just been seen to hold each day of which files would be removed.
+type retirement struct {
+	*backupRun
+
+	mu sync.Mutex
+	// compared has the damage, or nil, that was found for a day's old entry and its successor's.
+	compared map[[2]catalog.Day]error
+	// suspect has the starts of the days with damage.
+	suspect map[int64]bool
+}
+
+func newRetirement(r *backupRun) *retirement {
+	return &retirement{backupRun: r, compared: make(map[[2]catalog.Day]error), suspect: make(map[int64]bool)}
+}
+
+func isHeld(head catalog.Head, b catalog.Backup) bool {
+	return slices.ContainsFunc(head.Holders, func(h catalog.Holder) bool { return h.Through == b.Run })
+}
+
+// choose returns the runs of the backups that no time since oldest needs.
+func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.Time) (map[int]bool, error) {
+	retired := make(map[int]bool)
+	successor, _ := head.Latest()
+	for i := len(head.Backups) - 2; i >= 0; i-- {
+		b := head.Backups[i]
+		if b.Finished.After(oldest) || head.Backups[i+1].Finished.After(oldest) {
+			successor = b
+			continue
+		} else if isHeld(head, b) {
+			continue
+		}
+		switch damage, err := r.compare(ctx, b, successor); {
+		case err != nil:
+			return nil, err
+		case damage != nil:
+			r.Notify(fmt.Sprintf("warning: backup %d stays, since it may have what backup %d has lost: %v", b.Run, successor.Run, damage))
+		default:
+			retired[b.Run] = true
+		}
+	}
+	return retired, nil
+}
+
+// compare returns the damage that keeps a successor from taking an old backup's place.
+func (r *retirement) compare(ctx context.Context, old, successor catalog.Backup) (damage, _ error) {
+	was, err := r.To.Manifest(ctx, old.Manifest)
+	if catalog.IsUnusable(err) { // nothing can be restored from it
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	now, err := r.To.Manifest(ctx, successor.Manifest)
+	if err != nil {
+		return asDamage(err)
+	}
+	var days outcome.List
+	err = forEach(ctx, was.Days, daysAtOnce, func(ctx context.Context, day catalog.Day) (err error) {
+		pair := [2]catalog.Day{day, now.Day(day.Start)}
+		r.mu.Lock()
+		damage, isKnown := r.compared[pair]
+		r.mu.Unlock()
+		if !isKnown {
+			damage, err = r.compareDay(ctx, pair[0], pair[1])
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.compared[pair] = damage; damage != nil {
+			r.suspect[day.Start] = true
+			days.Fail(damage)
+		}
+		return err
+	})
+	return days.Err(), err
+}
+
+func (r *retirement) compareDay(ctx context.Context, old, successor catalog.Day) (damage, _ error) {
+	if successor == old || successor.Samples == 0 { // admit has ruled out a loss, so the day was deleted or has expired
+		return nil, nil
+	}
+	now, err := r.To.List(ctx, successor)
+	if err != nil {
+		return asDamage(err)
+	}
+	was, err := r.To.List(ctx, old)
+	if err != nil && !catalog.IsUnusable(err) {
+		return nil, err
+	}
+	stays := make(map[string]bool)
+	for _, f := range now.Files() {
+		stays[f.Name] = true
+	}
+	if err == nil && !slices.ContainsFunc(was.Files(), func(f catalog.File) bool { return !stays[f.Name] }) {
+		return nil, nil
+	}
+	return r.check(ctx, successor, was.Files())
+}
+
+// check reads a day back, but for some files. A file that a bucket has put in cold storage counts as sound.
+func (r *retirement) check(ctx context.Context, day catalog.Day, skipped []catalog.File) (damage, _ error) {
+	var files outcome.List
+	checker := r.To.Checker(r.runner, func(int64) {})
+	checker.Skip(skipped)
+	err := checker.Check(ctx, &files, day)
+	if err != nil || files.IsDoneExcept(func(err error) bool { return r.To.IsInBucket() && !catalog.IsLost(err) }) {
+		return nil, err
+	}
+	return files.Err(), nil
+}
+
+// damagedDays returns the starts of those suspect days that are damaged in the run's own backup too.
+func (r *retirement) damagedDays(ctx context.Context, own catalog.Backup) (starts []int64, _ error) {
+	m, err := r.To.Manifest(ctx, own.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	for _, start := range slices.Sorted(maps.Keys(r.suspect)) {
+		if m.Day(start).Samples == 0 {
+			continue
+		}
+		if damage, err := r.check(ctx, m.Day(start), nil); err != nil {
+			return nil, err
+		} else if damage != nil {
+			starts = append(starts, start)
+		}
+	}
+	return starts, nil
+}
+
+// asDamage tells an error that concerns one object from one that ends the work.
+func asDamage(err error) (damage, _ error) {
+	if catalog.IsUnusable(err) {
+		return err, nil
+	}
+	return nil, err
+}
