@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 )
@@ -19,13 +21,13 @@ func (n *node) openArchive() archive.Bucket {
 
 // startArchiver returns the function that describes the replica's archived days.
 func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *replica.Replica) func() status.Archived {
+	n.gauge("archive_days", "Days whose chunks this replica reads from the archive.", func() int64 { return int64(len(r.Archived().Sources)) })
 	if !n.Topology.Archive.IsOn() {
-		return func() status.Archived { return status.Archived{} }
+		return func() status.Archived { return describeArchived(r, 0, checkArchive(n.Topology, r)) }
 	}
 	a := archive.New(archive.Config{Bucket: bucket, Topology: n.Topology, Replica: r, Network: n.network, Ledger: n.ledger, Log: n.Log})
 	go a.Run(ctx)
 
-	n.gauge("archive_days", "Days whose chunks this replica reads from the archive.", func() int64 { return int64(len(r.Archived().Sources)) })
 	n.gauge("archive_bytes", "The size of those chunks.", func() int64 { return r.Archived().Bytes })
 	n.gauge("archive_days_due", "Days that have yet to be archived or fetched back.", a.Due)
 	n.gauge("archive_failing", "1 if the archive's catalog cannot be read, or keeps no files for this replica's archived days.", func() int64 {
@@ -38,12 +40,24 @@ func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *repl
 	n.counter("archive_failed_requests_total", "Requests for chunks that failed after all their tries.", bucket.Chunks.Failures.Load)
 	n.counter("archive_bad_reads_total", "Reads that found a file missing or damaged.", bucket.Chunks.BadReads.Load)
 	n.counter("archive_read_bytes_total", "Bytes of chunks fetched, with the gaps that were read over.", bucket.Chunks.Bytes.Load)
-	return func() status.Archived {
-		stubs := r.Archived()
-		described := status.Archived{Days: len(stubs.Sources), Bytes: stubs.Bytes, DaysDue: a.Due()}
-		if err := a.Failure(); err != nil {
-			described.Failure = fmt.Sprintf("%.200s", err)
-		}
-		return described
+	return func() status.Archived { return describeArchived(r, a.Due(), a.Failure()) }
+}
+
+func describeArchived(r *replica.Replica, daysDue int64, failure error) status.Archived {
+	stubs := r.Archived()
+	described := status.Archived{Days: len(stubs.Sources), Bytes: stubs.Bytes, DaysDue: daysDue}
+	if failure != nil {
+		described.Failure = fmt.Sprintf("%.200s", failure)
 	}
+	return described
+}
+
+var errNoArchive = errors.New(`it has archived days, and cannot read them, since its topology file has no "archive"`)
+
+// checkArchive fails if a replica needs an archive that its node does not know.
+func checkArchive(t *topology.Topology, r *replica.Replica) error {
+	if !t.Archive.IsOn() && len(r.Archived().Sources) > 0 {
+		return errNoArchive
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,11 +116,13 @@ func newSpare(n *node) (role, error) {
 }
 
 func (s spare) health() (status.State, string) {
-	switch {
+	switch self := s.placer.Topology.Snapshot().Node(s.tenant.Self.Name); {
 	case !s.tenant.HasAsked():
 		return status.CatchingUp, "waits for the map, which may have a seat for it"
-	case s.placer.Topology.Snapshot().Node(s.tenant.Self.Name) == nil:
+	case self == nil:
 		return status.Ready, "it has been removed from the cluster"
+	case !self.IsSpare():
+		return status.CatchingUp, fmt.Sprintf("is to take a seat in shard %d, once a replica has told it the shard's settings", self.Shard)
 	default:
 		return status.Ready, ""
 	}

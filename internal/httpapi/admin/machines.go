@@ -59,7 +59,11 @@ func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topolog
 	return cfg.Topology.Snapshot().With(m.Layout), err
 }
 
+// addMachine hands out the topology that this server has read at its start, and so only if no node has other settings.
 func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
+	if err := cfg.Gather(ctx).CheckSettings(); err != nil {
+		return Added{}, fault.New(fault.BadRequest, "the machine might get stale settings: %v", err)
+	}
 	t, err := cfg.give(ctx, heal.Add(machine))
 	if err != nil {
 		return Added{}, err

@@ -28,9 +28,6 @@ type Archive struct {
 }
 
 func archiveOf(t *topology.Topology, nodes []Node) *Archive {
-	if !t.Archive.IsOn() {
-		return nil
-	}
 	a, bytes := &Archive{URL: t.Archive.URL}, make(map[int]int64)
 	for _, n := range nodes {
 		if n.Disk == nil || n.Shard == nil {
@@ -42,6 +39,9 @@ func archiveOf(t *topology.Topology, nodes []Node) *Archive {
 			a.Failure, a.Failing = cmp.Or(a.Failure, own.Failure), append(a.Failing, n.Name)
 		}
 	}
+	if !t.Archive.IsOn() && a.Days == 0 {
+		return nil
+	}
 	for _, ofShard := range bytes {
 		a.Bytes += ofShard
 	}
@@ -49,7 +49,8 @@ func archiveOf(t *topology.Topology, nodes []Node) *Archive {
 }
 
 func (a *Archive) describe() string {
-	text := fmt.Sprintf("Archive: %s, %s, in %s. Days due to move: %d.\n", english.Plural(a.Days, "day", ""), size(a.Bytes), printable(a.URL), a.DaysDue)
+	place := cmp.Or(printable(a.URL), "a place that this server's topology lacks")
+	text := fmt.Sprintf("Archive: %s, %s, in %s. Days due to move: %d.\n", english.Plural(a.Days, "day", ""), size(a.Bytes), place, a.DaysDue)
 	if len(a.Failing) > 0 {
 		text += fmt.Sprintf("The archive fails for %s, such as %s: %s\n",
 			english.Plural(len(a.Failing), "replica", ""), printable(a.Failing[0]), printable(a.Failure))

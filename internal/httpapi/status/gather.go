@@ -238,6 +238,7 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 // report returns this node's state, cut to a size that can travel.
 func (s *Service) report() Report {
 	r := s.cfg.Report()
+	r.Settings = s.cfg.Topology.Snapshot().SharedSettings()
 	slices.SortStableFunc(r.Queries, oldestFirst)
 	r.MoreQueries = max(0, len(r.Queries)-maxQueries)
 	r.Queries = r.Queries[:len(r.Queries)-r.MoreQueries]

@@ -47,6 +47,8 @@ type Node struct {
 	BudgetBytes   int64  `json:"budget_bytes"`
 	// Disk is set for a storage node that answered.
 	Disk *Disk `json:"disk,omitempty"`
+
+	hasToldSettings bool
 }
 
 // A Disk is what a storage node holds, and the file system that it lies on.
@@ -111,6 +113,8 @@ type Report struct {
 	Queries  []Query       `json:"queries,omitempty"`
 	Suspects []Suspect     `json:"suspects,omitempty"`
 	Tokens   []token.Usage `json:"tokens,omitempty"`
+	// Settings are those with which the node runs. Release cbf88cf3 reports none.
+	Settings map[string]string `json:"settings,omitempty"`
 	// MoreQueries counts the queries beyond maxQueries.
 	MoreQueries int `json:"more_queries,omitempty"`
 	// Cancelled says that the node ran the query that it was asked to cancel.
@@ -159,7 +163,8 @@ type Cluster struct {
 	// Map is nil if it cannot be read.
 	Map *MapState `json:"map,omitempty"`
 	// Archive is nil in a cluster without one.
-	Archive *Archive `json:"archive,omitempty"`
+	Archive  *Archive `json:"archive,omitempty"`
+	Settings Settings `json:"settings,omitempty"`
 	// Remedy says what frees the shards and the map, if they wait for nodes that do not answer.
 	Remedy string `json:"remedy,omitempty"`
 	Losses []Loss `json:"losses,omitempty"`
@@ -186,6 +191,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 	}
 	byName := make(map[string]Node, len(reports))
 	for _, r := range reports {
+		r.Node.hasToldSettings = r.Settings != nil
 		byName[r.Node.Name] = r.Node
 		c.Suspects = append(c.Suspects, r.Suspects...)
 		c.Queries = append(c.Queries, r.Queries...)
@@ -217,7 +223,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 		c.Nodes = append(c.Nodes, byName[n.Name])
 	}
 
-	c.Skew, c.Archive = skewOf(c.seriesByShard()), archiveOf(t, c.Nodes)
+	c.Skew, c.Archive, c.Settings = skewOf(c.seriesByShard()), archiveOf(t, c.Nodes), settingsOf(reports)
 
 	for shard := range t.Shards {
 		var waits []string

@@ -54,6 +54,9 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	if c.Archive != nil {
 		text.WriteString(c.Archive.describe())
 	}
+	for _, difference := range c.Settings.Differences() {
+		fmt.Fprintf(&text, "The nodes' settings differ: %s.\n", printable(difference))
+	}
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
 
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -37,6 +40,26 @@ func (t *Topology) ValidateSettings() error {
 			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
 	}
 	return t.Archive.validate()
+}
+
+// SharedSettings returns as text, by their names in the file, the settings that all nodes should share,
+// though they may differ during a rolling restart.
+func (t *Topology) SharedSettings() map[string]string {
+	const unset = "not set"
+	duration := func(d time.Duration) string {
+		if d == 0 {
+			return unset
+		}
+		return model.Duration(d).String()
+	}
+	archive := unset
+	if t.Archive.IsOn() {
+		archive = fmt.Sprintf("%s after %s for %s", t.Archive.Location(), model.Duration(t.Archive.LocalTime()), t.ArchiveHolder())
+	}
+	return map[string]string{
+		"retention": duration(t.Retention), "lookback": duration(t.Lookback), "archive": archive,
+		"export_to": cmp.Or(strings.Join(slices.Sorted(slices.Values(t.ExportTo)), " "), unset),
+	}
 }
 
 // DailyJobs returns the jobs that storage keeps excerpts for, the one with the best claim first.

@@ -39,9 +39,9 @@ type savedLayout struct {
 
 // Recall returns the topology and the node as a storage node's folder has them. The node has the seat whose data is there.
 func Recall(dir datadir.Dir, file *topology.Topology, self *topology.Node) (*topology.Topology, *topology.Node, error) {
-	t := file
+	t := recallSettings(dir, file)
 	if saved := datadir.ReadNote[savedLayout](dir, layoutNote); saved.Cluster == file.Cluster && saved.Layout.Revision > 0 {
-		t = file.With(saved.Layout)
+		t = t.With(saved.Layout)
 	}
 	switch record := readSeat(dir, self.Name); {
 	case record == nil && self.IsSpare() && holdsReplica(dir):
@@ -94,8 +94,9 @@ type Tenant struct {
 	// the node now. A spare has none. Without mayErase, the disk is set aside.
 	AskToLeave func(ctx context.Context, next topology.Seat) (mayErase bool, err error)
 
-	// keepsDisk passes from Await to Move.
+	// keepsDisk and takeover pass from Await to Move.
 	keepsDisk bool
+	takeover  takeover
 	refusal   atomic.Pointer[error]
 	hasAsked  atomic.Bool
 }
@@ -118,7 +119,9 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		case wanted == t.Self.Seat():
 			t.refusal.Store(nil)
 		case t.Self.IsSpare():
-			return wanted, true
+			if t.takeover, ok = t.askSettings(ctx, now, wanted); ok {
+				return wanted, true
+			}
 		case hasAsked && t.mayLeave(ctx, now, wanted):
 			return topology.NoSeat, true
 		}
@@ -178,6 +181,9 @@ func (t *Tenant) Move(next topology.Seat) error {
 		}
 	}
 	if err := t.Dir.Erase(); err != nil {
+		return err
+	}
+	if err := t.takeover.save(t.Dir); err != nil {
 		return err
 	}
 	return t.Dir.SaveNote(seatNote, seatRecord{t.Placers.Topology.Snapshot().Cluster, t.Self.Name, next})

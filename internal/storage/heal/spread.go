@@ -70,6 +70,9 @@ func (s Spreader) Register() {
 		reply.Concerns = concerns(s.Placers.Topology.Snapshot(), s.Self.Name)
 		return reply, nil
 	})
+	wire.HandleJSON(s.Placers.Network, settingsCall, func(*topology.Node, struct{}) (settings, error) {
+		return settingsOf(s.Placers.Topology.Snapshot()), nil
+	})
 }
 
 // take adopts the other end's layout, and returns what that end needs.

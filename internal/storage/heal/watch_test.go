@@ -23,13 +23,13 @@ type line struct {
 	self *topology.Node
 }
 
-func (l line) Handle(_ string, h transport.CallHandler) { l.handlers[l.self.Name] = h }
+func (l line) Handle(method string, h transport.CallHandler) { l.handlers[l.self.Name+method] = h }
 
-func (l line) Call(ctx context.Context, to *topology.Node, _ string, request []byte) ([]byte, error) {
+func (l line) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
 	if l.calls.Add(1); bytes.Contains(request, []byte("Layout")) {
 		l.layouts.Add(1)
 	}
-	return l.handlers[to.Name](ctx, l.self, request)
+	return l.handlers[to.Name+method](ctx, l.self, request)
 }
 
 func TestTheSchedulerTellsFewOfManySpares(t *testing.T) {

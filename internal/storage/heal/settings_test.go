@@ -1,0 +1,36 @@
+package heal
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+func TestANewcomerKeepsWhatItsShardKeeps(t *testing.T) {
+	var (
+		forever     settings
+		short, long = settings{Retention: 7 * 24 * time.Hour}, settings{Retention: 90 * 24 * time.Hour}
+		lake, vault = settings{Archive: topology.Archive{URL: "s3://lake"}}, settings{Archive: topology.Archive{URL: "s3://vault"}}
+		leaving     = settings{Archive: topology.Archive{URL: "s3://lake", KeepLocal: "9y"}}
+	)
+	for name, c := range map[string]struct {
+		own      settings
+		replicas []settings
+		want     settings
+	}{
+		"a longer retention":            {short, []settings{long, long, long}, long},
+		"no retention":                  {short, []settings{forever, forever}, forever},
+		"a shorter retention":           {long, []settings{short, short, short}, long},
+		"one long of three is outvoted": {short, []settings{long, short, short}, short},
+		"one long of two may not be":    {short, []settings{long, short}, long},
+		"an archive that one reads":     {forever, []settings{forever, forever, lake}, lake},
+		"the archive that most read":    {vault, []settings{lake, vault, lake}, lake},
+		"one wrong archive":             {lake, []settings{vault, lake}, lake},
+		"its own time to keep days":     {leaving, []settings{lake, lake}, leaving},
+	} {
+		if got := c.own.joining(c.replicas); got != c.want {
+			t.Errorf("%s: it runs with %v, want %v", name, got, c.want)
+		}
+	}
+}
