@@ -45,11 +45,17 @@ func setAside(dataDir string) (folders []string) {
 }
 
 // log describes the shard's history, for backups.
-func (s *storageNode) log() (log result.Log) {
-	entries, lastEdit := s.replica.Committed()
-	for _, e := range entries {
-		log.Entries = append(log.Entries, result.Entry{Index: e.Index, Term: e.Term})
-		log.Era, log.LastEdit = raft.Era(e.Term), lastEdit
+func (s *storageNode) log(shards int) result.Log {
+	// A root holds the leaps of all shards at once, and so does a manifest.
+	const leapsOfCluster = 1 << 16
+	leaps, commit, ok := s.replica.Committed()
+	if !ok {
+		return result.Log{}
+	}
+	leaps = leaps.AtMost(max(leapsOfCluster/shards, len(raft.FewLeaps{})))
+	log := result.Log{Era: raft.Era(commit.Term), WholeFrom: leaps.Forgot() + 1, LastEdit: s.replica.LastEdit()}
+	for _, e := range leaps.Outline(commit) {
+		log.Entries = append(log.Entries, result.Entry(e))
 	}
 	return log
 }

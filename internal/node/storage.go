@@ -70,7 +70,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 			self := n.state()
 			self.IsBlocked, self.Disk = r.Status().Blocked, s.disk(n.Self.DataDir)
 			self.Disk.SetAside, self.Disk.Archived = setAside(n.Self.DataDir), archived()
-			self.Disk.Lineage, self.Disk.Log = max(record.Times().Began, r.LastLoss()), s.log()
+			self.Disk.Lineage, self.Disk.Log = max(record.Times().Began, r.LastLoss()), s.log(n.topology.Snapshot().Shards)
 			self.Disk.Log.Overridden = max(record.Times().Overridden, r.LastLoss())
 			self.Disk.Loss = record.Unacknowledged(s.lastLoss())
 			return status.Report{Node: self}

@@ -2,7 +2,9 @@ package files
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -19,7 +21,20 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 	if cluster != "" && m.Cluster != "" && cluster != m.Cluster {
 		return fmt.Errorf("it is of another cluster, %.64q", m.Cluster)
 	}
+	if m.History != nil && m.History.RolledBack {
+		return errors.New("a shard went on from an older state while it was made")
+	}
 	return now.CheckContinues(earlier)
+}
+
+// CheckShrinkage stands in for CheckContinuity where m lacks a shard's log, as release cbf88cf3 left exports with steps.
+// It fails if the export that would replace m is smaller.
+func (m *Manifest) CheckShrinkage(now series.Totals) error {
+	hasLogs := m.History != nil && !slices.ContainsFunc(m.History.Shards, func(s ShardHistory) bool { return !s.IsKnown() })
+	if hasLogs || now.Series >= m.Trailer.Series && now.Samples >= m.Trailer.Samples {
+		return nil
+	}
+	return errors.New("the new export is smaller, and the old one records no logs that would tell a loss from a deletion")
 }
 
 // LineageAtEnd returns what CheckContinuity needs to know of the cluster, as it was when m was finished.

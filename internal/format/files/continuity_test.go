@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 func TestANewShardMustContinueItsParentsLog(t *testing.T) {
@@ -31,6 +32,20 @@ func TestALaterLineageNamesEachOfItsCauses(t *testing.T) {
 	for _, cause := range []string{"new", "override", "upgrade"} {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want it to say %q", err, cause)
+		}
+	}
+}
+
+func TestAnExportWithoutLogsMayOnlyGrow(t *testing.T) {
+	logs := &History{Shards: []ShardHistory{{Log: result.Log{Entries: []result.Entry{{Term: 1, Index: 1}}}}}}
+	for _, c := range []struct {
+		history *History
+		samples int64
+		passes  bool
+	}{{logs, 4, true}, {nil, 4, false}, {&History{Shards: make([]ShardHistory, 1)}, 4, false}, {nil, 6, true}} {
+		m := Manifest{History: c.history, Trailer: result.Trailer{Totals: series.Totals{Samples: 5}}}
+		if err := m.CheckShrinkage(series.Totals{Samples: c.samples}); (err == nil) != c.passes {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type History struct {
 	FirstShards int `json:"first_shards,omitempty"`
 	// Forked says that some shard's log may have changed its history during the export, which may thus hold lost samples.
 	Forked bool `json:"forked,omitempty"`
+	// RolledBack says that one is known to have.
+	RolledBack bool `json:"rolled_back,omitempty"`
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
 	ShardBy   string `json:"shard_by,omitempty"`
 	Generated bool   `json:"generated,omitempty"`

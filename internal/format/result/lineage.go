@@ -2,9 +2,9 @@ package result
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -16,11 +16,11 @@ type Lineage struct {
 	// Began is the time of the latest `sluice init`, override or upgrade that a storage node
 	// reports, in milliseconds. It is 0 if none knows of one.
 	Began int64 `json:"began_ms"`
-	// Partial says that fewer than two replicas of some shard have answered, so there may be a later one.
+	// Partial says that fewer than two replicas of some shard have reported its log, so there may be a later one.
 	Partial bool `json:"partial,omitempty"`
 	// Now is when the server began to ask, by its own clock.
 	Now int64 `json:"now_ms,omitempty"`
-	// Logs has one for each shard. But for Overridden, it is zero unless a replica that is ready has reported it.
+	// Logs has one for each shard. But for Overridden, it is zero unless a replica that counts for reads has reported it.
 	Logs []Log `json:"logs,omitempty"`
 	// FirstShards is how many shards the cluster began with, if it has grown since.
 	FirstShards int `json:"first_shards,omitempty"`
@@ -47,6 +47,8 @@ type Log struct {
 	Overridden int64 `json:"overridden_ms,omitempty"`
 	// Entries has those on both sides of a random leap of the term, which tell histories apart, and then the last.
 	Entries []Entry `json:"entries,omitempty"`
+	// WholeFrom is the index from which on Entries has every leap. Release cbf88cf3 leaves it out.
+	WholeFrom uint64 `json:"whole_from,omitempty"`
 	// LastEdit is the index of the last deletion or replacement.
 	LastEdit uint64 `json:"last_edit,omitempty"`
 }
@@ -59,39 +61,30 @@ func (l Log) End() uint64 {
 	return l.Entries[len(l.Entries)-1].Index
 }
 
-// Diverges reports whether neither log can be the start of the other. Within one history, terms never fall.
-func (l Log) Diverges(other Log) bool {
-	if l.End() == 0 || other.End() == 0 {
-		return false
+// IsKnown reports whether a replica has reported the log.
+func (l Log) IsKnown() bool { return len(l.Entries) > 0 }
+
+// Holds tells whether l has every entry of an earlier log, with no override since.
+func (l Log) Holds(earlier Log) continuity.Verdict {
+	if l.IsKnown() && earlier.IsKnown() && l.Era != earlier.Era {
+		return continuity.Diverged
 	}
-	return l.Era != other.Era || slices.ContainsFunc(l.Entries, func(p Entry) bool {
-		return slices.ContainsFunc(other.Entries, func(q Entry) bool {
-			return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
-		})
-	})
+	return continuity.Holds(l.Entries, l.forgot(), earlier.Entries)
 }
 
-// minLeap is the least by which a term leaps. Elections raise it by one.
-const minLeap = 1 << 10
-
-// MayDiverge reports whether l diverges from an earlier log, or has forgotten the leaps that would show it.
-// Each restart of a whole shard leaps, and a replica remembers only a few.
-func (l Log) MayDiverge(earlier Log) bool {
-	if earlier.End() == 0 {
-		return false
+// forgot returns the index up to which leaps may be missing. Release cbf88cf3 has the first and the latest three.
+func (l Log) forgot() uint64 {
+	if l.WholeFrom > 0 {
+		return l.WholeFrom - 1
 	}
-	end := earlier.Entries[len(earlier.Entries)-1]
-	for i := 1; i < len(l.Entries); i++ {
-		before, after := l.Entries[i-1], l.Entries[i]
-		if before.Index < end.Index && end.Term < after.Term && end.Index < after.Index && after.Term-before.Term >= minLeap {
-			return true
-		}
+	if latestThree := len(l.Entries) - 1 - 3*2; latestThree > 0 {
+		return l.Entries[latestThree].Index
 	}
-	return l.Diverges(earlier)
+	return 0
 }
 
 // An Entry names one of a log. Its text is INDEX@TERM.
-type Entry struct{ Index, Term uint64 }
+type Entry struct{ Term, Index uint64 }
 
 // MarshalText implements encoding.TextMarshaler.
 func (e Entry) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d@%d", e.Index, e.Term), nil }

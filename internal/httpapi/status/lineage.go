@@ -35,7 +35,9 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 	for _, n := range c.Nodes {
 		if n.Disk != nil && n.Shard != nil && *n.Shard < c.Shards { // or else it is being filled for a split
 			lineage.Began = max(lineage.Began, n.Disk.Lineage)
-			answers[*n.Shard]++
+			if n.Disk.Log.IsKnown() {
+				answers[*n.Shard]++
+			}
 			log := &lineage.Logs[*n.Shard]
 			lastEdit, overridden := max(log.LastEdit, n.Disk.Log.LastEdit), max(log.Overridden, n.Disk.Log.Overridden)
 			if cmp.Or(cmp.Compare(n.Disk.Log.Era, log.Era), cmp.Compare(n.Disk.Log.End(), log.End())) > 0 {

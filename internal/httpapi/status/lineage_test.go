@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/format/result"
 )
 
 func TestTheLatestLineageComesInTimeDespiteFrozenNodes(t *testing.T) {
@@ -12,7 +14,7 @@ func TestTheLatestLineageComesInTimeDespiteFrozenNodes(t *testing.T) {
 		c := newFakeCluster(8, 4, 2, 1)
 		for name := range c.reports {
 			if strings.HasPrefix(name, "storage") {
-				c.reports[name] = Report{Node: Node{State: Ready, Disk: &Disk{Lineage: 1}}}
+				c.reports[name] = Report{Node: Node{State: Ready, Disk: &Disk{Lineage: 1, Log: result.Log{Entries: []result.Entry{{Term: 1, Index: 1}}}}}}
 			}
 		}
 		c.reports["storage-0-b"].Node.Disk.Lineage = 2
@@ -29,4 +31,15 @@ func TestTheLatestLineageComesInTimeDespiteFrozenNodes(t *testing.T) {
 			t.Errorf("a shard of which one replica answers was given up after %v", took)
 		}
 	})
+}
+
+func TestAReplicaWithoutALogDoesNotSpeakForItsShard(t *testing.T) {
+	starting := Node{Shard: new(0), Disk: &Disk{}}
+	readable := Node{Shard: new(0), Disk: &Disk{Log: result.Log{Entries: []result.Entry{{Term: 1, Index: 1}}}}}
+	if !lineageOf(&Cluster{Shards: 1, Nodes: []Node{starting, starting, readable}}).Partial {
+		t.Error("one log makes the lineage whole")
+	}
+	if lineageOf(&Cluster{Shards: 1, Nodes: []Node{starting, readable, readable}}).Partial {
+		t.Error("two logs leave the lineage partial")
+	}
 }

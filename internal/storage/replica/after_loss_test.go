@@ -124,7 +124,7 @@ func TestAnEditKeepsItsNameUntilTheNextOverride(t *testing.T) {
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.goBackToC()
 		edit := s.editThrough(20)
-		s.restartAll(len(raft.Leaps{}))
+		s.restartAll(len(raft.FewLeaps{}))
 		s.standIn()
 		s.wipe(B)
 		s.finish(raft.None)

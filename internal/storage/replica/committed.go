@@ -1,18 +1,14 @@
 package replica
 
-import (
-	"slices"
+import "kestrelgrid.example/sluice/internal/storage/replica/raft"
 
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-)
-
-// Committed returns the committed entries that tell this shard's history from any other, the last of them last,
-// and the index of the last edit. It returns none unless the replica is ready, as its disk may be an old one.
-func (r *Replica) Committed() (entries []raft.Position, lastEdit uint64) {
+// Committed returns what tells this shard's history from any other: its leaps and its last committed entry.
+// ok is false unless the replica counts for reads. Until then its disk may be an old one.
+func (r *Replica) Committed() (_ raft.Leaps, commit raft.Position, ok bool) {
 	s := r.session.Load()
 	v := s.view.Load()
-	if !r.Ready() || v.Commit.IsAdopted() {
-		return nil, 0
-	}
-	return slices.DeleteFunc(append(v.Leaps.Sides(), v.Commit), raft.Position.IsAdopted), s.store.Load().LastEdit()
+	return v.Leaps, v.Commit, v.readable && !v.isGuest && s.ctx.Err() == nil && !v.Commit.IsAdopted()
 }
+
+// LastEdit returns the index of the last deletion or replacement that the store has applied.
+func (r *Replica) LastEdit() uint64 { return r.session.Load().store.Load().LastEdit() }

@@ -96,8 +96,9 @@ func (e *envelope) extension(outer *codec) {
 	c.flags(&e.Stuck)
 	c.numbers(&e.Stored, &e.Ahead, &e.EraBegan)
 	c.flags(new(false), &e.Damaged) // the first is set in an override of version 4
-	for i := range e.Leaps {
-		c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
+	few := e.Leaps.Few()
+	for i := range few {
+		c.numbers(&few[i].Index, &few[i].From, &few[i].To)
 	}
 	if e.Knows >= raft.NamesNodes {
 		codeNumber(&c, &e.shard, math.MaxInt32)
@@ -111,6 +112,14 @@ func (e *envelope) extension(outer *codec) {
 		c.rosterUnless(&e.LastRoster, e.Roster)
 		c.rosterUnless(&e.Base.Roster, raft.Roster{})
 		c.flags(&e.LacksArchive)
+	}
+	switch {
+	case c.decoding && len(c.buf) > 0, !c.decoding && e.Leaps != raft.UnknownLeaps:
+		c.leaps(&e.Leaps)
+	case c.decoding && e.Trimmed: // from release cbf88cf3
+		e.Leaps = few.Leaps()
+	default:
+		e.Leaps = raft.UnknownLeaps
 	}
 	if !c.decoding {
 		outer.bytes(&c.buf)
@@ -196,6 +205,12 @@ func (c *codec) rosterUnless(r *raft.Roster, usual raft.Roster) {
 	} else {
 		c.roster(r)
 	}
+}
+
+func (c *codec) leaps(l *raft.Leaps) {
+	encoded, _ := l.MarshalBinary() // it never fails
+	c.bytes(&encoded)
+	c.bad = c.bad || l.UnmarshalBinary(encoded) != nil
 }
 
 func (c *codec) flags(fields ...*bool) {

@@ -26,7 +26,7 @@ func fullEnvelope(t testing.TB) envelope {
 			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.OldOverride{Term: 1 << 32, Absent: 2},
 			Knows: 5, Version: 3, Stored: 44, Ahead: 60, EraBegan: 7, Refills: true, Frozen: true,
 			Node: 1, History: raft.History{ID: math.MaxUint64, LostAt: 9, LostBy: 1 << 63, Founding: 8}, Roster: roster(31), LastRoster: roster(46),
-			Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
+			Leaps: raft.NewLeaps(7, raft.Leap{Index: 1, From: 1, To: 2}),
 		},
 	}
 	position := raft.Position{Term: 4, Index: 41}

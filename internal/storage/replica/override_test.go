@@ -215,7 +215,7 @@ func TestOneOverrideGoesOnFromTheCurrentHistory(t *testing.T) {
 		s.giveUpB(s.crashB)
 		givenUp := s.backup(B)
 		s.wipe(B)
-		s.restartAll(len(raft.Leaps{})) // no log remembers the leaps of the copies then
+		s.restartAll(len(raft.FewLeaps{})) // no log remembers the leaps of the copies then
 		s.write("new", 3, A, B, C)
 		s.crash(A, B, C)
 		present, setAside := putBack(s, givenUp)
@@ -262,7 +262,7 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 		s.finish(raft.None)
 		s.goOnWithout(A)
 		s.wipe(A)
-		s.restartAll(len(raft.Leaps{}))
+		s.restartAll(len(raft.FewLeaps{}))
 		s.write("back", 9, A, B, C)
 		c.lateA, c.lateB = s.backup(A), s.backup(B)
 		s.write("last", 9, A, B, C)

@@ -183,8 +183,8 @@ func (m *messenger) encode(e envelope, isReply bool) []byte {
 		}
 		e.Entries = m.entries.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, m.entries.batchBytes>>halvings))
 	}
-	if !e.Trimmed && e.Override.Term == 0 {
-		e.Leaps = raft.Leaps{} // the peer has no use for them
+	if peer, _ := m.node.Peer(e.to); !e.Trimmed && e.Override.Term == 0 && (e.Kind != raft.Hello || peer.Role != raft.Recovering) {
+		e.Leaps = raft.UnknownLeaps // the peer has no use for them
 	}
 	e.From, e.shard = m.self, m.peers.shard
 	e.notes = m.notes()

@@ -38,7 +38,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"a replaced heir empties its disk": {"TestHeirsThatAreReplacedBehindTheLeadersBackKeepTheirCopies", "inherit.go",
 			"if s.store.Load().Applied() == 0 ||", "if true ||"},
 		"no log is kept for heirs": {"TestTheLogIsKeptForAnHeirThatRestarts", "bequest.go", "= req.Durable, b.loop.now", "= req.Applied, b.loop.now"},
-		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return l.History ==", "return true || l.History =="},
+		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return !s.Holds", "return true || !s.Holds"},
 		"a child forgets losses": {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go",
 			"s.History.named(id)", "History{ID: id, Founding: s.History.Founding}"},
 		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go", "c.propose(source.CutCommand(modulus, nil))", ""},

@@ -109,7 +109,7 @@ func TestAStoreThatRejoinedAfterAnOverrideOfAnEarlierReleaseIsKept(t *testing.T)
 			s.overrideOfOld(2, 0)
 		}
 		s.wipe(A)
-		s.restartAll(len(raft.Leaps{}))
+		s.restartAll(len(raft.FewLeaps{}))
 		s.write("last", 9, A, B, C)
 		if s.install(); d.isUpgraded {
 			s.awaitVersion5()

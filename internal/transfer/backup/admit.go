@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -16,34 +14,24 @@ import (
 // A loss looks like a deletion. If a cluster that has lost data went on making backups,
 // a restore would take the poorer one, and --keep would in time remove the last good copy.
 
-// lineagePause lies between two questions to a cluster of which too few nodes answer.
-const lineagePause = 500 * time.Millisecond
-
-// lineageOf waits until two replicas of each shard have told their lineage.
-// It also gives a root that has just started the time to hear that the cluster has grown to so many shards.
-func lineageOf(ctx context.Context, client *fetch.Client, shards int) (result.Lineage, error) {
-	for began := time.Now(); ; {
-		lineage, err := client.Lineage(ctx)
-		switch isOver := time.Since(began) >= client.RetryFor(); {
-		case err != nil || !lineage.Partial && (len(lineage.Logs) >= shards || isOver):
-			return lineage, err
-		case isOver:
-			return lineage, fault.New(fault.ShardUnavailable, "fewer than two replicas of some shard answer, and a backup needs every shard; see `sluice status`")
-		case !timing.Sleep(ctx, lineagePause):
-			return lineage, context.Cause(ctx)
-		}
+// lineageOf waits until two replicas of each shard have told their lineage, and that is good enough.
+func lineageOf(ctx context.Context, client *fetch.Client, isEnough func(result.Lineage) bool) (result.Lineage, error) {
+	lineage, err := client.AwaitLineage(ctx, isEnough)
+	if err == nil && lineage.Partial {
+		err = fault.New(fault.ShardUnavailable, "fewer than two replicas of some shard answer, and a backup needs every shard; see `sluice status`")
 	}
+	return lineage, err
 }
 
-// earlierShards returns how many shards the cluster had at the backup that the run must continue, or 0.
-func (r *backupRun) earlierShards(ctx context.Context) int {
+// earlierLineage returns that of the backup which the run must continue, if there is one.
+func (r *backupRun) earlierLineage(ctx context.Context) (_ result.Lineage, found bool) {
 	head, _, _ := r.To.Head(ctx) // the claim meets the same errors
 	last, found := head.Latest()
 	if !found || r.TakeOver || last.Cluster != r.cluster.Cluster {
-		return 0
+		return result.Lineage{}, false
 	}
-	m, _ := r.To.Manifest(ctx, last.Manifest)
-	return len(m.Lineage.Logs)
+	m, err := r.To.Manifest(ctx, last.Manifest)
+	return m.Lineage, err == nil
 }
 
 // admit fails unless the run's cluster may add to the backups.

@@ -111,11 +111,11 @@ func (j Job) runOnce(ctx context.Context) (report Report, err error) {
 
 // look asks the cluster about itself, and changes nothing.
 func (r *backupRun) look(ctx context.Context) (err error) {
-	if err := r.meet(ctx, 0); err != nil {
+	if err := r.meet(ctx, result.Lineage.IsWhole); err != nil {
 		return err
 	}
-	if shards := r.earlierShards(ctx); shards > len(r.began.Logs) {
-		if err := r.meet(ctx, shards); err != nil {
+	if earlier, found := r.earlierLineage(ctx); found && !earlier.IsSettledBy(r.began) {
+		if err := r.meet(ctx, earlier.IsSettledBy); err != nil {
 			return err
 		}
 	}
@@ -123,9 +123,9 @@ func (r *backupRun) look(ctx context.Context) (err error) {
 	return err
 }
 
-// meet learns the lineage and the shape of a cluster that should have at least the given number of shards.
-func (r *backupRun) meet(ctx context.Context, shards int) (err error) {
-	if r.began, err = lineageOf(ctx, r.Client, shards); err == nil {
+// meet learns the lineage and the shape of the cluster, once the lineage is good enough.
+func (r *backupRun) meet(ctx context.Context, isEnough func(result.Lineage) bool) (err error) {
+	if r.began, err = lineageOf(ctx, r.Client, isEnough); err == nil {
 		r.cluster, err = meet(ctx, r.Client)
 	}
 	return err
@@ -152,7 +152,7 @@ func (r *backupRun) begin(ctx context.Context) (err error) {
 }
 
 func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
-	ended, err := lineageOf(ctx, r.Client, len(r.began.Logs))
+	ended, err := lineageOf(ctx, r.Client, r.began.IsSettledBy)
 	if err != nil {
 		return catalog.Backup{}, err
 	}

@@ -6,30 +6,27 @@ import (
 	"fmt"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/continuity"
 )
-
-// recordsLineage is true of an export that can serve as a backup, or that a refresh or a table will compare with a later one.
-func (j Job) recordsLineage() bool {
-	return j.IfChanged || j.Derived.Table != "" || !j.streams() && j.Query.Step == 0 && j.Query.PromQL == ""
-}
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
 func (r *exportRun) lineageBefore(ctx context.Context) (result.Lineage, error) {
-	if !r.recordsLineage() {
+	if r.streams() {
 		return result.Lineage{}, nil
 	}
 	return r.Client.LineageAtStart(ctx)
 }
 
-// noteLineage records the cluster's lineage, if the job does that, and returns it. The export is whole
+// noteLineage records the cluster's lineage in an export to a place, and returns it. The export is whole
 // without it, so a failure is only recorded.
 func (r *exportRun) noteLineage(ctx context.Context) result.Lineage {
-	if !r.recordsLineage() {
+	if r.streams() {
 		return result.Lineage{}
 	}
-	lineage, err := r.Client.Lineage(ctx)
+	lineage, err := r.Client.AwaitLineage(ctx, r.isEnough)
 	c := &r.checkpoint
 	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
 	c.History = c.history(lineage)
@@ -37,6 +34,27 @@ func (r *exportRun) noteLineage(ctx context.Context) result.Lineage {
 		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
 	}
 	return lineage
+}
+
+// isEnough reports whether to wait no longer for the lineage at the run's end. A shard that was just read may be restarting.
+func (r *exportRun) isEnough(after result.Lineage) bool {
+	switch was := r.replaced(); {
+	case !r.readsEveryShard():
+		return true
+	case was == nil || r.Overwrite || was.Trailer.Totals == r.checkpoint.trailer().Totals:
+		return !after.Partial || !r.IfChanged && r.Derived.Table == ""
+	default:
+		return canTell(was, after)
+	}
+}
+
+func (r *exportRun) readsEveryShard() bool {
+	return len(r.Query.Shards) == 0 && !r.checkpoint.trailer().Partial()
+}
+
+// canTell reports whether a lineage shows for good if the cluster continues the one that made an export.
+func canTell(m *files.Manifest, now result.Lineage) bool {
+	return !fault.Is(m.CheckContinuity("", now), fault.Unavailable)
 }
 
 // history joins what the cluster said before and after the export. It is nil if neither answer came.
@@ -53,15 +71,15 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 	}
 	for i, log := range after.Logs {
 		shard, before := files.ShardHistory{Log: log}, c.Before.LogOf(i)
-		switch {
+		switch verdict := log.Holds(before); {
 		case before.End() == 0:
 			h.Forked = h.Forked || c.unchecked || log.End() > 0 // anything may have happened since the first sample was read
-		case log.MayDiverge(before):
-			h.Forked = true
+		case verdict.MayBeLost():
+			h.Forked, h.RolledBack = true, true
 		default:
 			shard.From = before.End()
-			if log.End() == 0 {
-				shard.Log = before
+			if verdict == continuity.Unknown && (i < len(c.Before.Logs) || !log.IsKnown()) {
+				shard.Log = before // a successor must hold all that may have been read
 			}
 		}
 		h.Shards = append(h.Shards, shard)

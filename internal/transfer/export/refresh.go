@@ -66,7 +66,7 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 	case err != nil:
 		return nil, err
 	case slices.Contains(r.comparison.stale, true):
-		return nil, r.checkContinues(was, r.comparison.lineage)
+		return nil, r.refuseEarly(was)
 	case !all(m.Files, was.has):
 		return nil, nil
 	}
@@ -110,7 +110,7 @@ func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 	// After a loss, a fresh export needs a new manifest too, or its next refresh would ask for Overwrite again.
 	if r.Overwrite && !slices.Contains(c.stale, true) {
 		err := was.manifest.CheckContinuity("", c.lineage)
-		c.stale[len(c.stale)-1] = err != nil && !fault.Is(err, fault.Unavailable)
+		c.stale[len(c.stale)-1] = err != nil && (c.lineage.IsWhole() || !fault.Is(err, fault.Unavailable))
 	}
 	r.comparison = c
 	return nil
@@ -178,11 +178,21 @@ func (c *checkpoint) keptFiles() (kept []table.File) {
 	return kept
 }
 
+// replaced returns the manifest at the job's place, if that has some of the time which the run exports.
+func (r *exportRun) replaced() *files.Manifest {
+	if m := r.earlier.manifest; m != nil && m.Query.End >= r.Query.Start && r.Query.End >= m.Query.Start {
+		return m
+	}
+	return nil
+}
+
 // reviewRefresh keeps a whole export from being replaced, unasked, by a partial one, or by one that a loss or retention has changed.
 func (r *exportRun) reviewRefresh(after result.Lineage) error {
-	m := r.earlier.manifest
-	if !r.IfChanged || m == nil || m.Query.End < r.Query.Start || r.Query.End < m.Query.Start {
+	m := r.replaced()
+	if m == nil {
 		return nil
+	} else if !r.IfChanged {
+		return r.reviewRepeat(m, after)
 	}
 	if now := r.checkpoint.trailer(); now.Partial() && !m.Trailer.Partial() && !r.Overwrite {
 		return reject("%s is whole, and the new export lacks shard %d; --overwrite replaces it all the same", r.Out, now.Missing[0].Shard)
@@ -192,7 +202,26 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
 		return reject("%s may be the better copy, since its steps look back at time that has now expired; --overwrite replaces it all the same", r.Out)
 	}
+	if err := m.CheckShrinkage(r.checkpoint.trailer().Totals); err != nil && !r.Overwrite {
+		return r.keepBetterCopy(err)
+	}
 	return r.checkContinues(r.earlier, after)
+}
+
+// reviewRepeat is reviewRefresh for a job without IfChanged. Only a loss stops that, and it needs no shard that it has not read.
+func (r *exportRun) reviewRepeat(m *files.Manifest, after result.Lineage) error {
+	if m.History == nil || m.Trailer.Totals == r.checkpoint.trailer().Totals || !r.readsEveryShard() && !canTell(m, after) {
+		return nil
+	}
+	return r.checkContinues(r.earlier, after)
+}
+
+// refuseEarly saves the work of a run that reviewRefresh is sure to reject.
+func (r *exportRun) refuseEarly(was earlier) error {
+	if !canTell(was.manifest, r.comparison.lineage) {
+		return nil
+	}
+	return r.checkContinues(was, r.comparison.lineage)
 }
 
 func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {
@@ -203,10 +232,14 @@ func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {
 	case err == nil:
 		return nil
 	case fault.Is(err, fault.Unavailable):
-		return fmt.Errorf("%s is stale, but %w", r.Out, err)
+		return fmt.Errorf("%s is stale, but %w; --overwrite replaces it all the same", r.Out, err)
 	default:
-		return reject("%s differs from the cluster, and may be the better copy: %v; --overwrite replaces it all the same", r.Out, err)
+		return r.keepBetterCopy(err)
 	}
+}
+
+func (r *exportRun) keepBetterCopy(why error) error {
+	return reject("%s differs from the cluster, and may be the better copy: %v; --overwrite replaces it all the same", r.Out, why)
 }
 
 func all[T any](items []T, holds func(T) bool) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
@@ -19,6 +20,21 @@ func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) 
 	defer cancel()
 	err := c.ask(ctx, 0, lineageRequest(), &lineage)
 	return lineage, err
+}
+
+// AwaitLineage asks until a lineage is good enough, as it may not be while shards start.
+// Once the time for retries is over, it returns the last.
+func (c *Client) AwaitLineage(ctx context.Context, isEnough func(result.Lineage) bool) (result.Lineage, error) {
+	backoff := timing.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	for began := time.Now(); ; {
+		lineage, err := c.Lineage(ctx)
+		if err != nil || isEnough(lineage) || time.Since(began) >= c.RetryFor() {
+			return lineage, err
+		}
+		if !timing.Sleep(ctx, backoff.Next()) {
+			return lineage, context.Cause(ctx)
+		}
+	}
 }
 
 // LineageAtStart is Lineage for an export that is about to begin. It returns zero if the servers answer, but cannot tell.

@@ -392,6 +392,7 @@ func TestATableKeepsItsNightFromADoubtfulExport(t *testing.T) {
 		"another cluster":      {func(m *files.Manifest) { m.Cluster = "new" }, true},
 		"had an override":      {func(m *files.Manifest) { m.Lineage = 2 }, true},
 		"from an older state":  {func(m *files.Manifest) { m.History = historyAt(result.Entry{Index: 8, Term: 5000}) }, true},
+		"as on older disks":    {func(m *files.Manifest) { m.History = historyAt(result.Entry{Index: 8, Term: 2}) }, true},
 		"too few storage":      {func(m *files.Manifest) { m.LineageUnknown = true }, true},
 		"lacks time":           {func(m *files.Manifest) { m.Cutoff = new(int64(5)) }, true},
 		"is empty":             {func(m *files.Manifest) { m.Trailer.Samples = 0 }, true},
@@ -408,7 +409,10 @@ func TestATableKeepsItsNightFromADoubtfulExport(t *testing.T) {
 		if err := w.run(Night{Date: date, Asked: asked}, nil, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
-		w.edit = func(m *files.Manifest) { m.Query, m.Cluster = asked.Query, "old"; c.edit(m) }
+		w.edit = func(m *files.Manifest) {
+			m.Query, m.Cluster, m.History = asked.Query, "old", historyAt(result.Entry{Index: 10, Term: 2})
+			c.edit(m)
+		}
 		w.refresh(date, 0)
 		c.edit(asked)
 		for _, overwrite := range []bool{false, true} {

@@ -77,6 +77,7 @@ func leaping(term uint64, leaps ...uint64) change {
 			log.Entries = append(log.Entries, result.Entry{Index: leap[0] - 1, Term: from}, result.Entry{Index: leap[0], Term: leap[1]})
 			from = leap[1]
 		}
+		log.Entries = append(log.Entries, log.Entries[len(log.Entries)-1]) // the last committed entry
 	})
 }
 

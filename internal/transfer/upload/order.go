@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -119,7 +120,7 @@ func (b *backup) compareAge(other *backup) int {
 func (b *backup) compareLogs(other *backup) (order int) {
 	own, others := b.shardsBeside(other)
 	for i, shard := range own {
-		if shard.Diverges(others[i].Log) {
+		if shard.Holds(others[i].Log) == continuity.Diverged {
 			return 0
 		}
 		if shard.From == 0 || others[i].From == 0 {
@@ -159,7 +160,7 @@ func isOrdered(a, b *backup) bool {
 	// If b ended with a shorter log than a began with, either a server's clock is wrong or a shard went back in time.
 	first, second := a.shardsBeside(b)
 	for i, shard := range second {
-		if 0 < shard.End() && shard.End() < first[i].From && !shard.Diverges(first[i].Log) {
+		if 0 < shard.End() && shard.End() < first[i].From && shard.Holds(first[i].Log) != continuity.Diverged {
 			return false
 		}
 	}
@@ -186,7 +187,7 @@ func traceLosses(ordered []*backup) {
 		}
 		t.longest = append(t.longest, make([]result.Log, max(len(history.Shards)-len(t.longest), 0))...)
 		for i, shard := range history.Shards {
-			diverges := shard.MayDiverge(t.longest[i])
+			diverges := shard.Holds(t.longest[i]).MayBeLost()
 			if diverges || shard.End() > t.longest[i].End() {
 				t.longest[i] = shard.Log
 			}

@@ -4,7 +4,10 @@ import "fmt"
 
 // A History is what a backup's manifest says of the shards' logs.
 type History struct {
-	Shards []struct{ Entries []Entry }
+	Shards []struct {
+		Entries   []Entry
+		WholeFrom uint64 `json:"whole_from"`
+	}
 }
 
 // An Entry names one of a log. A History has those on both sides of each leap of the term that it remembers, and the last.
@@ -20,7 +23,7 @@ func (e *Entry) UnmarshalText(text []byte) error {
 func (h History) HasForgottenSince(earlier History) bool {
 	const minLeap = 1 << 10
 	for i, shard := range earlier.Shards {
-		if len(shard.Entries) == 0 || i >= len(h.Shards) {
+		if len(shard.Entries) == 0 || i >= len(h.Shards) || h.Shards[i].WholeFrom == 1 {
 			continue
 		}
 		end, entries := shard.Entries[len(shard.Entries)-1], h.Shards[i].Entries

@@ -1,6 +1,6 @@
 package raft
 
-import "slices"
+import "kestrelgrid.example/sluice/internal/model/continuity"
 
 // When a shard is split, three heirs, which have stores and no logs, come to hold all of its entries. Its next entry is
 // then the cut. The new shard continues the same entries, but has a roster of the heirs at the cut's index.
@@ -19,11 +19,16 @@ type Line struct {
 // Line returns that of a replica's committed entries.
 func (s *Status) Line() Line { return Line{s.History.named(0), s.Override, s.EraBegan, s.Commit} }
 
-// Continues reports whether a replica's log may have all entries of a line: no override or fork has come between.
-func (s *Status) Continues(l Line) bool {
-	known := slices.DeleteFunc(append(s.Leaps.Sides(), s.Commit), Position.IsAdopted)
-	return l.History == s.History.named(0) && !slices.ContainsFunc(known, l.Last.excludes)
+// Holds tells whether a replica has committed all entries of a line, with no override or fork between.
+func (s *Status) Holds(l Line) continuity.Verdict {
+	if l.History != s.History.named(0) {
+		return continuity.Diverged
+	}
+	return s.HoldsEntries(l.Last)
 }
+
+// Continues reports whether a replica Holds a line, or else is only behind it. That is no leave to delete a copy.
+func (s *Status) Continues(l Line) bool { return !s.Holds(l).MayBeLost() }
 
 // Birth returns the start of the shard that the leader would split off with its next entry.
 func (s *Status) Birth(id HistoryID, heirs [Size]NodeID) Reseed {

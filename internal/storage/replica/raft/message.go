@@ -104,7 +104,7 @@ type Status struct {
 	Version  uint64
 	Override OldOverride
 	EraBegan uint64
-	// Leaps are those of its committed log. A peer needs them only with a Base.
+	// Leaps are those of its committed log. A peer needs them only with a Base, and while it recovers.
 	Leaps Leaps
 }
 

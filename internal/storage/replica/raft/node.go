@@ -60,6 +60,7 @@ func New(cfg Config) *Node {
 	n.noteFounding()
 	n.reseat()
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
+	n.recallOwnLeaps()
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
 		n.enterTerm(n.log.last.Term)
@@ -243,6 +244,7 @@ func (n *Node) observe(m Message) {
 	if n.log.Holds(m.Commit) {
 		n.commitTo(m.Commit.Index)
 	}
+	n.recallLeapsOf(&m.Status)
 	// A learner's word would not do, since no reader asks it.
 	if m.Roster.Index <= n.commit && n.has(m.Roster, m.From, m.Node) && n.has(m.Roster, n.self, n.id) {
 		n.confirmed = max(n.confirmed, min(m.Commit.Index, n.commit))

@@ -87,6 +87,9 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 	if len(encoded) > slotBytes-slotHeaderBytes-disk.ChecksumBytes {
 		return fmt.Errorf("the log's state has %d bytes, which is too many", len(encoded))
 	}
+	if err := l.saveLeaps(next.Raft.Leaps); err != nil {
+		return err
+	}
 	l.state, l.encoded, l.commit = next, encoded, commit
 	if err := l.writeState(); err != nil {
 		return err
@@ -145,6 +148,7 @@ func (l *Log) readState(path string) error {
 		if l.state.Owner != l.opts.Owner {
 			return fmt.Errorf("%w: %s, not %s", ErrWrongOwner, l.state.Owner, l.opts.Owner)
 		}
+		l.readLeaps()
 		return nil
 	}
 	return disk.Corrupt(path, "wrong checksum")

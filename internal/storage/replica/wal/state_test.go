@@ -38,9 +38,8 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 			Former:  &raft.Ancestor{ID: math.MaxUint64, Through: n}, Frozen: math.MaxUint64, Seeds: true, Salvages: true,
 		},
 	}
-	for i := range largest.Raft.Leaps {
-		largest.Raft.Leaps[i] = raft.Leap{Index: n, From: n, To: n}
-	}
+	leap := raft.Leap{Index: n, From: n, To: n}
+	largest.Raft.Leaps = raft.FewLeaps{leap, leap, leap, leap}.Leaps()
 	largest.Start.Segment = log.tail().number // a later one would have the log drop its only file
 	if err := log.saveState(largest, base.Position); err != nil || len(log.encoded) > slotBytes-slotHeaderBytes-4-10 {
 		t.Errorf("it has %d bytes: %v", len(log.encoded), err)

@@ -51,6 +51,8 @@ type Log struct {
 	state     state
 	encoded   []byte // state, but for its commit
 	commit    raft.Position
+	// savedLeaps is what the file of the leaps holds.
+	savedLeaps raft.Leaps
 
 	segments []*segment
 	// places holds where each entry after the base begins.

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// manyRestarts push a leap out of the log's state, and take the term far beyond it.
+const manyRestarts = 2 * len(raft.FewLeaps{})
+
+// goBackAndRestart loses some writes unnoticed, and returns C's disk that has them. No log has those indexes afterwards.
+func (s *story) goBackAndRestart() (later *vfs.MemFS) {
+	s.restartAll(1)
+	s.writeInVain(A, B, C)
+	later = s.backup(C)
+	for i, old := range s.first {
+		s.restore(i, old)
+	}
+	s.restartAll(1)
+	s.write("in their place", 50, A, B, C)
+	s.restartAll(manyRestarts)
+	s.write("since", 200, A, B, C)
+	return later
+}
+
+// dropLeaps leaves the replicas down, with no more leaps than release cbf88cf3 keeps.
+func (s *story) dropLeaps(replicas ...int) {
+	for _, i := range replicas {
+		fs := s.backup(i)
+		dir := fs.PathJoin(s.machines[i].node.DataDir, datadir.LogDir)
+		s.must(fs.Remove(fs.PathJoin(dir, "leaps")))
+		s.must(disk.SyncDir(fs, dir))
+		s.restore(i, fs)
+	}
+}
+
+func (s *shard) raftStatus(replica int) *raft.Status {
+	return &s.live(replica).session.Load().view.Load().Status
+}
+
+func TestADiskWithLostWritesHaltsItsShardAfterManyRestarts(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restore(C, s.goBackAndRestart())
+		s.start(C)
+		time.Sleep(time.Minute)
+		if s.status(C).Applied >= s.status(A).Applied || !s.status(A).Halted || !s.status(C).Halted {
+			s.t.Errorf("the disk passes for one that is behind:\n%s", s.describe())
+		}
+	})
+}
+
+func TestADiskIsKeptIfItsPeersCannotTellWhetherTheyHoldIt(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		later := s.goBackAndRestart()
+		s.dropLeaps(A, B, C)
+		s.restartAll(1)
+		s.restore(C, later)
+		s.finish(C)
+	})
+}
+
+func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restartAll(manyRestarts)
+		s.write("since", 200, A, B, C)
+		s.restore(C, s.first[C])
+		s.finish(raft.None)
+	})
+}
+
+func TestLeapsOutlastEachDisk(t *testing.T) {
+	t.Parallel()
+	forEach(t, map[string]func(*story, ...int){"emptied": (*story).wipe, "without the file": (*story).dropLeaps},
+		func(s *story, lose func(*story, ...int)) {
+			first := s.raftStatus(A).Line()
+			s.restartAll(manyRestarts)
+			s.write("since", 200, A, B, C)
+			for i := range raft.Size {
+				lose(s, i)
+				s.start(i)
+				s.settle(A, B, C)
+				if got := s.raftStatus(i).Holds(first); got != continuity.Held {
+					s.t.Errorf("%s has the first entries as %v", letter(i), got)
+				}
+			}
+		})
+}
+
+func TestForgottenLeapsAreFoundInTheLog(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{}, func(s *story) {
+		first := s.raftStatus(A).Line()
+		s.restartAll(manyRestarts)
+		s.dropLeaps(A, B, C)
+		s.restartAll(1)
+		if got := s.raftStatus(A).Holds(first); got != continuity.Held {
+			s.t.Errorf("the first entries are %v", got)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package wal
+
+import (
+	"errors"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// leapsName is the file that has all leaps of the term, once the state has no room for them.
+const leapsName = "leaps"
+
+// saveLeaps comes before the state that drops one of them. A full disk must still vote, so there it is left to the next time.
+func (l *Log) saveLeaps(leaps raft.Leaps) error {
+	if leaps == l.savedLeaps || leaps == leaps.Few().Leaps() && l.savedLeaps == (raft.Leaps{}) {
+		return nil
+	}
+	encoded, err := leaps.MarshalBinary()
+	if err == nil {
+		err = disk.Replace(l.opts.FS, l.opts.Dir, leapsName, disk.Seal(encoded))
+	}
+	if err == nil {
+		l.savedLeaps = leaps
+	} else if errors.Is(err, disk.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// readLeaps completes those of the state. If the file is gone or damaged, they say that some are forgotten,
+// and the replica gets those from its peers.
+func (l *Log) readLeaps() {
+	f, err := l.opts.FS.Open(l.opts.FS.PathJoin(l.opts.Dir, leapsName))
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	sealed, _ := io.ReadAll(f) // the checksum tells
+	if encoded, isIntact := disk.Unseal(sealed); isIntact && l.savedLeaps.UnmarshalBinary(encoded) == nil {
+		l.state.Raft.Leaps = l.state.Raft.Leaps.Complete(l.savedLeaps)
+	}
+}
