@@ -40,8 +40,9 @@ cluster overlap, the one that began last decides. Where that is in doubt, import
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. A column's role follows from a flag, its type or a known name. Where those
-leave doubt, import stops and prints a command for each reading. --dry-run shows the
-result and saves nothing. Large tables, and exports from a pipe, need room in $TMPDIR.
+leave doubt, import stops and prints a command for each reading. A table is compared
+with the cluster before any of it is saved. --dry-run shows the result and saves nothing.
+Large tables, and exports from a pipe, need room in $TMPDIR.
 
 Exit status: 0 complete, 1 failed, 2 wrong usage, 3 if the input was only a part of an
 export, or all its samples had expired.`,
@@ -65,6 +66,8 @@ export, or all its samples had expired.`,
 		"the backups are named from the oldest to the newest; for those whose manifests show no order")
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
+	flags.BoolVar(&config.NewSeries, "new-series", false,
+		"a table's series are meant, even beside saved ones that differ only in a status or in a missing label")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false,
 		"import an edited export, or JSON lines, without looking for a trailer")
@@ -110,16 +113,17 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	cfg.Paths, cfg.Stdin = paths, cancelio.Reader(cmd.Context(), cmd.InOrStdin())
 	cfg.RetryFor = f.server.config.RetryFor
 	cfg.Note = func(note string) { cmd.PrintErrln("sluice:", note) }
+	if !f.dryRun || cmd.Flags().Changed("server") {
+		if cfg.Cluster, err = f.server.connect(cmd); err != nil {
+			return err
+		}
+		defer cfg.Cluster.Close()
+	}
 	if f.dryRun {
 		return previewImport(cmd, cfg)
 	}
 	bar := newBar(cmd, false, "samples saved")
 	cfg.Progress = func(samples int64) { _ = bar.Add64(samples) } // a bar that cannot be drawn fails no import
-	if cfg.Cluster, err = f.server.connect(cmd); err != nil {
-		return err
-	}
-	defer cfg.Cluster.Close()
-
 	report, err := upload.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
 	if err != nil && report.Saved == 0 && !fault.Is(err, fault.Unavailable) && findRepository(cmd, paths[0], &f.server) != nil {

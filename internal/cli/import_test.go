@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // TestImportScripts runs the files in testdata/import. A case is the word import, and then lines with
@@ -48,21 +46,19 @@ func TestImportScripts(t *testing.T) {
 }
 
 func TestThePrintedCommandsFitEveryTableOfAFolder(t *testing.T) {
-	knownbug.Expect(t, `--label-column "pump": the columns are "time", "kw"`, func(t *testing.T) {
-		dir := t.TempDir()
-		for name, text := range map[string]string{
-			"1.csv": "time,kw\n2027-05-14T06:00:00Z,1.5\n",
-			"2.csv": "time,kw,pump\n2027-05-15T06:00:00Z,2.5,1\n",
-		} {
-			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o666); err != nil {
-				t.Fatal(err)
-			}
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"1.csv": "time,kw\n2027-05-14T06:00:00Z,1.5\n",
+		"2.csv": "time,kw,pump\n2027-05-15T06:00:00Z,2.5,1\n",
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o666); err != nil {
+			t.Fatal(err)
 		}
-		const commands = 3
-		if out := followImport(t, fmt.Sprintf("sluice import --dry-run '%s'", dir), ""); strings.Count(out, "would be saved") != commands {
-			t.Errorf("not every command works:\n%s", out)
-		}
-	})
+	}
+	const commands = 3
+	if out := followImport(t, fmt.Sprintf("sluice import --dry-run '%s'", dir), ""); strings.Count(out, "would be saved") != commands {
+		t.Errorf("not every command works:\n%s", out)
+	}
 }
 
 // followImport runs a command line, and then those that it offers.

@@ -1,6 +1,6 @@
 # A command that import prints may fit only one table of a folder
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that pasted the printed commands for folders whose later files had gained a column.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The question comes from one table, and flags hold for all.
 
-**Fix.** None yet. Import such tables in separate runs. Passing over a missing column is no fix: under another name it would be left out, and its series would merge.
+**Fix.** Before it asks, import reads the first rows of the other tables, and its commands name their columns too. A table may lack a named column, if another has it and the flags leave none of its own out. Merely passing over a missing column was no fix: under another name it would be left out, and its series would merge.
 
-**Test.** `TestThePrintedCommandsFitEveryTableOfAFolder` in `internal/cli`, expected to fail.
+Commands that the first rows show would fail, with two values for one time, are no longer printed.
+
+**Test.** `TestThePrintedCommandsFitEveryTableOfAFolder` in `internal/cli`, and `testdata/import/sheets`.
+
+**Cost.** An import that asks opens each table once more.

@@ -23,6 +23,16 @@ type Table struct {
 // Table returns the stream as a Table. It is for a Reader that has not been read, and ends its use.
 func (r *Reader) Table() *Table { return &Table{stream: r.stream} }
 
+// HasLocalTimes reports whether a column holds times without a zone.
+func (r *Reader) HasLocalTimes(column string) bool {
+	for _, field := range r.stream.Schema().Fields() {
+		if times, ok := field.Type.(*arrow.TimestampType); ok && field.Name == column {
+			return times.TimeZone == ""
+		}
+	}
+	return false
+}
+
 // Schema implements table.Source.
 func (t *Table) Schema() (s table.Schema) {
 	for _, field := range t.stream.Schema().Fields() {

@@ -71,6 +71,11 @@ func (p *Parser) date(cell string) (Time, error) {
 	if err != nil {
 		return t, errNotOnCalendar
 	}
+	if m[atClock] == "" && IsClock(end) { // as in 16.11.2026 - 17:30
+		m[atClock], end = cutInterval(end)
+	} else if m[atClock] == "" && end != "" && !dateSpelling().MatchString(end) {
+		return t, errors.New("has neither a date nor a time like 17:30 after its dash")
+	}
 	if m[atClock] != "" {
 		clock, err := parseStart(m[atClock], end)
 		if err != nil {

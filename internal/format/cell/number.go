@@ -37,6 +37,12 @@ func IsNumber(text string) bool {
 	return err == nil || IsAmbiguity(err)
 }
 
+// MayFollowThousands reports whether text may be what follows the comma in a number like 1,025.5.
+func MayFollowThousands(text string) bool {
+	whole, fraction, hasFraction := strings.Cut(text, ".")
+	return len(whole) == 3 && allDigits(whole) && (!hasFraction || allDigits(fraction))
+}
+
 // Number reads a value, and learns the decimal mark that it shows.
 func (p *Parser) Number(cell string) (float64, error) {
 	if v, ok := p.plainNumber(cell); ok {

@@ -26,6 +26,8 @@ type header struct {
 	bytes     int // up to the end of its line
 	delimiter rune
 	names     []string
+	// title has the lines above it.
+	title []string
 	// annotated says that InfluxDB's annotations precede it, and so may come again before its next table.
 	annotated bool
 }
@@ -77,6 +79,7 @@ func checkTitle(lines []header, h header) (header, error) {
 	seen := make(map[string]bool)
 	for _, line := range lines[:h.line-1] {
 		h.annotated = h.annotated || isAnnotation(line.names)
+		h.title = append(h.title, strings.Join(line.names, " "))
 		at := timeInRow(line.names)
 		switch {
 		case blank(line.names):
@@ -209,7 +212,7 @@ func headerAbove(lines []header, data int) (header, error) {
 		return best, fmt.Errorf("line %d is data, and no header precedes it; name its columns, as in --header %s",
 			lines[data].line, exampleHeader(lines[data].names))
 	}
-	return best, nil
+	return chooseOfTwo(lines, best, lines[data].names)
 }
 
 func exampleHeader(cells []string) string {
@@ -228,7 +231,10 @@ func exampleHeader(cells []string) string {
 }
 
 func isData(cells []string) bool {
-	isDate := func(text string) bool { return !cell.IsNumber(text) && cell.IsTime(text) }
+	isDate := func(text string) bool {
+		date, _, _ := strings.Cut(text, " ") // the row is data even if its time of day can't be read
+		return !cell.IsNumber(text) && (cell.IsTime(text) || !cell.IsNumber(date) && cell.IsTime(date))
+	}
 	return slices.ContainsFunc(cells, isDate) && slices.ContainsFunc(cells, cell.IsNumber)
 }
 

@@ -105,7 +105,7 @@ func openText(file io.Reader, o Options) (text *bufio.Reader, head []byte, err e
 
 // Schema implements table.Source.
 func (t *Table) Schema() table.Schema {
-	return table.Schema{Names: t.header.names, Delimiter: t.header.delimiter, HeaderLine: t.header.line}
+	return table.Schema{Names: t.header.names, Delimiter: t.header.delimiter, HeaderLine: t.header.line, Title: t.header.title}
 }
 
 // Next implements table.Source. It only finds where a row ends, and leaves the cells to the Block.
@@ -163,13 +163,14 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 	}
 	reader := newCellReader(rows, h.delimiter)
 	reader.LazyQuotes, reader.ReuseRecord = lazyQuotes, true
+	var numbers cutNumbers
 	for {
 		cells, err := reader.Read()
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("line %d: %w; a cell with quotes must be in quotes itself, with its own doubled",
 				before+int64(malformed.StartLine), malformed.Err)
 		} else if err != nil { // io.EOF, since the text is in memory
-			return batch, nil
+			return batch, numbers.err()
 		}
 		line, _ := reader.FieldPos(0)
 		for i, text := range cells {
@@ -182,6 +183,7 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 		if blank(cells) || h.annotated && isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
 			continue
 		}
+		numbers.add(h, cells, before+int64(line))
 		if err := h.appendRow(batch, cells, before+int64(line)); err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -16,6 +17,17 @@ type Roles struct {
 	labels, values, unreadable map[string]string
 	// unknown has the last table in which a name is that of an unknown label.
 	unknown map[string]namedLayout
+	// named has, by the lower case of a name in a flag, nil if some table has the column, and otherwise the error.
+	named map[string]error
+	// unlabelled is the last table without labels whose title names a thing.
+	unlabelled namedLayout
+	// alone and several are the last tables whose named series come from one column of readings, and from more.
+	alone, several string
+	loneColumn     string
+	// loose has the unknown labels that may be a status, and whether they look like one.
+	loose map[string]bool
+	// makesKeys says that some table does not spell its series out, as an export does.
+	makesKeys bool
 }
 
 type namedLayout struct {
@@ -27,7 +39,7 @@ type namedLayout struct {
 func NewRoles() *Roles {
 	return &Roles{
 		labels: make(map[string]string), values: make(map[string]string), unreadable: make(map[string]string),
-		unknown: make(map[string]namedLayout),
+		unknown: make(map[string]namedLayout), named: make(map[string]error), loose: make(map[string]bool),
 	}
 }
 
@@ -36,6 +48,14 @@ func (roles *Roles) Add(table string, r *Reader) error {
 	l := r.layout
 	for _, c := range l.unknown {
 		roles.unknown[c.name] = namedLayout{l, table}
+		if len(l.labels) > 1 || c.mayBeStatus() { // a table's only label says whose the rows are
+			roles.loose[c.name] = roles.loose[c.name] || c.mayBeStatus()
+		}
+	}
+	roles.makesKeys = roles.makesKeys || l.allLabels == nil
+	roles.noteNamed(table, l)
+	if err := cmp.Or(roles.checkSubject(table, l), roles.checkColumnLabel(table, l)); err != nil {
+		return err
 	}
 	note := func(first map[string]string, columns []*column) error {
 		for _, c := range columns {
@@ -53,6 +73,76 @@ func (roles *Roles) Add(table string, r *Reader) error {
 	return cmp.Or(note(roles.labels, l.labels), note(roles.values, l.values), note(roles.unreadable, unread))
 }
 
+func (roles *Roles) noteNamed(table string, l *layout) {
+	for _, c := range l.columns {
+		if c.given {
+			roles.named[strings.ToLower(c.name)] = nil
+		}
+	}
+	for _, c := range l.missing {
+		name := strings.ToLower(strings.TrimSpace(c.name))
+		if _, ok := roles.named[name]; !ok {
+			roles.named[name] = fmt.Errorf("%s: %w", table, c.err)
+		}
+	}
+}
+
+// CheckNamed fails if a flag names a column that none of the tables has.
+func (roles *Roles) CheckNamed() (err error) {
+	for _, name := range slices.Sorted(maps.Keys(roles.named)) {
+		err = cmp.Or(err, roles.named[name])
+	}
+	return err
+}
+
+// checkSubject fails if only their titles tell the series of two tables apart.
+func (roles *Roles) checkSubject(table string, l *layout) error {
+	if l.subject == "" || l.labels != nil {
+		return nil
+	}
+	other := roles.unlabelled
+	if other.layout != nil && other.subject != l.subject && len(withoutNames(l.values, other.values)) < len(l.values) {
+		return fmt.Errorf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
+			"import each with its own --label", l.subject, other.table, other.subject)
+	}
+	roles.unlabelled = namedLayout{l, table}
+	return nil
+}
+
+// checkColumnLabel fails if the series of one table would get the label ColumnLabel, and those of another would not.
+func (roles *Roles) checkColumnLabel(table string, l *layout) error {
+	switch hasName := l.Labels[metricName] != "" || slices.ContainsFunc(l.labels, called(metricName)); {
+	case !hasName || l.slots != nil:
+	case len(l.values) > 1:
+		roles.several = table
+	case l.values[0].word != "value":
+		roles.alone, roles.loneColumn = table, l.values[0].name
+	}
+	if roles.alone == "" || roles.several == "" {
+		return nil
+	}
+	return fmt.Errorf("%s has several columns of readings, which the label %q tells apart, and %s has one, whose series would lack it; "+
+		"import that one by itself, with --label %[2]s=NAME", roles.several, ColumnLabel, roles.alone)
+}
+
+// MakesKeys reports whether the series of some table follow from its columns.
+func (roles *Roles) MakesKeys() bool { return roles.makesKeys }
+
+// CountsColumns reports whether the number of columns of readings has decided if series have the ColumnLabel.
+func (roles *Roles) CountsColumns() bool { return roles.alone != "" || roles.several != "" }
+
+// LoneColumn returns what the ColumnLabel would be if the only column of readings had others beside it, or "".
+func (roles *Roles) LoneColumn() string { return roles.loneColumn }
+
+// MayBeStatus reports whether a label may say how good readings are, so that their correction would have another.
+func (roles *Roles) MayBeStatus(label string) bool {
+	_, ok := roles.loose[label]
+	return ok || roles.labels[label] == "" && nameOf(label).has(statusNames)
+}
+
+// LooksLikeStatus reports whether the name or the cells of an unknown label are those of a status.
+func (roles *Roles) LooksLikeStatus(label string) bool { return roles.loose[label] }
+
 func (roles *Roles) check(l *layout, c *column) error {
 	inLabels, inValues := roles.labels[c.name], roles.values[c.name]
 	if inLabels != "" && inValues != "" {
@@ -69,6 +159,9 @@ func (roles *Roles) check(l *layout, c *column) error {
 // Unknown returns the labels that neither a flag nor a known name has made one. Such a column may as well be a status
 // or the id of a row, so the caller must see to it that none changes within a series.
 func (roles *Roles) Unknown() []string { return slices.Sorted(maps.Keys(roles.unknown)) }
+
+// IsUnknown reports whether a label is one of the Unknown.
+func (roles *Roles) IsUnknown(label string) bool { return roles.unknown[label].layout != nil }
 
 // AskAbout returns the error for one of the Unknown labels that changes within a series.
 func (roles *Roles) AskAbout(label string, within series.Key) error {

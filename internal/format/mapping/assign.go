@@ -12,19 +12,22 @@ import (
 )
 
 // An assigner makes the layout of a table from the flags, and its columns' names and types.
-// Where it looks further into the cells, that is only to stop, to word its question, or in seriesColumns.
+// Where it looks further into the cells, that is only to decide whether to ask, and to word its question.
 type assigner struct {
 	*layout
-	columns []*column
+	head []*table.Batch
 	// free are the columns that have no role yet.
 	free []*column
-	// unsureClocks are the free columns of numbers that may be hours or periods. The question waits for the others' roles.
+	// unsureClocks are the free columns of numbers that may be parts of the time. The question waits for the others' roles.
 	unsureClocks []*column
+	// hasUnnamed says that a column is left out only because the flags name others.
+	hasUnnamed bool
 }
 
 func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, error) {
-	a := assigner{layout: &layout{
+	a := assigner{head: head, layout: &layout{
 		Options: o, isCSV: schema.Delimiter != 0, hasHeader: schema.HeaderLine > 0, fromPandas: schema.FromPandas,
+		subject: subjectOf(schema.Title...),
 	}}
 	for _, text := range o.Absent {
 		if number, err := (&cell.Parser{PreferPoint: true}).Number(text); err == nil {
@@ -43,15 +46,12 @@ func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, er
 	if line := schema.HeaderLine; line > 1 {
 		a.note("the header is line %d; what precedes it is taken for a title", line)
 	}
-	for _, step := range []func() error{a.renameTwins, a.takeNamed, a.findTimes, a.findSlots, a.assignOthers, a.check} {
+	for _, step := range []func() error{a.renameTwins, a.takeNamed, a.findTimes, a.findSlots, a.assignOthers, a.checkMissing, a.check, a.checkEmptyLabels} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
 	a.describe()
-	for _, c := range a.columns {
-		c.cells, c.sample = nil, nil
-	}
 	return a.layout, nil
 }
 
@@ -96,6 +96,9 @@ func (a *assigner) takeGiven(flag string, headers []string) (found []*column, er
 		switch {
 		case c == nil && slices.ContainsFunc(a.columns, called(header)):
 			return nil, fmt.Errorf("%s %q: the column has another role already", flag, header)
+		case c == nil && a.AmongOthers && flag != timeFlag:
+			a.missing = append(a.missing, missingColumn{header, fmt.Errorf("%s %q: the columns are %s", flag, header, list(a.columns...))})
+			continue
 		case c == nil:
 			return nil, fmt.Errorf("%s %q: the columns are %s", flag, header, list(a.columns...))
 		case c.content == unreadable:
@@ -122,7 +125,7 @@ func (a *assigner) takeNamed() (err error) {
 	}
 	a.stale = a.take(called(table.Stale))
 	for _, header := range []string{table.Value, "_value"} {
-		if a.values != nil {
+		if a.values != nil || a.ValueColumns != nil {
 			break
 		} else if c := a.take(called(header)); c != nil {
 			a.values = []*column{c}
@@ -131,7 +134,50 @@ func (a *assigner) takeNamed() (err error) {
 	return nil
 }
 
+// checkMissing fails if the table lacks a column that a flag names, and may have it under another name.
+func (a *assigner) checkMissing() error {
+	if a.missing != nil && (a.values == nil || a.hasUnnamed) {
+		return a.missing[0].err
+	}
+	return nil
+}
+
+// checkEmptyLabels asks about a label that only some rows of a series may have, as merged cells leave it.
+func (a *assigner) checkEmptyLabels() error {
+	if a.allLabels != nil || slices.ContainsFunc(a.columns, called(metricName)) {
+		return nil
+	}
+	for _, c := range without(a.labels, a.unknown...) {
+		if c.given || !slices.Contains(c.cells, "") || c.cells[0] == "" || !c.changesWithin(without(a.labels, c)) {
+			continue
+		}
+		for row, text := range c.cells {
+			if text == "" && slices.ContainsFunc(a.values, func(v *column) bool { return !a.isAbsent(v.cells[row]) }) && a.hasTime(row) {
+				return &Question{
+					Reason:  fmt.Sprintf("the column %s is empty in some rows; if they belong to the row above, as merged cells do, fill them in", list(c)),
+					Choices: []Choice{{"those rows as series without that label", flagWords(labelFlag, a.labels...)}},
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// hasTime tells one of the first rows from a row of units or totals.
+func (l *layout) hasTime(row int) bool { return hasDigit(l.times.all()[0].cells[row]) }
+
 func (a *assigner) check() error {
+	if t := a.times; t.month != nil && t.day == nil && (a.slots != nil || t.clock != nil && !t.clock.given) {
+		return fmt.Errorf("%s give a month, and the rows have times of day, but no column is called \"day\"", list(t.year, t.month))
+	}
+	for _, c := range a.values {
+		if kind := contentOf(c.name); !c.given && (kind == date || kind == dateTime) && a.times.mayTakeClock() {
+			return &Question{
+				Reason:  fmt.Sprintf("the column %s seems to hold the readings of a date; give the table a row for each date", list(c)),
+				Choices: []Choice{{"a series for each column", flagWords(valueFlag, a.values...)}},
+			}
+		}
+	}
 	if len(a.values) == 0 {
 		return fmt.Errorf("none of the columns %s plainly holds readings; name those that do with --value-column",
 			list(a.columns...))
@@ -187,7 +233,7 @@ func (a *assigner) describe() {
 	a.note("%s", roles)
 	if c := a.times.clock; a.Period != 0 {
 		a.note("each sample is at the start of its period")
-	} else if c != nil && c.isWhole() && !a.times.packedClock {
+	} else if c != nil && c.isWhole() && a.times.packedDigits == 0 {
 		a.note(hourNote)
 	}
 	for _, c := range a.labels {

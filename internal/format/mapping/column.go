@@ -50,7 +50,7 @@ type column struct {
 	// placeholder is set if its times of day follow a date that means nothing. It is what cutPlaceholder makes of that.
 	placeholder int
 
-	// cells are those of all the first rows, and sample some that are not absent. Only an assigner has them.
+	// cells are those of all the first rows, and sample some that are not absent.
 	cells, sample []string
 }
 
@@ -84,8 +84,11 @@ func newColumn(index int, header string, head []*table.Batch, o Options) *column
 	for i := range min(len(present), sampleCells) {
 		c.sample = append(c.sample, present[i*1_000_003%len(present)])
 	}
-	c.ranges = holdsRanges(c.sample)
+	c.ranges = c.holdsRanges(o.namesAsTime(c) || c.word.isClock())
 	c.content = c.classify(kind)
+	if (c.content == date || c.content == clock) && (c.namesID() || c.namesThing()) && !c.saysWhen() && !o.namesAsTime(c) {
+		c.content = text // ids like 2104-01
+	}
 	return c
 }
 
@@ -117,13 +120,15 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-type patterns struct{ offset, quantity, dayTime, timeRange *regexp.Regexp }
+type patterns struct{ offset, quantity, dayTime, timeRange, markedNumber *regexp.Regexp }
 
 var spellings = sync.OnceValue(func() (s patterns) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
 	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
-	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)(?: ?\(?[A-Za-z]{1,5}\)?)?$`)
+	const clock = `(\d\d?:\d\d(?::\d\d)?|\d{4}|\d\d?)`
+	s.timeRange = regexp.MustCompile(`(?:^|[ T_])` + clock + `-` + clock + `(?: ?\(?[A-Za-z]{1,5}\)?)?$`)
+	s.markedNumber = regexp.MustCompile(`^\([\d.,]+\)$|^[<>~] ?[\d.,]+$|^[\d.,]+ ?[-*]$|^-?\d+[.,]\d+ ?\D{0,5}$`)
 	return s
 })
 
@@ -152,6 +157,26 @@ func contentOf(cellText string) content {
 	}
 	return text
 }
+
+// namesID recognises names like meter_id, and namesThing those like "main meter".
+func (c *column) namesID() bool {
+	return c.word.isIDOf(things+" "+measuredThings+" "+parts) || c.word.is(seriesNames) && !c.isNumeric()
+}
+
+func (c *column) namesThing() bool { return c.word.endsIn(things + " " + measuredThings) }
+
+// saysWhen reports whether the name is that of some time.
+func (c *column) saysWhen() bool {
+	return c.word.has(plainTimeWords) || c.word.isClock() || c.word.is(timeWords+" "+calendarNames+" "+periodNames) ||
+		c.word.endsIn("at on since until "+startWords+" "+endWords)
+}
+
+// holdsStatuses reports whether the cells are words like "estimated".
+func (c *column) holdsStatuses() bool {
+	return c.content == text && c.all(func(text string) bool { return nameOf(text).is(statusWords) })
+}
+
+func (c *column) mayBeStatus() bool { return c.word.has(statusNames) || c.holdsStatuses() }
 
 func isNaN(text string) bool { return strings.EqualFold(text, "nan") }
 

@@ -135,7 +135,8 @@ func TestOtherColumnsThatSayWhenAreUsedOrAskedAbout(t *testing.T) {
 		{"date,shift,kw|2027-05-14 00:00,AM,1|2027-05-14 00:00,PM,2", Options{}, "kw,shift=AM 14T00:00 1|kw,shift=PM 14T00:00 2"},
 		{"date,tz,kw|D,Europe/Oslo,1", Options{}, "kw,tz=Europe/Oslo 14T00:00 1"},
 		{"time,pollutant,value|T1,PM,1", Options{}, "pollutant=PM 14T06:00 1"},
-		{"date,hour,mins,kw|D,6,30,1", Options{}, "kw 14T06:30 1"},
+		{"date,hour,mins,kw|D,6,0,1|D,6,30,2", Options{}, "kw 14T06:00 1|kw 14T06:30 2"},
+		{"date,hour,mins,kw|D,6,30,1", Options{}, "!--time-column mins"}, // it may be a duration
 		{"date,hour,kw|D,0.00,1|D,0.50,1", Options{}, "!hours with a fraction"},
 		{"date,hour,kw|D,0.40,1|D,0.50,2", Options{}, "kw 14T00:40 1|kw 14T00:50 2"},
 		{"time,timezone,kw|2027-05-14 08:00,Eastern,1", Options{}, "!name the zone"},

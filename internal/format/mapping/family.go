@@ -111,11 +111,12 @@ func (f *family) countsPeriods() bool {
 	})
 }
 
-// isLettered reports whether other is a name like f's with a letter added, as 3A and 3B have
+// hasMarked reports whether c has a name like f's with a mark added, as 3B and "HE03 DST" have
 // for the hour that repeats in autumn.
-func (f *family) isLettered(other *family) bool {
-	return len(other.columns) == 1 && slices.ContainsFunc([]string{"a", "b", "x"}, func(letter string) bool {
-		return other.stem == nameOf(string(f.stem)+" "+letter) && strings.HasSuffix(string(other.columns[0].word), letter)
+func (f *family) hasMarked(c *column) bool {
+	own := families([]*column{c})
+	return len(own) == 1 && !c.renamed && slices.ContainsFunc([]string{"a", "b", "x", "dst"}, func(mark string) bool {
+		return own[0].stem == nameOf(string(f.stem)+" "+mark) && strings.HasSuffix(string(c.word), mark)
 	})
 }
 

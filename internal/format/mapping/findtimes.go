@@ -25,7 +25,7 @@ func (a *assigner) findTimes() error {
 	if err := a.takeGivenTimes(); err != nil {
 		return err
 	}
-	if t.main == nil {
+	if t.main == nil && t.year == nil {
 		if err := a.findDate(); err != nil {
 			return err
 		}
@@ -49,7 +49,27 @@ func (a *assigner) findTimes() error {
 	if t.millisecond == nil && (t.clock != nil || t.hasTimeOfDay) {
 		t.millisecond = a.take(func(c *column) bool { return c.isWhole() && c.word.is(milliNames) })
 	}
-	return cmp.Or(a.checkClock(), a.findZone())
+	return cmp.Or(a.checkClock(), a.findZone(), a.checkAgainstUTC())
+}
+
+// checkAgainstUTC asks if local times would be read as UTC, although a column like time_utc has other times.
+func (a *assigner) checkAgainstUTC() error {
+	t := &a.times
+	local := cmp.Or(t.clock, t.main)
+	if local == nil || local.given || a.Zone != nil || t.hasZone || t.zone != nil || t.namedOffset != nil {
+		return nil
+	}
+	for _, c := range a.find(func(c *column) bool { return c.content == local.content && c.word.isClock() && c.isUTC() }) {
+		if c.word.has(endWords) || a.repeatsTime(c) {
+			continue
+		}
+		q := &Question{Reason: fmt.Sprintf("%s differs from %s, so it is not in UTC; name its zone as in --tz Europe/Oslo", list(local), list(c))}
+		if t.clock == nil {
+			q.Choices = []Choice{{"times from " + list(c), flagWords(timeFlag, c)}}
+		}
+		return q
+	}
+	return nil
 }
 
 // takeGivenTimes tells the parts of the time apart by their types.
@@ -61,16 +81,22 @@ func (a *assigner) takeGivenTimes() error {
 	if len(given) > 1 {
 		t.millisecond = cut(&given, func(c *column) bool { return c.isWhole() && c.word.is(milliNames+" "+mayBeMilliNames) })
 	}
+	if slices.ContainsFunc(given, named(yearNames)) && slices.ContainsFunc(given, named(monthNames)) {
+		t.year, t.month, t.day = cut(&given, named(yearNames)), cut(&given, named(monthNames)), cut(&given, (*column).holdsDaysOfMonth)
+	}
+	if len(given) > 2 || slices.ContainsFunc(given, named(hourNames)) {
+		t.minute, t.second = cut(&given, named(minuteNames)), cut(&given, named(secondNames))
+	}
 	switch {
 	case err != nil:
 		return err
-	case len(given) > 2:
+	case len(given) > 2, len(given) > 1 && t.year != nil:
 		return errTimeColumns
 	case len(given) == 2 && given[1].holdsTimes():
 		t.main, t.clock = given[1], given[0]
 	case len(given) == 2:
 		t.main, t.clock = given[0], given[1]
-	case len(given) == 1 && (given[0].content == clock || a.hasCalendar() && !given[0].mayHoldTimes()):
+	case len(given) == 1 && (given[0].content == clock || t.year != nil || a.hasCalendar() && !given[0].mayHoldTimes()):
 		t.clock = given[0]
 	case len(given) == 1:
 		t.main = given[0]
@@ -79,21 +105,33 @@ func (a *assigner) takeGivenTimes() error {
 }
 
 func (a *assigner) hasCalendar() bool {
-	has := func(list string) bool { return slices.ContainsFunc(a.free, named(list)) }
-	return has(yearNames) && has(monthNames) && has(dayNames)
+	return a.hasMonths() && slices.ContainsFunc(a.free, (*column).holdsDaysOfMonth)
+}
+
+func (a *assigner) hasMonths() bool {
+	return slices.ContainsFunc(a.free, named(yearNames)) && slices.ContainsFunc(a.free, named(monthNames))
+}
+
+// holdsDaysOfMonth recognises a column day, and small numbers under a name like dd or date.
+func (c *column) holdsDaysOfMonth() bool {
+	if c.word.is(dayNames) || !c.isWhole() || !c.word.is("dd date") && (!c.partition || !c.word.is(timeWords+" d")) {
+		return c.word.is(dayNames)
+	}
+	least, greatest := c.bounds()
+	return least >= 1 && greatest <= 31
 }
 
 func (a *assigner) findDate() error {
 	t := &a.times
 	found := leading(a.find((*column).holdsTimes), outranks)
 	// Times under other names may be those of a meter's installation, or of a correction.
-	if len(found) > 1 || len(found) == 1 && a.hasCalendar() && a.isRivalOfCalendar(found[0]) {
+	if len(found) > 1 || len(found) == 1 && a.hasMonths() && a.isRivalOfCalendar(found[0]) {
 		return a.askForDate(found)
 	} else if len(found) == 1 {
 		t.main, a.free = found[0], without(a.free, found[0])
 		return nil
 	}
-	t.year, t.month, t.day = a.take(named(yearNames)), a.take(named(monthNames)), a.take(named(dayNames))
+	t.year, t.month, t.day = a.take(named(yearNames)), a.take(named(monthNames)), a.take((*column).holdsDaysOfMonth)
 	if t.year != nil && t.month != nil {
 		return nil
 	}
@@ -118,18 +156,31 @@ func (a *assigner) askForDate(found []*column) error {
 		if c.holdsDays() && a.times.clock == nil && len(clocks) == 1 && clocks[0].word.isClock() {
 			columns = append(columns, clocks[0])
 		}
-		q.Choices = append(q.Choices, Choice{"times from " + list(columns...), flagWords(timeFlag, columns...)})
+		flags := flagWords(timeFlag, columns...)
+		if a.hasMonths() {
+			flags = append(flags, flagWords(dropFlag, a.find(named(yearNames+" "+monthNames+" "+dayNames))...)...)
+		}
+		q.Choices = append(q.Choices, Choice{"times from " + list(columns...), flags})
 	}
-	if a.hasCalendar() {
-		q.Reason += " and the year, month and day"
-		q.Choices = append(q.Choices, Choice{"times from the year, month and day", flagWords(dropFlag, a.find((*column).holdsTimes)...)})
+	if a.hasMonths() {
+		calendar := "the year and month"
+		if a.hasCalendar() {
+			calendar = "the year, month and day"
+		}
+		q.Reason += " and " + calendar
+		q.Choices = append(q.Choices, Choice{"times from " + calendar, flagWords(dropFlag, a.find((*column).holdsTimes)...)})
 	}
 	return q
 }
 
 // isRivalOfCalendar reports whether c may be another time than the one in a table's own year, month and day.
 func (a *assigner) isRivalOfCalendar(c *column) bool {
-	return !c.word.is(timeNames+" date") && !a.find(named(yearNames))[0].partition
+	year, month := a.find(named(yearNames))[0], a.find(named(monthNames))[0]
+	if c.word.is(timeNames+" date") || year.partition && c.saysWhen() {
+		return false
+	}
+	trial := assigner{layout: &layout{Options: a.Options, times: timeColumns{main: c}}, head: a.head}
+	return a.hasCalendar() && !year.partition || !trial.repeatsTime(year) || !trial.repeatsTime(month)
 }
 
 // leading returns the columns that no other outranks. If they all outrank each other, none leads more than another.
@@ -200,6 +251,9 @@ func (a *assigner) clocks() (found, best []*column) {
 	})
 	isKnown := func(c *column) bool { return c.word.isClock() || c.word.is(periodNames) }
 	return found, leading(found, func(c, other *column) bool {
+		if main := a.times.main; isKnown(other) && c.isUTC() && !other.isUTC() && (main == nil || !main.isUTC()) {
+			return false // the date may go with either
+		}
 		return isKnown(c) && (!isKnown(other) || c.content == clock && other.content != clock || outranks(c, other))
 	})
 }
@@ -222,7 +276,7 @@ func (a *assigner) asClock(c *column) (choices []Choice) {
 	}
 	named := flagWords(timeFlag, without([]*column{t.main, c}, nil)...)
 	least, greatest := c.bounds()
-	isPeriod := c.isNumeric() && !c.holdsPackedClocks() && a.Period == 0
+	isPeriod := c.isNumeric() && c.packedDigits() == 0 && a.Period == 0
 	if !isPeriod || greatest <= 24 && !c.word.is(periodNames) {
 		choices = append(choices, Choice{what + " as the time of day", named})
 	}
@@ -240,8 +294,10 @@ func (a *assigner) asPartOfTime(c *column) []Choice {
 		return []Choice{{list(c) + " as a part of the time", flagWords(timeFlag, c)}}
 	case c.isWhole() && c.word.is(mayBeMilliNames) && t.main != nil:
 		return []Choice{{list(c) + " as a part of the time", flagWords(timeFlag, without([]*column{t.main, t.clock, c}, nil)...)}}
+	case slices.Contains(a.unsureClocks, c) && t.clock != nil:
+		return []Choice{{list(c) + " as a part of the time", flagWords(timeFlag, without([]*column{t.main, t.clock, t.minute, c}, nil)...)}}
 	case slices.Contains(a.unsureClocks, c):
-	case !c.isWhole() || c.partition || !t.mayTakeClock() || a.slots != nil || least < 0 || greatest > 2400:
+	case !c.isWhole() || c.partition || c.word.is("year month week day") || !t.mayTakeClock() || a.slots != nil || least < 0 || greatest > 2400:
 		return nil
 	case !t.areMidnights && t.main.word.is(timeNames):
 		return nil
@@ -256,19 +312,47 @@ func (a *assigner) checkClock() error {
 		return nil
 	}
 	_, greatest := t.clock.bounds()
-	t.packedClock = t.clock.holdsPackedClocks()
-	if t.clock.word.is(periodNames) || greatest > 24 && !t.packedClock {
+	t.packedDigits = t.clock.packedDigits()
+	if greatest > 25*60 && t.packedDigits == 0 {
+		return fmt.Errorf("the column %s has %d, which is no hour or period; write its times like 14:30", list(t.clock), greatest)
+	}
+	if t.clock.word.is(periodNames) || greatest > 24 && t.packedDigits == 0 {
 		return &Question{
 			Reason:  fmt.Sprintf("the column %s seems to count the periods of each day from 1, and --period must give their length", list(t.clock)),
 			Choices: []Choice{periodChoice(list(t.clock), greatest)},
 		}
 	}
-	if t.clock.isWhole() && !t.packedClock {
-		t.minute, t.second = a.take(named(minuteNames)), a.take(named(secondNames))
+	if t.clock.isWhole() && t.packedDigits == 0 {
+		if t.minute == nil {
+			t.minute = a.takeSixtieths("minute", minuteNames)
+		}
+		if t.minute != nil && t.second == nil {
+			t.second = a.takeSixtieths("second", secondNames)
+		}
 	}
 	if t.clock.content == fraction && t.clock.holdsDecimalHours() {
 		return fmt.Errorf("the column %s seems to hold hours with a fraction, so 0.50 may be 00:30 or 00:50; "+
 			"write its times with a colon", list(t.clock))
+	}
+	return nil
+}
+
+// takeSixtieths takes the column of minutes or of seconds. Under any but the plain name, they may be
+// readings, such as a minimum or a duration.
+func (a *assigner) takeSixtieths(plain, names string) *column {
+	if c := a.take(named(plain)); c != nil {
+		return c
+	}
+	for _, c := range a.find(named(names)) {
+		least, greatest := c.bounds()
+		switch {
+		case !c.isWhole() && !c.holdsWholeFloats(0) || least < 0 || greatest > 59:
+		case c.dividesSixty() && !slices.ContainsFunc(without(a.columns, c), named(statistics)):
+			a.free = without(a.free, c)
+			return c
+		default:
+			a.unsureClocks = append(a.unsureClocks, c)
+		}
 	}
 	return nil
 }

@@ -62,16 +62,16 @@ func (m *mapper) makeKeys(row int) (keys []series.Key, _ error) {
 	}
 	hasName := m.label(metricName) != "" || m.drops(metricName)
 	several := len(m.values) > 1 && m.slots == nil
-	if several && hasName && m.label(columnLabel) != "" {
+	if several && hasName && m.label(ColumnLabel) != "" {
 		return nil, fmt.Errorf("the series has both a name and a label %q, "+
 			"so none is left to tell the columns %s apart",
-			columnLabel, list(m.values...))
+			ColumnLabel, list(m.values...))
 	}
 	for _, c := range m.values {
 		isPlain := c.word == table.Value || m.slots != nil // then the column's name says nothing
 		switch {
 		case several && hasName:
-			m.setLabel(columnLabel, c.name)
+			m.setLabel(ColumnLabel, c.name)
 		case several || !hasName && !isPlain:
 			m.setLabel(metricName, c.name)
 		case len(m.labelSet) == 0 && m.allLabels != nil: // the export of a query such as sum(x)

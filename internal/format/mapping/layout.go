@@ -8,8 +8,9 @@ type layout struct {
 	// isCSV, hasHeader and fromPandas are from the table's schema.
 	isCSV, hasHeader, fromPandas bool
 
-	times  timeColumns
-	values []*column
+	columns []*column
+	times   timeColumns
+	values  []*column
 	// slots is set if the columns of values are the hours of one series, and has an entry for each.
 	slots []slot
 	// allLabels holds JSON, and stale the flag, as in an export. Either may be nil.
@@ -19,10 +20,20 @@ type layout struct {
 	unknown []*column
 	unread  []*column
 	guards  []guard
+	// missing are the columns that a flag names, and that only other tables may have.
+	missing []missingColumn
+	// subject is the thing that the title names, such as "Meter 12".
+	subject string
 	// absentNumbers are those of Options.Absent that are numbers.
 	absentNumbers []float64
 	// notes say what the columns are taken for.
 	notes []string
+}
+
+// A missingColumn has the error for the case that no table has it.
+type missingColumn struct {
+	name string
+	err  error
 }
 
 // A guard refuses a later cell that contradicts what the first rows showed.
@@ -36,7 +47,7 @@ type guard struct {
 func (m *mapper) checkGuards(row int) error {
 	for _, g := range m.guards {
 		if text := m.text(g.column, row); !g.allows(text) {
-			return fmt.Errorf("the column %s has %.40q, unlike in the first rows, %s", list(g.column), text, g.advice)
+			return fmt.Errorf("the column %s has %.40q, %s", list(g.column), text, g.advice)
 		}
 	}
 	return nil

@@ -22,6 +22,8 @@ const (
 	// seriesNames tell series apart if they are a column's whole name.
 	seriesNames = "name metric measurement field tag tagname variable parameter register obis topic mac symbol " +
 		"city country shift " + zoneNames
+	// places are the things that hold others, and that those seldom leave.
+	places  = "site station region location zone area"
 	idWords = "id no nr num number code key name uuid eui"
 
 	// gauges are those of the units that meters don't add up over a period.
@@ -29,16 +31,25 @@ const (
 	units  = gauges + " w kw mw watts wh kwh mwh var kvar mvar kvarh va kva power energy load consumption usage demand " +
 		"price count total volume bytes"
 	remarks = "note notes comment comments remark remarks"
+	// statistics sum up other readings.
+	statistics = "total totals subtotal sum summe gesamt min max minimum maximum peak avg average mean"
+	// statusNames are those of columns, and statusWords the cells, that say how good a reading is and not whose it is.
+	statusNames = "status state quality qualität flag flags validity validation revision"
+	statusWords = "ok good bad fault faulty error alarm valid invalid validated estimate estimated actual measured " +
+		"corrected revised substituted provisional preliminary final suspect online offline"
+	// outageWords stand in place of readings.
+	outageWords = "nodata noreading novalue err error offline"
 	// indexNames are those of row numbers. pandas writes the first two.
 	indexNames = "unnamed0 indexlevel0 index idx row"
 
 	// timeNames make a column of times the time, the first before the others.
 	timeNames = "timestamp datetime time"
-	// timeWords make numbers times.
-	timeWords  = timeNames + " date day datum zeit fecha epoch unix unixtime utc t ts ds dt"
-	startWords = "start starttime begin beginning from von van fra"
-	endWords   = "end endtime ending stop to bis tot til"
-	hourNames  = "hour he hourending hrend hourbeginning hourofday hourutc utchour stunde heure hora uur time"
+	// timeWords make numbers times. Those that are not plainTimeWords also name readings, as in U_T and day_ahead.
+	plainTimeWords = timeNames + " date dato datum zeit fecha epoch unix unixtime utc"
+	timeWords      = plainTimeWords + " day t ts ds dt"
+	startWords     = "start starttime begin beginning from von van fra"
+	endWords       = "end endtime ending stop to bis tot til"
+	hourNames      = "hour he hourending hrend hourbeginning hourofday hourutc utchour stunde heure hora uur time"
 	// A name says "time of day" if it has one of the clockWords, and beside them only clockAdjectives.
 	clockWords = hourNames + " " + startWords + " " + endWords + " timestamp t at clock tod zeit uhrzeit tid klokke " +
 		"klokkeslett kl tijd ora aika czas"

@@ -1,8 +1,8 @@
 // Package mapping turns the columns of a table into series, whatever the table's format.
 //
-// A column's role follows from a flag, from its type, or from a list of known names, and never from the
-// rhythm or statistics of its cells. Where those leave several readings, the error is a Question with the flags
-// for each. An assigner makes a table's layout from the first rows, and a Reader maps all rows by it.
+// A column's role follows from a flag, or from its name and its type. The first rows can speak against that role,
+// but never give another. Where several readings are left, the error is a Question with the flags for each.
+// An assigner makes a table's layout from the first rows, and a Reader maps all rows by it.
 // docs/importing.md has the main rules, and names.go the known names.
 package mapping
 
@@ -16,8 +16,8 @@ import (
 
 const (
 	metricName = "__name__"
-	// columnLabel tells apart the columns of readings, if a series has a name already.
-	columnLabel = "column"
+	// ColumnLabel tells apart the columns of readings, if a series has a name already.
+	ColumnLabel = "column"
 )
 
 // Options are what the user says about a table. All may be empty.
@@ -39,6 +39,10 @@ type Options struct {
 	Absent []string
 	// SkipUntimed skips and counts the rows that have no time, such as units and totals.
 	SkipUntimed bool
+	// HasDuplicates says that several rows may be for one series and time.
+	HasDuplicates bool
+	// AmongOthers says that the flags are for several tables, so that one may lack a column of labels or readings.
+	AmongOthers bool
 }
 
 // Validate reports an impossible value, by the name of its flag.
@@ -65,6 +69,11 @@ func (o Options) inDay(clock int64) int64 {
 		return clock + cell.DayMillis
 	}
 	return clock
+}
+
+// namesAsTime reports whether c is one of the TimeColumns.
+func (o Options) namesAsTime(c *column) bool {
+	return slices.ContainsFunc(o.TimeColumns, func(header string) bool { return called(header)(c) })
 }
 
 func (o Options) drops(name string) bool {

@@ -1,10 +1,14 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 const (
@@ -19,6 +23,14 @@ type Question struct {
 	Choices []Choice
 	// Hint, if set, says how to get the readings that no choice has.
 	Hint string
+
+	// The rest is set if the question is about the roles of columns. own is the layout of the table that raised it.
+	own *layout
+	// doubts, labels and values are the columns of all the tables that the Choices are for.
+	doubts         []doubt
+	labels, values []*column
+	// asTimes are the choices that make a column a part of the time.
+	asTimes []Choice
 }
 
 func (q *Question) Error() string { return q.Reason }
@@ -43,25 +55,69 @@ func columnsOf(doubts []doubt) (columns []*column) {
 	return columns
 }
 
-// askAbout offers the roles of some columns. It asks about the unknown labels too, since a flag would end their check.
+// askAbout offers the roles of some columns.
 func (l *layout) askAbout(reason string, doubts []doubt) *Question {
-	for _, c := range without(l.unknown, columnsOf(doubts)...) {
+	q := &Question{Reason: reason, own: l}
+	q.include(l, doubts)
+	return q
+}
+
+// IsAboutRoles reports whether the Choices name all the labels or readings, and so must Cover every table.
+func (q *Question) IsAboutRoles() bool { return q.own != nil }
+
+// Cover makes the Choices fit another table too. It passes over one with a fault, which no role would mend.
+func (q *Question) Cover(source table.Source) {
+	head, _, err := readHead(source)
+	if err != nil {
+		return
+	}
+	l, err := newLayout(source.Schema(), head, q.own.Options)
+	if other, ok := errors.AsType[*Question](err); ok && other.IsAboutRoles() {
+		q.include(other.own, other.doubts)
+	} else if err == nil {
+		q.include(l, nil)
+	}
+}
+
+// include adds a table's columns. Its unknown labels are in doubt too, since a flag would end their check.
+func (q *Question) include(l *layout, doubts []doubt) {
+	for _, c := range l.unknown {
 		roles := []role{asLabel, unread}
 		if c.content == boolean && l.slots == nil {
 			roles = append(roles, asValue)
 		}
 		doubts = append(doubts, doubt{c, roles})
 	}
-	q := &Question{Reason: reason}
-	if len(doubts) > 1 {
+	for _, d := range doubts {
+		if !slices.ContainsFunc(columnsOf(q.doubts), d.isNamesake) {
+			q.doubts = append(q.doubts, d)
+		}
+	}
+	q.labels = append(q.labels, withoutNames(l.labels, q.labels)...)
+	if l.slots == nil {
+		q.values = append(q.values, withoutNames(l.values, q.values)...)
+	}
+	q.offer()
+}
+
+func (c *column) isNamesake(other *column) bool { return c.name == other.name }
+
+func withoutNames(columns, others []*column) []*column {
+	return slices.DeleteFunc(slices.Clone(columns), func(c *column) bool { return slices.ContainsFunc(others, c.isNamesake) })
+}
+
+// offer works out the Choices.
+func (q *Question) offer() {
+	if len(q.doubts) > 1 {
 		q.Hint = fmt.Sprintf("Any of these columns may have %s, %s or %s before it.", labelFlag, valueFlag, dropFlag)
 	}
-	for _, mix := range mixes(doubts) {
-		if choice, ok := l.choose(doubts, mix); ok {
+	q.Choices = nil
+	for _, mix := range mixes(q.doubts) {
+		if choice, ok := q.choose(mix); ok {
 			q.Choices = append(q.Choices, choice)
 		}
 	}
-	return q
+	q.Choices = append(q.Choices, q.asTimes...)
 }
 
 // mixes returns lists with a role for each doubt. Of several columns, it takes only the two likeliest roles.
@@ -87,14 +143,14 @@ func mixes(doubts []doubt) (all [][]role) {
 	return all
 }
 
-// choose reports false if the roles would leave no readings.
-func (l *layout) choose(doubts []doubt, roles []role) (choice Choice, ok bool) {
+// choose reports false if the roles would leave no readings, or the first rows show that they would fail.
+func (q *Question) choose(roles []role) (choice Choice, ok bool) {
 	chosen := make(map[role][]*column)
-	for i, d := range doubts {
+	for i, d := range q.doubts {
 		chosen[roles[i]] = append(chosen[roles[i]], d.column)
 	}
-	columns := columnsOf(doubts)
-	labels, values := without(l.labels, columns...), without(l.values, columns...)
+	columns := columnsOf(q.doubts)
+	labels, values := withoutNames(q.labels, columns), withoutNames(q.values, columns)
 	var meanings []string
 	for _, r := range []struct {
 		role
@@ -110,8 +166,50 @@ func (l *layout) choose(doubts []doubt, roles []role) (choice Choice, ok bool) {
 	if slices.ContainsFunc(chosen[asLabel], func(c *column) bool { return slices.ContainsFunc(c.cells, isNaN) }) {
 		choice.Flags = append(choice.Flags, "--absent", "NaN") // or the rows of an outage would make a series of their own
 	}
+	for _, c := range chosen[asValue] {
+		if c.content != text {
+			continue
+		}
+		for _, word := range c.words() {
+			if hasDigit(word) {
+				return choice, false
+			}
+			choice.Flags = append(choice.Flags, "--absent", word)
+		}
+	}
+	readings := slices.Concat(q.own.values, chosen[asValue])
+	if needed := q.own.neededAmong(without(columns, chosen[asLabel]...), slices.Concat(labels, chosen[asLabel]), readings); len(needed) > 0 {
+		// Only a status leaves a choice between two rows: the later corrects the earlier.
+		if slices.ContainsFunc(needed, func(c *column) bool { return !c.mayBeStatus() || slices.Contains(chosen[asValue], c) }) {
+			return choice, false
+		}
+		meanings, choice.Flags = append(meanings, "of two rows for one time, the last"), append(choice.Flags, "--duplicates", "last")
+	}
 	choice.Meaning = strings.Join(meanings, "; ")
-	return choice, len(values)+len(chosen[asValue]) > 0
+	return choice, len(values)+len(chosen[asValue])+len(q.own.slots) > 0
+}
+
+// neededAmong returns those of some columns that tell apart rows with the same time and labels, but other readings.
+func (l *layout) neededAmong(columns, labels, readings []*column) []*column {
+	own := func(some []*column) []*column { return without(l.columns, withoutNames(l.columns, some)...) }
+	key := append(l.times.all(), own(labels)...)
+	changes := func(c *column) bool { return c.changesWithin(key) }
+	if l.HasDuplicates || l.mayRepeatTimes() || !slices.ContainsFunc(own(readings), changes) {
+		return nil
+	}
+	return slices.DeleteFunc(own(columns), func(c *column) bool { return !changes(c) })
+}
+
+// mayRepeatTimes reports whether two of the first rows may have the same cells for their time, and yet not clash:
+// they have no time, or the clocks go back among them.
+func (l *layout) mayRepeatTimes() bool {
+	if l.SkipUntimed || l.Zone == nil || l.times.main == nil {
+		return l.SkipUntimed || l.Zone != nil
+	}
+	return slices.ContainsFunc(slices.Compact(slices.Clone(l.times.main.cells)), func(text string) bool {
+		t, _ := l.times.main.parseTime(text, l.Dialect.TimeUnit)
+		return l.offsetAt(cell.Time{Millis: t.Millis - cell.DayMillis}) > l.offsetAt(cell.Time{Millis: t.Millis + cell.DayMillis})
+	})
 }
 
 // flagWords returns a flag for each column that the command does not name yet.

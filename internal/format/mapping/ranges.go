@@ -7,13 +7,10 @@ import (
 	"kestrelgrid.example/sluice/internal/format/cell"
 )
 
-// cutRange returns the two times of day of a cell that ends like 08:00-09:00, in milliseconds.
+// cutRange returns the two times of day of a cell that ends like 08:00-09:00, 0800-0900 or 08-09, in milliseconds.
 func cutRange(text string) (from, to int64, ok bool) {
-	if !strings.Contains(text, ":") {
-		return 0, 0, false
-	}
 	m := spellings().timeRange.FindStringSubmatch(text)
-	if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") {
+	if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") || (len(m[1]) > 2) != (len(m[2]) > 2) {
 		return 0, 0, false
 	}
 	start, startErr := cell.Clock(m[1])
@@ -23,12 +20,13 @@ func cutRange(text string) (from, to int64, ok bool) {
 
 // holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. An offset has up to
 // 12 hours, whereas the end of a range follows its start, and is the start of the next.
-func holdsRanges(sample []string) bool {
+// With neither a date nor a colon, the cells are ranges only in a column that isTime.
+func (c *column) holdsRanges(isTime bool) bool {
 	starts, ends, lengths := make(map[int64]bool), make(map[int64]bool), make(map[int64]bool)
 	var length, latest int64
 	count, forward := 0, true
-	for _, text := range sample {
-		if from, to, ok := cutRange(text); ok {
+	for _, text := range c.sample {
+		if from, to, ok := cutRange(text); ok && (isTime || strings.Contains(text, ":") || cell.IsTime(rangeStart(text))) {
 			length, latest = (to-from+cell.DayMillis)%cell.DayMillis, max(latest, to)
 			starts[from], ends[to], lengths[length] = true, true, true
 			count, forward = count+1, forward && (from < to || to == 0)
@@ -41,8 +39,10 @@ func holdsRanges(sample []string) bool {
 		}
 	}
 	regular := len(lengths) == 1 && (len(ends) > 1 || length > 0 && length <= hourMillis)
-	return 2*count > len(sample) && (regular || forward && links > 1 || latest > 12*hourMillis)
+	return 2*count > len(c.sample) && (regular || forward && (links > 1 || len(ends) > 2) || latest > 12*hourMillis)
 }
+
+func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }
 
 // timeText returns a cell with its range in a form that can't be taken for an offset.
 func (c *column) timeText(text string) string {
@@ -51,7 +51,7 @@ func (c *column) timeText(text string) string {
 	}
 	at := strings.LastIndexByte(text, '-')
 	switch {
-	case !c.ranges || at <= 0 || !strings.Contains(text[:at], ":"):
+	case !c.ranges || at <= 0 || !strings.Contains(text[:at], ":") && !spellings().timeRange.MatchString(text):
 		return text
 	case strings.Trim(text[at+1:], "0123456789:") == "":
 		return text[:at]
@@ -74,7 +74,7 @@ func (a *assigner) guardRanges(columns ...*column) {
 		a.guards = append(a.guards, guard{c, func(text string) bool {
 			from, _, _ := cutRange(text)
 			return !strings.HasSuffix(text, suffix) || from == start
-		}, fmt.Sprintf("so -%s may be an offset or the end of a range; write an offset after the seconds, "+
+		}, fmt.Sprintf("unlike in the first rows, so -%s may be an offset or the end of a range; write an offset after the seconds, "+
 			"as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00", suffix)})
 	}
 }

@@ -58,18 +58,11 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 	schema := source.Schema()
 	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect}
 	r.parser.PreferPoint = schema.Delimiter == ',' || schema.Delimiter == 0
-	var head []*table.Batch
-	for len(head) < headBlocks {
-		batch, err := nextBatch(source)
-		if errors.Is(err, io.EOF) {
-			r.ended = true
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		head = append(head, batch)
+	head, ended, err := readHead(source)
+	if err != nil {
+		return nil, err
 	}
-	var err error
+	r.ended = ended
 	if r.layout, err = newLayout(schema, head, o); err != nil {
 		hasRows := slices.ContainsFunc(head, func(batch *table.Batch) bool { return len(batch.Lines) > 0 })
 		if r.ended && !hasRows && len(schema.Names)-schema.Partitions > 1 {
@@ -81,6 +74,20 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 		r.start(func() (*table.Batch, error) { return batch, nil })
 	}
 	return r, nil
+}
+
+// readHead returns the first rows, and whether they are all.
+func readHead(source table.Source) (head []*table.Batch, ended bool, _ error) {
+	for len(head) < headBlocks {
+		batch, err := nextBatch(source)
+		if errors.Is(err, io.EOF) {
+			return head, true, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+		head = append(head, batch)
+	}
+	return head, false, nil
 }
 
 func nextBatch(source table.Source) (*table.Batch, error) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -25,7 +24,7 @@ const (
 
 // assignOthers gives the remaining columns their roles, or asks about those that may have several.
 func (a *assigner) assignOthers() error {
-	r := rules{layout: a.layout, wide: a.values == nil, numbered: make(map[*column]bool)}
+	r := rules{assigner: a, wide: a.values == nil, numbered: make(map[*column]bool)}
 	r.spellsOutSeries = slices.ContainsFunc(a.columns, called(metricName))
 	for _, f := range families(a.free) {
 		for _, c := range f.columns {
@@ -46,9 +45,9 @@ func (a *assigner) assignOthers() error {
 		case roles[0] == asValue:
 			a.values = append(a.values, c)
 		case roles[0] == unread:
-			a.unread = append(a.unread, c)
+			a.leaveOut(c, !slices.Equal(r.rolesByItself(c), roles))
 		default:
-			a.guards = append(a.guards, guard{c, a.isAbsent, fmt.Sprintf("so it may hold readings; leave it out with %s, "+
+			a.guards = append(a.guards, guard{c, a.isAbsent, fmt.Sprintf("unlike in the first rows, so it may hold readings; leave it out with %s, "+
 				"or name it with --label-column or --value-column", dropping(c))})
 		}
 	}
@@ -62,9 +61,18 @@ func (a *assigner) assignOthers() error {
 	}
 	question := a.askAbout(describeDoubts(doubts), doubts)
 	for _, d := range doubts {
-		question.Choices = append(question.Choices, a.asPartOfTime(d.column)...)
+		question.asTimes = append(question.asTimes, a.asPartOfTime(d.column)...)
 	}
+	question.offer()
 	return question
+}
+
+func (a *assigner) leaveOut(c *column, byFlags bool) {
+	a.unread, a.hasUnnamed = append(a.unread, c), a.hasUnnamed || byFlags
+	if a.isCSV && c.word.is(remarks) && c.index > 0 && a.columns[c.index-1].isNumeric() {
+		a.guards = append(a.guards, guard{c, func(text string) bool { return !cell.MayFollowThousands(text) },
+			"which may be the end of a number like 1,025.5; put such numbers in quotes, or leave the column out with " + dropping(c)})
+	}
 }
 
 func describeDoubts(doubts []doubt) string {
@@ -79,9 +87,9 @@ func describeDoubts(doubts []doubt) string {
 	return reason
 }
 
-// rules give a column its possible roles, by its name and its type.
+// rules give a column its possible roles, by its name and its type. Whatever speaks against a role adds another.
 type rules struct {
-	*layout
+	*assigner
 	// wide says that neither a flag nor the name value has shown the readings.
 	wide bool
 	// spellsOutSeries says that the table has a column __name__, and so was made from labels.
@@ -96,6 +104,12 @@ func (r rules) rolesOf(c *column) []role {
 	// The flags name all the labels, or all the readings. So does an export's column of labels, but for the folders.
 	namesLabels := r.LabelColumns != nil || r.allLabels != nil && !c.partition
 	namesValues := r.ValueColumns != nil || r.slots != nil || r.allLabels != nil && !r.wide
+	if r.slots != nil && roles[0] == asValue && !c.word.has(statistics) { // no flag has left it out
+		if c.content == empty {
+			return []role{blank}
+		}
+		return []role{unread, asLabel}
+	}
 	roles = slices.DeleteFunc(roles, func(may role) bool {
 		return namesLabels && (may == asLabel || may == asUnknownLabel) || namesValues && may == asValue
 	})
@@ -109,11 +123,12 @@ func (r rules) rolesOf(c *column) []role {
 }
 
 func (r rules) rolesByItself(c *column) []role {
-	isID := c.word.isIDOf(things+" "+measuredThings+" "+parts) || c.word.is(seriesNames) && !c.isNumeric()
-	isThing := c.word.endsIn(things + " " + measuredThings)
+	isID, isThing := c.namesID(), c.namesThing()
 	switch {
-	case c.content == unreadable, c.content == clock, c.content == offset, c.holdsTimes(), c.word.is(calendarNames):
+	case c.content == unreadable, c.content == offset:
 		return []role{unread}
+	case c.content == clock, c.holdsTimes(), c.word.is(calendarNames):
+		return r.rolesOfOtherTime(c)
 	case c.partition:
 		return rolesOfPartition(c)
 	case c.word.is(remarks), c.isNumeric() && c.word.is(periodNames+" "+zoneNames+" "+offsetNames):
@@ -132,7 +147,9 @@ func (r rules) rolesByItself(c *column) []role {
 	case c.unnamed, c.content == quantity && !isID && !isThing, c.content == code && called(table.SeriesID)(c):
 		return []role{unread, asLabel}
 	case c.isNumeric():
-		return r.rolesOfNumbers(c, isID, isThing)
+		return r.rolesOfNumbers(c)
+	case (isID || isThing) && !r.spellsOutSeries && r.mayHoldStatus(c):
+		return []role{asLabel, unread}
 	case isID, isThing && c.content != boolean && (c.content != empty || c.word.endsIn(things)):
 		return []role{asLabel}
 	case r.wide && (c.content == empty && !c.word.endsIn(idWords) || c.word.endsIn(units) && c.content != boolean):
@@ -141,14 +158,54 @@ func (r rules) rolesByItself(c *column) []role {
 		return []role{asLabel, unread}
 	case r.spellsOutSeries:
 		return []role{asLabel}
+	case r.wide && c.mayHideReadings():
+		return []role{asLabel, asValue, unread}
 	}
 	return []role{asUnknownLabel}
 }
 
-func (r rules) rolesOfNumbers(c *column, isID, isThing bool) []role {
-	saysID := isID || c.word.endsIn(idWords)
+// rolesOfOtherTime leaves a column out unasked only if it repeats the time, or if it can be nothing but a time.
+func (r rules) rolesOfOtherTime(c *column) []role {
+	isPlainTime := c.content == dateTime || c.placeholder != 0 || c.holdsTimes() && c.word.has(endWords) ||
+		(c.content == date || c.content == clock || c.all(cell.IsPackedDate)) && c.saysWhen()
+	switch {
+	case c.partition, c.content == empty, isPlainTime, r.repeatsTime(c):
+		return []role{unread}
+	case c.isNumeric():
+		return []role{unread, asValue, asLabel}
+	}
+	return []role{unread, asLabel}
+}
+
+// mayHoldStatus reports whether text under the name of a thing may be a status, which would cut series up.
+func (r rules) mayHoldStatus(c *column) bool {
+	if !c.word.endsIn(places) && !c.holdsStatuses() {
+		return false
+	}
+	others := r.identifying(c)
+	isDevice := func(other *column) bool { return other.word.has("meter device sensor serial") }
+	return c.holdsStatuses() && c.distinct() > 1 ||
+		slices.ContainsFunc(others, isDevice) && c.changesWithin(others) && !r.tellsRowsApart(c)
+}
+
+// mayHideReadings recognises text that is readings with a mark, as (1.5) is, or mostly a word in place of them.
+func (c *column) mayHideReadings() bool {
+	isOutage := func(text string) bool { return nameOf(text).is(outageWords) }
+	return slices.ContainsFunc(c.sample, spellings().markedNumber.MatchString) || !c.word.has(statusNames) && c.all(isOutage) ||
+		slices.ContainsFunc(c.sample, func(text string) bool { return hasDigit(text) && cell.IsNumber(text) }) && len(c.words()) == 1 && !hasDigit(c.words()[0])
+}
+
+// words returns the distinct cells of the sample that are no numbers.
+func (c *column) words() []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.sample))), cell.IsNumber)
+}
+
+func (r rules) rolesOfNumbers(c *column) []role {
+	isThing := c.namesThing()
+	saysID := c.namesID() || c.word.endsIn(idWords)
 	isMeasured := c.word.has(units) && !saysID && !isThing || r.numbered[c] && !saysID
-	isFloatedID := (saysID || isThing || c.word.is(parts)) && c.holdsWholeFloats(0) || c.holdsWholeFloats(math.Pow10(floatDigits))
+	isFloatedID := (saysID || isThing || c.word.is(parts)) && c.holdsWholeFloats(0) || c.holdsWholeFloats(math.Pow10(floatDigits)) ||
+		!c.word.has(statistics) && c.mayNumberDevices()
 	switch {
 	case isMeasured || c.content == fraction && !isFloatedID:
 		if r.wide {
@@ -156,28 +213,46 @@ func (r rules) rolesOfNumbers(c *column, isID, isThing bool) []role {
 		}
 		return []role{asValue, unread}
 	case c.content == fraction:
-	case isID, isThing && (!r.wide && r.ValueColumns == nil || c.content == code), c.word.endsIn(things) && !r.mayShowReadings(c):
+	case c.namesID(), isThing && r.numbersThings(c):
 		return []role{asLabel}
-	case saysID || c.content == code && len(c.sample[0]) > len("0030"):
+	case saysID, !isThing && c.mayBeOnlyID():
 		return []role{asUnknownLabel}
 	}
 	return []role{asLabel, asValue, unread}
 }
 
-// mayShowReadings reports whether a column like meter may be what the meter shows: it changes, and no time comes twice.
-func (r rules) mayShowReadings(c *column) bool {
-	seen := make(map[string]bool)
-	for row := range c.cells {
-		var when strings.Builder
-		for _, part := range r.times.all() {
-			when.WriteString(part.cells[row] + "\x00")
-		}
-		if seen[when.String()] {
-			return false
-		}
-		seen[when.String()] = true
+// numbersThings reports whether whole numbers under a name like meter are ids, and not what the meter shows.
+func (r rules) numbersThings(c *column) bool {
+	hasValue := !r.wide && r.ValueColumns == nil
+	switch {
+	case c.word.has(units), !hasValue && c.content != code && !c.word.endsIn(things):
+		return false
+	case c.mayBeOnlyID():
+		return true
+	case len(c.word.words()) > 1: // as "main meter" and "A phase" have
+		return c.recurs() && r.tellsRowsApart(c)
 	}
-	return !c.all(func(text string) bool { return text == c.sample[0] })
+	return hasValue || r.tellsRowsApart(c) || !c.changesWithin(r.identifying(c))
+}
+
+// mayBeOnlyID tells a code from a register that is padded with zeros.
+func (c *column) mayBeOnlyID() bool {
+	const registerDigits = 10
+	digits := len(c.sample[0])
+	return c.content == code && (digits > registerDigits || (digits > len("0030") || c.namesThing()) && c.recurs())
+}
+
+// identifying returns the columns other than c that plainly say whose a row is.
+func (r rules) identifying(c *column) []*column {
+	return slices.DeleteFunc(without(r.columns, append(r.times.all(), c)...), func(other *column) bool {
+		isLabel := other.content == text || other.namesID() || other.isWhole() && other.word.is(things)
+		return r.drops(other.name) || !isLabel && (!other.given || !slices.Contains(r.labels, other))
+	})
+}
+
+// tellsRowsApart reports whether two of the first rows would be of one series and one time but for c.
+func (r rules) tellsRowsApart(c *column) bool {
+	return c.changesWithin(append(r.times.all(), r.identifying(c)...))
 }
 
 // rolesOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.

@@ -85,6 +85,13 @@ type mapper struct {
 	labelSet    []series.Label
 }
 
+func newMapper(l *layout, batch *table.Batch, parser cell.Parser) *mapper {
+	return &mapper{
+		layout: l, batch: batch, parser: parser, zone: cell.Zone{Location: l.Zone, IntervalEnd: l.IntervalEnd},
+		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32), zones: make(map[string]*time.Location),
+	}
+}
+
 // A rowError is an error in a row of a batch.
 type rowError struct {
 	error
@@ -96,11 +103,8 @@ func (e rowError) Unwrap() error { return e.error }
 // mapBatch returns the batch's samples, and what the parser knows after it. It goes on
 // after an ambiguous cell, since a later one may settle it, and returns that error last.
 func (r *Reader) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
-	m := &mapper{
-		layout: r.layout, keyCache: &r.keyCache, batch: batch, parser: parser,
-		zone:         cell.Zone{Location: r.layout.Zone, IntervalEnd: r.layout.IntervalEnd},
-		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32), zones: make(map[string]*time.Location),
-	}
+	m := newMapper(r.layout, batch, parser)
+	m.keyCache = &r.keyCache
 	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(m.values))}
 	m.out.Rows = int64(len(batch.Lines))
 	var doubt error
@@ -125,6 +129,9 @@ func (m *mapper) mapRow(row int) error {
 	case untimed && m.startsTable(row):
 		return errors.New("a second table begins here, with other columns; save it as a file of its own")
 	case untimed && m.SkipUntimed:
+		if err := m.checkSkipped(row, timeErr); err != nil {
+			return err
+		}
 		if m.out.Untimed++; m.out.Untimed == 1 {
 			m.out.firstUntimed = rowError{timeErr, row}
 		}
@@ -174,12 +181,6 @@ func (m *mapper) mapRow(row int) error {
 	return doubt
 }
 
-// startsTable reports whether a row without a time is a header. The source has dropped the repeats of the first.
-func (m *mapper) startsTable(row int) bool {
-	main := m.times.main
-	return main != nil && m.hasHeader && strings.EqualFold(m.text(main, row), main.name)
-}
-
 func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) {
 	if t.Local {
 		m.out.LocalTimes++
@@ -198,11 +199,21 @@ func (m *mapper) setTime(s *Sample, t cell.Time) (err error) {
 }
 
 func (m *mapper) setSlot(s *Sample, day cell.Time, at slot) error {
-	if at.period == 0 {
-		return m.setTime(s, day.At(at.clock))
+	if at.period != 0 {
+		start, err := m.startOfPeriod(day, at.period)
+		return cmp.Or(err, m.setTime(s, start))
 	}
-	start, err := m.startOfPeriod(day, at.period)
-	return cmp.Or(err, m.setTime(s, start))
+	err := m.setTime(s, day.At(at.clock))
+	if err == nil && at.pass == secondPass {
+		if !s.Repeated {
+			return errors.New("a time of day has readings in two columns, but the clocks do not show it twice on this day; " +
+				"name the zone with --tz, and add --period or --interval-end if the columns are named for their ends")
+		}
+		shift := int64(s.Offset)*minuteMillis - m.offsetAt(cell.Time{Millis: s.Time + cell.DayMillis})
+		s.Time, s.Offset = s.Time+shift, s.Offset-int16(shift/minuteMillis)
+	}
+	s.Repeated = s.Repeated && at.pass == anyPass
+	return err
 }
 
 func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {

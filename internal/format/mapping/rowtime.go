@@ -184,8 +184,10 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	switch {
 	case text == "":
 		return day, emptyTime{}
-	case columns.packedClock && len(text) < 4:
-		text = "000"[len(text)-1:] + text
+	case len(text) < columns.packedDigits:
+		text = strings.Repeat("0", columns.packedDigits-len(text)) + text
+	case columns.packedDigits > 0 && len(text) > columns.packedDigits && cell.IsNumber(text):
+		return day, fmt.Errorf("%s has %.40q among times like 1430; write them all like 14:30", list(columns.clock), text)
 	case columns.clock.content == fraction:
 		text = strings.TrimSuffix(text, ".0")
 	}

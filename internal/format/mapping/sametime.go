@@ -2,15 +2,17 @@ package mapping
 
 import (
 	"hash/maphash"
+	"maps"
 	"slices"
 	"strings"
 )
 
 // seriesColumns returns the unknown labels that can only be labels: without one of them,
 // nearly all of the first rows would share their series and their time with another row.
-// A few such rows show nothing, since a status tells a correction from its reading in the same way.
+// A status tells a correction from its reading in the same way. So a few such rows show nothing, nor do
+// any if the user expects duplicates.
 func (a *assigner) seriesColumns() (found []*column) {
-	if a.unknown == nil {
+	if a.unknown == nil || a.HasDuplicates {
 		return nil
 	}
 	keys := make(rowKeys, len(a.unknown[0].cells))
@@ -22,7 +24,7 @@ func (a *assigner) seriesColumns() (found []*column) {
 		switch gained := keys.unique() - rest.unique(); {
 		case gained == 0: // it may only repeat another, as a name does an id, and then that one counts
 			keys = rest
-		case 10*gained >= 9*len(keys) && c.recurs() && !a.mayCountPeriods(c):
+		case 10*gained >= 9*len(keys) && c.recurs() && !a.mayCountPeriods(c) && !c.mayBeStatus():
 			found = append(found, c)
 		}
 	}
@@ -32,8 +34,47 @@ func (a *assigner) seriesColumns() (found []*column) {
 // recurs reports whether the cells come twice on average, as the ids of rows do not.
 func (c *column) recurs() bool { return 2*c.distinct() <= len(c.cells) }
 
+// changesWithin reports whether two of the first rows differ in c, and in none of the others.
+func (c *column) changesWithin(others []*column) bool {
+	keys := make(rowKeys, len(c.cells))
+	for _, other := range others {
+		keys = keys.toggle(other)
+	}
+	first := make(map[uint64]string)
+	for row, key := range keys {
+		if text, ok := first[key]; ok && text != c.cells[row] {
+			return true
+		}
+		first[key] = c.cells[row]
+	}
+	return false
+}
+
+// mayNumberDevices recognises floats that count like 1.0, 2.0 or 101.0, 102.0, and large ones with about as many rows each.
+func (c *column) mayNumberDevices() bool {
+	if !c.holdsWholeFloats(0) {
+		return false
+	}
+	rows := make(map[string]int)
+	for _, text := range c.cells {
+		if hasDigit(text) {
+			rows[text]++
+		}
+	}
+	counts := slices.Sorted(maps.Values(rows))
+	if len(counts) < 2 || slices.Max(counts) < 2 {
+		return false
+	}
+	least, greatest := c.bounds()
+	if greatest-least+1 == len(counts) { // as a steady reading has them too
+		return least%100 == 1
+	}
+	return least >= 100 && counts[0] > 1 && 2*slices.Max(counts) <= 3*counts[0]
+}
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
+
 func (a *assigner) mayCountPeriods(c *column) bool {
-	hasDigit := func(text string) bool { return strings.ContainsAny(text, "0123456789") }
 	return a.times.mayTakeClock() && a.slots == nil && c.all(hasDigit)
 }
 

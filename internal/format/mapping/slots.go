@@ -13,7 +13,17 @@ type slot struct {
 	clock cell.Time
 	// period counts from 1. If it is set, it replaces the clock.
 	period int
+	pass   pass
 }
+
+// A pass says which is meant of the two times that the clocks show alike when they go back.
+type pass int
+
+const (
+	anyPass pass = iota
+	firstPass
+	secondPass
+)
 
 // findSlots recognises a table with a row for each day and a column for each time of day.
 // Each column's name gives its time, wherever it stands.
@@ -22,7 +32,7 @@ func (a *assigner) findSlots() error {
 		return nil
 	}
 	all := families(a.find(func(c *column) bool { return !c.renamed && !c.partition }))
-	found := slices.DeleteFunc(slices.Clone(all), func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
+	found := slices.DeleteFunc(all, func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
 	if len(found) == 0 {
 		return nil
 	}
@@ -33,13 +43,38 @@ func (a *assigner) findSlots() error {
 		return err
 	}
 	a.values, a.free = f.columns, without(a.free, f.columns...)
-	for _, other := range all {
-		if f.isLettered(other) {
-			if err := a.allowEmpty(other.columns[0]); err != nil {
-				return err
-			}
+	for _, c := range a.find(f.hasMarked) {
+		if err := a.allowEmpty(c); err != nil {
+			return err
 		}
 	}
+	if err := a.placeSlots(f); err != nil {
+		return err
+	}
+	a.takeSecondPass()
+	return nil
+}
+
+// takeSecondPass takes the columns that have the name of an earlier time of day, for the hour that repeats.
+// A table that has those numbers its periods by the clock.
+func (a *assigner) takeSecondPass() {
+	count := len(a.slots)
+	for i := range count {
+		if twin := a.take(func(c *column) bool { return c.renamed && c.word == a.values[i].word }); twin != nil {
+			second := a.slots[i]
+			a.slots[i].pass, second.pass = firstPass, secondPass
+			a.values, a.slots = append(a.values, twin), append(a.slots, second)
+		}
+	}
+	for i, s := range a.slots {
+		if len(a.slots) > count && s.period != 0 {
+			a.slots[i] = slot{clock: cell.Time{Millis: int64(s.period-1) * a.Period.Milliseconds(), Local: true}, pass: s.pass}
+			a.IntervalEnd = false // these are the periods' starts
+		}
+	}
+}
+
+func (a *assigner) placeSlots(f *family) error {
 	clocks := f.timesOfDay()
 	if f.clocks == nil && a.Period != 0 {
 		return a.numberPeriods(f, clocks)
@@ -85,12 +120,12 @@ func (a *assigner) checkSlots(f *family, others []*family) error {
 
 // allowEmpty leaves out the column of a repeated hour, and fails if it has readings.
 func (a *assigner) allowEmpty(c *column) error {
-	advice := "give it the plain name of its hour, or leave it out with " + dropping(c)
+	advice := "give it the plain name of its hour, with the earlier of the two on the left, or leave it out with " + dropping(c)
 	if c.content != empty {
 		return fmt.Errorf("the column %s seems to be a time of day too; %s", list(c), advice)
 	}
 	a.free, a.unread = without(a.free, c), append(a.unread, c)
-	a.guards = append(a.guards, guard{c, a.isAbsent, "and seems to be a time of day; " + advice})
+	a.guards = append(a.guards, guard{c, a.isAbsent, "unlike in the first rows, and seems to be a time of day; " + advice})
 	return nil
 }
 

@@ -26,8 +26,8 @@ type timeColumns struct {
 	zoneName *column
 
 	spelling
-	// packedClock says that 30 means 00:30, as it does beside 2330.
-	packedClock bool
+	// packedDigits is 4 if 30 means 00:30, as it does beside 2330, and 6 if it means 00:00:30. Otherwise it is 0.
+	packedDigits int
 	// namedOffset is how far ahead of UTC a column's name says that the times are, as in time_utc.
 	namedOffset *int64
 	// namesZone is one of them whose name gives a zone that can't be read, as "Time (EST)" does.
@@ -62,7 +62,10 @@ func (t *timeColumns) mayTakeHalf() bool {
 // holdsTimes reports whether the cells are dates, or numbers for times under a name that says so.
 func (c *column) holdsTimes() bool {
 	if c.isNumeric() {
-		return c.word.has(timeWords) && !c.word.has(units) && c.mayHoldTimes()
+		isTimeWord := func(word string) bool { return isAmong(timeWords, word) }
+		isNamed := c.word.has(plainTimeWords) || c.word.is(timeWords) ||
+			slices.ContainsFunc(c.word.words(), isTimeWord) && !isDayNumber(c.sample[0])
+		return isNamed && !c.word.has(units) && c.mayHoldTimes()
 	}
 	return c.content == date || c.content == dateTime
 }
@@ -76,7 +79,7 @@ func (c *column) mayHoldTimes() bool {
 // isDayNumber recognises a spreadsheet's numbers for the days of 1982 to 2064.
 func isDayNumber(text string) bool {
 	day, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	return day > 30_000 && day < 60_000
+	return day > 30_000 && day < 60_000 && text[0] != '0' // 040000 is a time of day
 }
 
 // holdsDays reports whether the cells are written without a time of day.
@@ -145,7 +148,21 @@ func (c *column) holdsDecimalHours() bool {
 	return !c.all(isWhole) && c.all(isQuarter)
 }
 
-// holdsPackedClocks recognises times of day like 1430.
-func (c *column) holdsPackedClocks() bool {
-	return c.isWhole() && slices.ContainsFunc(c.cells, func(text string) bool { return len(text) == 4 })
+// packedDigits returns 4 for times of day like 1430, 6 for those like 143000, and otherwise 0.
+func (c *column) packedDigits() int {
+	for _, digits := range []int{6, 4} {
+		if c.isWhole() && slices.ContainsFunc(c.cells, func(text string) bool { return len(text) == digits }) {
+			return digits
+		}
+	}
+	return 0
+}
+
+// dividesSixty reports whether the cells are all the steps of an hour or a minute, as 0, 15, 30 and 45 are.
+func (c *column) dividesSixty() bool {
+	step := 60 / c.distinct()
+	return step*c.distinct() == 60 && c.all(func(text string) bool {
+		n, err := strconv.Atoi(strings.TrimSuffix(text, ".0"))
+		return err == nil && n%step == 0
+	})
 }

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
+	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -46,9 +48,21 @@ func OpenTable(r io.ReaderAt, size int64) (_ *Table, err error) {
 	}
 	t := &Table{file: file}
 	for _, column := range file.Root().Columns() {
-		t.columns = append(t.columns, newTableColumn(column))
+		c := newTableColumn(column)
+		if c.kind == table.Instant && column.Type().Kind() == parquet.Int96 && lacksZone(file, c.name) {
+			c.kind = table.LocalTime
+		}
+		t.columns = append(t.columns, c)
 	}
 	return t, nil
+}
+
+// lacksZone reports whether the Arrow schema that pyarrow adds to a file has a column of times without a zone.
+// The type INT96 cannot say so itself.
+func lacksZone(file *parquet.File, column string) bool {
+	encoded, _ := file.Lookup("ARROW:schema")
+	reader, err := arrow.NewReader(base64.NewDecoder(base64.StdEncoding, strings.NewReader(encoded)))
+	return err == nil && reader.HasLocalTimes(column) // Spark writes no such schema, and its times are instants
 }
 
 // Exported reports whether the file was written as part of an export.

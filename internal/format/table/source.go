@@ -17,6 +17,8 @@ type Schema struct {
 	Delimiter rune
 	// HeaderLine counts from 1, and is 0 unless the table is CSV with a header.
 	HeaderLine int
+	// Title has the lines above the header, with spaces between their cells.
+	Title []string
 	// FromPandas says that pandas wrote the table, and so wrote each NaN as a null.
 	FromPandas bool
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow/float16"
@@ -33,6 +34,9 @@ type Vector struct {
 	Nulls []bool
 	// narrow rounds to the precision that the file has for Floats, if that is less than 64 bits.
 	narrow func(float64) float64
+	// decimals has, by row, the digits of the decimals that Floats may have rounded. They have this scale.
+	decimals map[int]*big.Int
+	scale    int32
 }
 
 // NewVector returns an empty Vector with room for so many rows.
@@ -105,7 +109,21 @@ func (v *Vector) AppendDecimal(digits *big.Int, scale int32) {
 	}
 	// Going through text rounds only once. The one possible error comes with an infinity.
 	f, _ := strconv.ParseFloat(digits.String()+"e"+strconv.Itoa(-int(scale)), 64)
+	const exactBits, maxScale = 49, 76 // 15 digits, and all those of 256 bits
+	if digits.BitLen() > exactBits && scale > 0 && scale <= maxScale {
+		if v.decimals == nil {
+			v.decimals, v.scale = make(map[int]*big.Int), scale
+		}
+		v.decimals[len(v.Floats)] = digits
+	}
 	v.AppendFloat(f)
+}
+
+// decimalText spells one of the decimals, without zeros at the end of its fraction.
+func (v *Vector) decimalText(row int) string {
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(v.scale)), nil)
+	text := new(big.Rat).SetFrac(v.decimals[row], unit).FloatString(int(v.scale))
+	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
 }
 
 // AppendNull adds a cell with nothing in it.
@@ -135,6 +153,8 @@ func (v *Vector) Text(row int) string {
 		return v.Texts[row]
 	case v.IsNull(row):
 		return ""
+	case v.decimals[row] != nil:
+		return v.decimalText(row)
 	case v.Kind == Float:
 		return strconv.FormatFloat(v.Floats[row], 'f', -1, 64)
 	case v.Kind == Integer:

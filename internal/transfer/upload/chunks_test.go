@@ -24,7 +24,7 @@ func TestAServerThatTakesNoChunksGetsEverySampleWithout(t *testing.T) {
 	}
 	for name, status := range map[string]int{"it refuses them": http.StatusUnsupportedMediaType, "it skips them": http.StatusNoContent} {
 		var offers, saved atomic.Int64
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := httptest.NewServer(writeOnly(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			if r.Header.Get("Content-Type") == writeproto.ChunksType {
 				offers.Add(1)

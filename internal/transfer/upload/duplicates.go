@@ -40,6 +40,7 @@ type resolver struct {
 func (j *importJob) resolve(ctx context.Context, visit files.Visitor) (Skipped, error) {
 	r := &resolver{Config: &j.Config, origins: j.origins, visit: visit}
 	r.midnight = midnightWatch{origins: j.origins, files: make(map[int64]*dateCounts)}
+	r.hour = repeatedHour{open: make(map[int64]bool), before: make(map[int64]mapping.Sample)}
 	if err := j.spool.each(ctx, r.add); err != nil {
 		return r.skipped, err
 	}
@@ -55,8 +56,8 @@ func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
 		r.key = append(r.key[:0], key...)
 	}
 	for _, s := range samples {
-		if len(r.hour.samples) > 0 && s.Time >= r.hour.end {
-			if err := r.settleHour(&s); err != nil {
+		if r.hour.endsBefore(s) {
+			if err := r.settleHour(); err != nil {
 				return err
 			}
 		}
@@ -70,6 +71,9 @@ func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
 }
 
 func (r *resolver) keep(s mapping.Sample) error {
+	if r.out.Len() > 0 && !sameFile(s.Line, r.last.Line) {
+		r.hour.before[fileOf(r.last.Line)], r.hour.before[fileOf(s.Line)] = r.last, s
+	}
 	switch {
 	case s.Absent:
 		r.skipped.Absent++
@@ -120,10 +124,11 @@ func mayBeRepeated(t time.Time) bool {
 
 func (r *resolver) endSeries() error {
 	if len(r.hour.samples) > 0 {
-		if err := r.settleHour(nil); err != nil {
+		if err := r.settleHour(); err != nil {
 			return err
 		}
 	}
+	clear(r.hour.before)
 	r.midnight.endDate(noLine)
 	return r.flush()
 }

@@ -129,7 +129,7 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 		return err
 	case j.Mapping.NamesColumns():
 		in.spool = j.spoolTables
-	case labels.mayJoin || j.Duplicates == First || j.Duplicates == Last:
+	case labels.mayJoin || j.Mapping.HasDuplicates:
 		in.spool = j.spoolExport
 	}
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again

@@ -93,6 +93,26 @@ func TestDuplicates(t *testing.T) {
 	require(t, got, "!a.csv, line 2 and "+filepath.Join(dir, "b.csv")+", line 3")
 }
 
+func TestEachFileSettlesTheRepeatedHourByItsOwnRows(t *testing.T) {
+	oslo, err := time.LoadLocation("Europe/Oslo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const night, whole = "02:00,2 02:00,1 01:00,0", `{__name__="kw"} 23:00=0 00:00=1 01:00=2`
+	for _, c := range []struct{ a, b, want string }{
+		{"03:00,3 " + night, "03:00,3 " + night, whole + " 02:00=3"},
+		{"01:00,0", night, whole},
+		{night, "01:00,0", whole},
+		{"03:00,3 " + night, "03:00,3 02:00,2 02:00,1", whole + " 02:00=3"},
+	} {
+		text := func(rows string) string { return "time,kw" + strings.ReplaceAll(" "+rows, " ", "\n2027-10-31 ") }
+		cfg := Config{Paths: []string{write(t, map[string]string{"a.csv": text(c.a), "b.csv": text(c.b)})}}
+		cfg.Mapping.Zone = oslo
+		got, _ := delivered(t, cfg)
+		require(t, got, c.want)
+	}
+}
+
 // In Oslo, the clocks show 02:00 at 00:00 UTC and again at 01:00.
 func TestTheOrderOfRowsSettlesTheRepeatedHour(t *testing.T) {
 	oslo, err := time.LoadLocation("Europe/Oslo")
@@ -103,7 +123,12 @@ func TestTheOrderOfRowsSettlesTheRepeatedHour(t *testing.T) {
 	for _, c := range []struct{ rows, choice, want string }{
 		{"01:30,0 02:00,1 02:30,2 02:00,3 02:30,4 03:00,5", "", whole},
 		{"03:00,5 02:30,4 02:00,3 02:30,2 02:00,1 01:30,0", "", whole},
-		{"01:30,0 02:00,1 02:00,3 02:30,2 02:30,4 03:00,5", "", whole},
+		{"01:30,0 02:00,1 02:00,3 02:30,2 02:30,4 03:00,5", "", "!--repeated-hour"},
+		{"01:30,0 02:00,1 02:00,3 02:30,2 02:30,4 03:00,5", First, whole},
+		{"03:00,5 02:30,2 02:30,4 02:00,1 02:00,3 01:30,0", "", "!--repeated-hour"},
+		{"03:00,5 02:30,2 02:30,4 02:00,1 02:00,3 01:30,0", First, whole},
+		{"01:30,0 02:00,3 02:00,1 02:30,4 02:30,2 03:00,5", Last, whole},
+		{"02:00,1 02:00,2", "", "!--repeated-hour"},
 		{"03:00,3 02:00,2 02:00,1 01:00,0", "", "23:00=0 00:00=1 01:00=2 02:00=3"},
 		{"01:00,0 02:00, 02:00,2 03:00,3", "", "23:00=0 01:00=2 02:00=3"},
 		{"01:30,0 02:00,1", "", "23:30=0 00:00=1"},

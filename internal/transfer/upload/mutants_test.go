@@ -17,8 +17,7 @@ func TestRestoresCatchMutants(t *testing.T) {
 		guesses      = "TestARestoreNeverGuesses"
 		gathers      = "TestTheLatestLineageComesInTimeDespiteFrozenNodes"
 	)
-	// Paths are below internal.
-	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
+	plant(t, map[string]mutation{
 		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
 		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
 		"a stated order is assumed":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "!j.InOrder && !isRecorded", "false"},
@@ -28,7 +27,31 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a restore of nothing succeeds":    {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
 		"any disk speaks for all":          {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
 		"one replica speaks for its shard": {status, gathers, status + "/lineage.go", "< 2", "< 1"},
-	} {
+	})
+}
+
+// TestTablesCatchMutants takes out rules by which import notices a second reading of a table.
+func TestTablesCatchMutants(t *testing.T) {
+	const (
+		here, mapping, planners = "transfer/upload", "format/mapping", "dev/e2e/planners"
+		madeUp, scripts         = "TestAMadeUpTableIsReadExactlyOrAskedAbout", "TestImportScripts"
+		corrections             = "TestACorrectionReplacesWhatItCorrectsOrStops"
+	)
+	plant(t, map[string]mutation{
+		"an id is a date":            {here, madeUp, mapping + "/column.go", "c.content = text //", "_ = text //"},
+		"min is the minute":          {here, madeUp, mapping + "/findtimes.go", "c.dividesSixty() &&", "true ||"},
+		"every status is a label":    {"cli", scripts, mapping + "/sametime.go", " || a.HasDuplicates", ""},
+		"a saved status is no kin":   {planners, corrections, here + "/kin.go", "j.roles.MayBeStatus(label)", "false"},
+		"a conflict is sent":         {planners, corrections, here + "/compare.go", "case c.Replace ||", "case true ||"},
+		"other days show no columns": {planners, corrections, here + "/compare.go", "35 * cell", "0 * cell"},
+	})
+}
+
+// A mutation replaces old in a file, which a test of a package must notice. Paths are below internal.
+type mutation struct{ pkg, test, file, old, broken string }
+
+func plant(t *testing.T, mutations map[string]mutation) {
+	for name, m := range mutations {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
 			if !*mutants {

@@ -28,7 +28,9 @@ func (o *origins) enter(file origin) int64 {
 	return int64(len(*o)-1) << lineBits
 }
 
-func sameFile(a, b int64) bool { return a>>lineBits == b>>lineBits }
+func fileOf(line int64) int64 { return line >> lineBits }
+
+func sameFile(a, b int64) bool { return fileOf(a) == fileOf(b) }
 
 func (o origins) place(line int64) string {
 	file := o[line>>lineBits]

@@ -3,18 +3,30 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 )
 
-// A repeatedHour gathers one series' samples in the hour that the clocks show twice. Local
+// A repeatedHour gathers one series' samples from the hour that the clocks show twice. Local
 // times are first read as the earlier of the two passes, and settleHour moves those of the later one.
+// Files may overlap, so each is settled by the order of its own rows.
 type repeatedHour struct {
 	samples []mapping.Sample
 	// shift is how far the clocks go back, and end is when the second pass is over.
 	shift, end int64
+	// open has the files with rows in the hour, and with none after it yet.
+	open map[int64]bool
+	// before has the series' last sample before the hour in each file, but for the file of resolver.last.
+	before map[int64]mapping.Sample
+}
+
+// endsBefore reports whether s says no more about the order of the hour's rows.
+func (h *repeatedHour) endsBefore(s mapping.Sample) bool {
+	return len(h.samples) > 0 && s.Time >= h.end && (len(h.open) == 0 || s.Time >= h.end+cell.DayMillis)
 }
 
 func (h *repeatedHour) add(s mapping.Sample, o *mapping.Options) {
@@ -29,28 +41,36 @@ func (h *repeatedHour) add(s mapping.Sample, o *mapping.Options) {
 		h.shift = int64(before-after) * 1000
 		h.end = change.UnixMilli() + h.shift
 	}
+	if s.Repeated {
+		h.open[fileOf(s.Line)] = true
+	} else if s.Time >= h.end {
+		delete(h.open, fileOf(s.Line))
+	}
 	h.samples = append(h.samples, s)
 }
 
-// settleHour passes on the hour's samples. next is the series' first sample after it, or nil.
-func (r *resolver) settleHour(next *mapping.Sample) error {
-	var previous *mapping.Sample
-	if r.out.Len() > 0 {
-		previous = &r.last
-	}
-	// Each file is settled on its own, since files may overlap.
+// settleHour passes on the gathered samples.
+func (r *resolver) settleHour() error {
 	samples := r.hour.samples
-	slices.SortStableFunc(samples, func(a, b mapping.Sample) int { return cmp.Compare(a.Line, b.Line) })
-	var rows []*mapping.Sample
-	for i := range samples {
-		if samples[i].Repeated {
-			rows = append(rows, &samples[i])
+	rows, next := make(map[int64][]*mapping.Sample), make(map[int64]*mapping.Sample)
+	for i, s := range samples {
+		if file := fileOf(s.Line); s.Repeated {
+			rows[file] = append(rows[file], &samples[i])
+		} else if s.Time >= r.hour.end && next[file] == nil {
+			next[file] = &samples[i]
 		}
-		if len(rows) > 0 && (i == len(samples)-1 || !sameFile(samples[i].Line, samples[i+1].Line)) {
-			if err := r.settleRows(previous, rows, next); err != nil {
-				return err
-			}
-			rows = nil
+	}
+	if r.out.Len() > 0 {
+		r.hour.before[fileOf(r.last.Line)] = r.last
+	}
+	for _, file := range slices.Sorted(maps.Keys(rows)) {
+		var previous *mapping.Sample
+		if s, ok := r.hour.before[file]; ok {
+			previous = &s
+		}
+		slices.SortStableFunc(rows[file], func(a, b *mapping.Sample) int { return cmp.Compare(a.Line, b.Line) })
+		if err := r.settleRows(previous, rows[file], next[file]); err != nil {
+			return err
 		}
 	}
 	slices.SortFunc(samples, compareSamples)
@@ -60,37 +80,50 @@ func (r *resolver) settleHour(next *mapping.Sample) error {
 		}
 	}
 	r.hour.samples = samples[:0]
+	clear(r.hour.open)
 	return nil
 }
 
 // settleRows moves those of one file's rows that belong to the second pass.
 func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) error {
 	first := *rows[0]
-	if previous != nil && !sameFile(previous.Line, first.Line) {
-		previous = nil
-	}
-	if next != nil && !sameFile(next.Line, first.Line) {
-		next = nil
-	}
+	upper, lower := cutTwins(rows)
 	second, ok := secondPass(previous, rows, next, r.hour.shift)
 	switch {
 	case ok || !slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent }):
 	case r.RepeatedHour == Last:
-		second = rows
+		second = upper
 	case r.RepeatedHour == First:
-		second = nil
+		second = lower
 	default:
 		local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
-		return fmt.Errorf("%s: the time %s happens twice in %v, where the clocks go back, "+
-			"and the order of the rows of %v does not show which is meant; "+
-			"say which with --repeated-hour first or --repeated-hour last",
-			r.origins.place(first.Line), local, r.Mapping.Zone, r.key)
+		return &mapping.Question{
+			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, "+
+				"and the order of the rows of %v does not show which is meant", r.origins.place(first.Line), local, r.Mapping.Zone, r.key),
+			Choices: []mapping.Choice{
+				{Meaning: "a time's only row, or its upper one, is the earlier", Flags: []string{"--repeated-hour", First}},
+				{Meaning: "it is the later", Flags: []string{"--repeated-hour", Last}},
+			},
+		}
 	}
 	for _, s := range second {
 		s.Time += r.hour.shift
 		s.Offset -= int16(r.hour.shift / time.Minute.Milliseconds())
 	}
 	return nil
+}
+
+// cutTwins returns the first row of each time, and the others.
+func cutTwins(rows []*mapping.Sample) (upper, lower []*mapping.Sample) {
+	seen := make(map[int64]bool)
+	for _, s := range rows {
+		if seen[s.Time] {
+			lower = append(lower, s)
+		} else {
+			upper, seen[s.Time] = append(upper, s), true
+		}
+	}
+	return upper, lower
 }
 
 // secondPass returns the rows that follow the clocks' step back, if their order shows it.
@@ -101,20 +134,16 @@ func secondPass(
 		return nil, false
 	}
 	var steps []int
-	var twins []*mapping.Sample
 	for i := 1; i < len(rows); i++ {
 		if rows[i].Time <= rows[i-1].Time {
 			steps = append(steps, i)
-		}
-		if rows[i].Time == rows[i-1].Time && i%2 == 1 {
-			twins = append(twins, rows[i])
 		}
 	}
 	switch {
 	case len(steps) == 1:
 		return rows[steps[0]:], true
-	case len(steps) > 1: // a table that is sorted by local time has each time twice in a row
-		return twins, len(twins) == len(steps) && 2*len(twins) == len(rows)
+	case len(steps) > 1: // a sort by local time keeps the order that two rows of one time had, which nothing shows
+		return nil, false
 	case next == nil: // the file ends before the step
 		return nil, previous != nil && rows[0].Time-previous.Time <= shift
 	}
@@ -127,7 +156,8 @@ func sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sample, next *map
 	rising := (previous == nil || previous.Line <= from) && (next == nil || next.Line >= to)
 	falling := (previous == nil || previous.Line >= to) && (next == nil || next.Line <= from)
 	if rising && falling {
-		rising = rows[0].Time <= rows[len(rows)-1].Time
+		order := cmp.Compare(rows[0].Time, rows[len(rows)-1].Time)
+		rising, falling = order < 0 || len(rows) == 1, order > 0
 	}
 	if !rising && falling {
 		slices.Reverse(rows)

@@ -85,6 +85,23 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) e
 	return context.Cause(ctx)
 }
 
+// coverTables makes the commands that a question offers fit all the tables, and not only the one that raised it.
+func (j *importJob) coverTables(ctx context.Context, err error) {
+	question, ok := errors.AsType[*mapping.Question](err)
+	if !ok || !question.IsAboutRoles() || len(j.inputs) == 1 {
+		return
+	}
+	for _, in := range j.inputs {
+		if in.spool == nil || in.isPipe || in.isFolder || ctx.Err() != nil {
+			continue
+		}
+		if source, closeTable, err := j.reopenTable(in); err == nil { // or else the next run reports the fault
+			question.Cover(source)
+			closeTable()
+		}
+	}
+}
+
 func (j *importJob) table(r *files.Reader) (table.Source, error) {
 	options := j.CSV
 	options.TimeColumns, options.ValueColumns = j.Mapping.TimeColumns, j.Mapping.ValueColumns

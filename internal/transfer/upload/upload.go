@@ -3,6 +3,7 @@
 // Nothing is sent until all input has been read and found sound. Exports are in order
 // and have a trailer, so they are verified and then read again, from a copy if they came through a pipe.
 // Everything else goes through a spool, which sorts it, and so brings any two values for one time together.
+// Tables are also compared with what the cluster holds, since their series and times rest on how they are read.
 package upload
 
 import (
@@ -43,6 +44,8 @@ type Config struct {
 	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
 	// they are backups of one cluster. Tables come last.
 	Replace bool
+	// NewSeries says that the tables' series are meant, even beside saved ones that they may correct.
+	NewSeries bool
 	// Requests is how many may be under way at once.
 	Requests int
 	// RetryFor is how long a request to a bucket that keeps failing is tried. Zero means the default.
@@ -93,7 +96,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	return j.report, cmp.Or(err, j.checkRestored(j.report.Saved+j.report.Expired))
 }
 
-// DryRun does all that Run does but send, and so needs no Cluster.
+// DryRun does all that Run does but send. It needs no Cluster.
 func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	j := &importJob{Config: cfg, spool: newSpool()}
 	defer j.close()
@@ -112,7 +115,17 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	return p.Preview, j.report, cmp.Or(err, j.checkRestored(p.Samples))
 }
 
+// check reads all input, and compares the tables with the cluster if there is one.
 func (j *importJob) check(ctx context.Context) error {
+	err := j.checkInput(ctx)
+	if err == nil && j.Cluster != nil {
+		return j.checkAgainstCluster(ctx)
+	}
+	j.coverTables(ctx, err)
+	return err
+}
+
+func (j *importJob) checkInput(ctx context.Context) error {
 	if j.Note == nil {
 		j.Note = func(string) {}
 	}
@@ -121,6 +134,7 @@ func (j *importJob) check(ctx context.Context) error {
 	if err := j.findInputs(ctx); err != nil {
 		return err
 	}
+	j.Mapping.AmongOthers, j.Mapping.HasDuplicates = len(j.inputs) > 1, j.Duplicates == First || j.Duplicates == Last
 	for _, in := range j.inputs {
 		if err := j.inspect(ctx, in); err != nil {
 			return err
@@ -140,7 +154,7 @@ func (j *importJob) check(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := j.spool.endInput(); err != nil {
+	if err := cmp.Or(j.roles.CheckNamed(), j.spool.endInput()); err != nil {
 		return err
 	}
 	if err := j.checkLabels(ctx); err != nil {

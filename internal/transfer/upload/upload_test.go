@@ -29,7 +29,7 @@ func rows(n int) string {
 // run imports text into a server that answers its nth request, from 1, with answer.
 func run(t *testing.T, text string, pipe bool, answer func(n int64, w http.ResponseWriter)) (Report, int64, error) {
 	var requests atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(writeOnly(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		answer(requests.Add(1), w)
 	}))
@@ -51,6 +51,17 @@ func run(t *testing.T, text string, pipe bool, answer func(n int64, w http.Respo
 		Note: func(string) {}, Progress: func(int64) {},
 	})
 	return report, requests.Load(), err
+}
+
+// writeOnly refuses all else, as a server does to a sender's token.
+func writeOnly(write http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/export" {
+			http.Error(w, "the token may not read", http.StatusUnauthorized)
+		} else {
+			write(w, r)
+		}
+	}
 }
 
 func accept(_ int64, w http.ResponseWriter) { w.WriteHeader(http.StatusNoContent) }

@@ -292,11 +292,11 @@ func TestImportReplaces(t *testing.T) {
 	added := e2e.Samples{{Name: "meter1", Time: newYear + hour*3/2}: 8.5}
 	revised := saved.With(added).With(e2e.Samples{{Name: "meter1", Time: newYear + hour}: 7.5})
 
-	refusal := c.Sluice("import", revision).Exited(1, "another value is already saved", "--replace", "\n1 sample saved")
-	if strings.Count(refusal.Stderr, "1 sample") != 1 {
+	refusal := c.Sluice("import", revision).Exited(1, "another value is already saved", "--replace", "\n0 samples saved")
+	if strings.Count(refusal.Stderr, "samples saved") != 1 {
 		t.Errorf("it repeats its count: %s", refusal.Stderr)
 	}
-	c.RequireHolds(0, saved.With(added))
+	c.RequireHolds(0, saved)
 	c.Sluice("import", "--replace", revision).Succeeded()
 	c.RequireEveryPairHolds(0, revised)
 

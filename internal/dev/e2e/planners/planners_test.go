@@ -187,7 +187,7 @@ func TestImportDropsNoRowInSilence(t *testing.T) {
 	three("m0", "1798934460,2")
 	c.Sluice("import", path).Succeeded()
 	three("m0", "1798934460,7") // the second row is saved already, with another value
-	c.Sluice("import", path).Exited(1, `__name__="m0"`, "\n2 samples saved")
+	c.Sluice("import", path).Exited(1, `__name__="m0"`, "\n0 samples saved")
 	holds(3)
 }
 

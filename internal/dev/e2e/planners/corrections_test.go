@@ -1,0 +1,64 @@
+package planners_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	const named = "--label __name__=load"
+	for i, test := range []struct {
+		// Tables have bars for line feeds, and T1 and T2 for times. The second is imported with flags as well as with both.
+		first, second, both, flags string
+		// answer is the flags that the stopped import offers, and want the values in the cluster after them.
+		answer, want string
+	}{
+		{"time,meter,kw,status|T1,m,10,estimated", "time,meter,kw,status|T1,m,12,actual", "", "--replace", "--label status=estimated", "[12]"},
+		{"time,meter,kw,Art|T1,m,10,E", "time,meter,kw,Art|T1,m,12,W", "", "", "--label Art=E --replace", "[12]"},
+		{"time,meter,kw,Art|T1,m,10,E", "time,meter,kw,Art|T1,m,12,W", "", "", "--new-series", "[10][12]"},
+		{"time,meter,value,status|T1,m,10,E", "time,meter,value|T1,m,12", "", "", "--label status=E --replace", "[12]"},
+		{"time,feeder,meter,kw|T1,f,m.1,10", "time,meter,kw|T1,m.1,12", "", "--replace", "--label feeder=f", "[12]"},
+		{"time,meter,kw|T1,m,10", "time,feeder,meter,kw|T1,f,m,12", "", "--replace", "--drop-label feeder", "[12]"},
+		{"time,meter,kw,kvar|T1,m,10,3", "time,meter,kw|T1,m,12", named, "--replace", "--label column=kw", "[3][12]"},
+		{"time,meter,kw,kvar|T1,m,10,3", "time,meter,kw|T2,m,12", named, "", "--label column=kw", "[3][10,12]"},
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12|T2,m,13", "", "", "--replace", "[12,13]"},
+		// These correct nothing, and so need no answer.
+		{"time,meter,kw,tariff|T1,a,10,home", "time,meter,kw,tariff|T1,b,12,farm", "", "--replace", "", "[10][12]"},
+		{"time,store,kw|T1,a,10", "time,store,kw|T1,b,12", "", "", "", "[10][12]"},
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,10|T2,m,12", named, "", "", "[10,12]"},
+	} {
+		command := func(table string, flags ...string) []string {
+			path := filepath.Join(t.TempDir(), "t.csv")
+			table = strings.NewReplacer("|", "\n", "T1", "2027-01-03T10:00:00Z", "T2", "2027-01-03T11:00:00Z").Replace(table)
+			check(t, os.WriteFile(path, []byte(table), 0o666))
+			return append(strings.Fields(fmt.Sprintf("--label case=%d %s %s", i, test.both, strings.Join(flags, " "))), path)
+		}
+		saved := func() (values string) {
+			out := c.Sluice("export", "--match", fmt.Sprintf(`{case="%d"}`, i), "--day", "2027-01-03", "--format", "ndjson").Succeeded()
+			for line := range strings.Lines(out.Stdout) {
+				_, list, _ := strings.Cut(line, `"values":`)
+				values += strings.TrimSuffix(list, "}\n")
+			}
+			return values
+		}
+		c.Sluice("import", command(test.first)...).Succeeded()
+		if before := saved(); test.answer != "" {
+			c.Sluice("import", command(test.second, test.flags, "--dry-run", "--server", c.URL)...).Exited(1, test.answer)
+			c.Sluice("import", command(test.second, test.flags)...).Exited(1, test.answer, "\n0 samples saved")
+			if after := saved(); after != before {
+				t.Errorf("%s has stopped, but changed %s to %s", test.second, before, after)
+			}
+		}
+		for range 2 {
+			c.Sluice("import", command(test.second, test.flags, test.answer)...).Succeeded()
+		}
+		if got := saved(); got != test.want {
+			t.Errorf("%s after %s gives %s, not %s", test.second, test.first, got, test.want)
+		}
+	}
+}

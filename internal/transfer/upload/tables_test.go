@@ -1,0 +1,129 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A madeUpTable is a CSV file, with the samples that it stands for.
+type madeUpTable struct {
+	text string
+	// stated gives every column its role.
+	stated  mapping.Options
+	samples map[string]float64
+	// isPlain says that all its names and cells are the usual ones.
+	isPlain bool
+	random  *rand.Rand
+}
+
+// pick returns one of the plain choices, or less often one of the odd ones.
+func pick[T any](m *madeUpTable, plain []T, odd ...T) T {
+	if len(odd) == 0 || m.random.IntN(4) > 0 {
+		return plain[m.random.IntN(len(plain))]
+	}
+	m.isPlain = false
+	return odd[m.random.IntN(len(odd))]
+}
+
+// A numbering spells a column's numbers, from its first on.
+type numbering struct {
+	format string
+	first  int
+}
+
+// A timeSpelling is some columns' names and the layout of their cells. END stands for the next hour.
+type timeSpelling struct{ names, layout string }
+
+func makeUpTable(seed uint64, zone *time.Location) *madeUpTable {
+	m := &madeUpTable{random: rand.New(rand.NewPCG(seed, 0)), isPlain: true, samples: make(map[string]float64)}
+	times := pick(m, []timeSpelling{{"timestamp", time.RFC3339}, {"time", time.DateTime}, {"Date,Time", "02.01.2006,15:04"}},
+		timeSpelling{"time", "02.01.2006 - 15:04"}, timeSpelling{"Start", "2006-01-02 15-END"}, timeSpelling{"date,time", "20060102,150405"},
+		timeSpelling{"date,hour", "2006-01-02,15"}, timeSpelling{"year,month,day,hour", "2006,1,2,15"})
+	label := pick(m, []string{"meter", "feeder", "sensor_id"}, "Abgang", "pump", "main meter")
+	ids := pick(m, []numbering{{"m%d", 1}, {"%d", 7}, {"2104-%02d", 1}, {"12-03-%d", 14}}, numbering{"%06d", 10400}, numbering{"99000000000000000%d", 1})
+	var readings []string
+	var numbers []numbering
+	for range 1 + m.random.IntN(3) {
+		name := pick(m, []string{"kw", "kvar", "volts"}, "T1", "U_T", "day_ahead", "min", "sec", "Amps A phase", "run_time", "second", "reading")
+		if !slices.Contains(readings, name) {
+			readings = append(readings, name)
+			numbers = append(numbers, pick(m, []numbering{{"%d.5", 10}, {"%d", 10}, {"%d.0", 10}, {"%d.5", 31_000}, {"%d.0", 1_241_000_000}, {"%06d", 10_400}}))
+		}
+	}
+	m.stated = mapping.Options{Zone: zone, TimeColumns: strings.Split(times.names, ","), LabelColumns: []string{label}, ValueColumns: readings}
+
+	// The clocks go back three hours after the odd start.
+	start := pick(m, []time.Time{time.Date(2027, 5, 14, m.random.IntN(24), 0, 0, 0, zone)}, time.Date(2027, 10, 31, 0, 0, 0, 0, zone))
+	things, hours := 1+m.random.IntN(3), 5+m.random.IntN(8)
+	var rows []string
+	for i, amount := range m.random.Perm(things * hours) {
+		at, id := start.Add(time.Duration(i/things)*time.Hour), fmt.Sprintf(ids.format, ids.first+i%things)
+		cells := []string{strings.Replace(at.Format(times.layout), "END", fmt.Sprintf("%02d", at.Hour()+1), 1), id}
+		for j, name := range readings {
+			cells = append(cells, fmt.Sprintf(numbers[j].format, numbers[j].first+amount))
+			key, _ := series.KeyFromMap(map[string]string{"__name__": name, label: id})
+			m.samples[fmt.Sprint(key, at.UnixMilli())], _ = strconv.ParseFloat(cells[len(cells)-1], 64)
+		}
+		rows = append(rows, strings.Join(cells, ","))
+	}
+	if m.random.IntN(2) == 0 {
+		slices.Reverse(rows)
+	}
+	m.text = fmt.Sprintf("%s,%s,%s\n%s\n", times.names, label, strings.Join(readings, ","), strings.Join(rows, "\n"))
+	return m
+}
+
+func (m *madeUpTable) read(t *testing.T, options mapping.Options) (map[string]float64, error) {
+	j := &importJob{Config: piped(m.text), spool: newSpool()}
+	defer j.close()
+	j.Mapping = options
+	if err := j.check(t.Context()); err != nil {
+		return nil, err
+	}
+	got := make(map[string]float64)
+	return got, j.deliver(t.Context(), func(key series.Key, samples chunk.Samples) error {
+		for i, at := range samples.Times {
+			got[fmt.Sprint(key, at)] = samples.Values[i]
+		}
+		return nil
+	})
+}
+
+func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
+	oslo, err := time.LoadLocation("Europe/Oslo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const tables = 1000
+	plain, asked := 0, 0
+	for seed := range uint64(tables) {
+		m := makeUpTable(seed, oslo)
+		if m.isPlain {
+			plain++
+		}
+		got, err := m.read(t, mapping.Options{Zone: oslo})
+		switch question, _ := errors.AsType[*mapping.Question](err); {
+		case err == nil && !maps.Equal(got, m.samples):
+			t.Errorf("seed %d is misread:\n%s", seed, m.text)
+		case err != nil && (m.isPlain || question == nil || question.Choices == nil):
+			t.Errorf("seed %d is refused: %v\n%s", seed, err, m.text)
+		case err != nil:
+			asked++
+		}
+		if got, err := m.read(t, m.stated); err != nil || !maps.Equal(got, m.samples) {
+			t.Errorf("seed %d is not read by its flags: %v\n%s", seed, err, m.text)
+		}
+	}
+	t.Logf("of %d tables, %d are plain, and %d others got a question", tables, plain, asked)
+}
