@@ -10,12 +10,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// These bound the rows that SmallGroups can be asked for.
-const (
-	MinGroupRows = 4000
-	MaxGroupRows = 500_000
-)
-
 // SmallGroups makes blocks of many small row groups, so that a reader of a few series can skip nearly all.
 // Such a reader's cost is then the footer, so only the labels keep their bounds.
 //

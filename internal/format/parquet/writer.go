@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -146,4 +147,20 @@ func (w *Writer) write(data []byte) error {
 	n, err := w.out.Write(data)
 	w.size += int64(n)
 	return err
+}
+
+// MetadataBytes bounds what the row groups of one batch add to a Writer's footer, and what it holds besides while it adds them.
+// The batch has blockSamples at most, as its Encoder's Limit, and a quarter as many bytes of keys.
+func MetadataBytes(columns table.Columns, layout table.Layout, blockSamples int) (footer, adding int) {
+	const encodedColumn, decodedColumn, shortestKey = 128, 640, 4
+	// A row group ends when its series have too much text, which the shortest keys bring about most often.
+	groups := 1 + blockSamples/4/shortestKey*seriesBytes*(2+len(columns))/(textPerSample*blockSamples)
+	atOnce := 1
+	if layout.GroupRows > 0 {
+		groups = 2*groups + blockSamples/layout.GroupRows
+		atOnce = groups
+	}
+	names := columns.Names()
+	text := len(strings.Join(names, ""))
+	return groups * (text + encodedColumn*len(names)), atOnce * (text + decodedColumn*len(names))
 }

@@ -31,6 +31,9 @@ const (
 // MaxLabelColumns is the most labels that can have a column of their own.
 const MaxLabelColumns = 64
 
+// maxNameBytes limits their names together, since each row group repeats them.
+const maxNameBytes = 8 << 10
+
 // Columns lists the labels that get a column of their own.
 type Columns []string
 
@@ -39,6 +42,9 @@ type Columns []string
 func NewColumns(labels []string) (Columns, error) {
 	if len(labels) > MaxLabelColumns {
 		return nil, fmt.Errorf("%d label columns; the limit is %d", len(labels), MaxLabelColumns)
+	}
+	if length := len(strings.Join(labels, "")); length > maxNameBytes {
+		return nil, fmt.Errorf("the label columns' names have %d bytes together; the limit is %d", length, maxNameBytes)
 	}
 	taken := Columns(nil).Names()
 	for _, label := range labels {

@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
-	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
@@ -80,8 +79,8 @@ func newFormat(job Job) (format, error) {
 		return f, errors.New("--plain-values goes with parquet")
 	case job.Layout.GroupRows != 0 && name != "parquet":
 		return f, errors.New("--row-group-rows goes with parquet")
-	case job.Layout.GroupRows != 0 && (job.Layout.GroupRows < parquet.MinGroupRows || job.Layout.GroupRows > parquet.MaxGroupRows):
-		return f, fmt.Errorf("--row-group-rows must be from %d to %d", parquet.MinGroupRows, parquet.MaxGroupRows)
+	case job.Layout.Check() != nil:
+		return f, job.Layout.Check()
 	case job.NativeVersion != 0 && name != "native":
 		return f, errors.New("--native-version goes with native")
 	case job.NativeVersion < 0 || job.NativeVersion > native.Version:

@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/parquet"
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -37,6 +38,9 @@ func SocketBytes(ledger *flow.Ledger) int {
 
 // A taskSize is how much a task does at once.
 type taskSize struct {
+	columns table.Columns
+	layout  table.Layout
+
 	encoders, blockSamples int
 	// parts are being filled or sent, each over a socket of its own.
 	parts, partBytes, socketBytes int
@@ -47,8 +51,9 @@ type taskSize struct {
 }
 
 // sizeTask returns the fastest size that takes at most half of the free memory, or else the smallest.
-func sizeTask(ledger *flow.Ledger, cores int) taskSize {
+func sizeTask(ledger *flow.Ledger, cores int, columns table.Columns, layout table.Layout) taskSize {
 	s := taskSize{
+		columns: columns, layout: layout,
 		encoders: min(cores, maxEncoders), blockSamples: parquet.BlockSamples, footerBytes: 16 << 20,
 		parts: 5, partBytes: s3.PartBytes,
 		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
@@ -82,7 +87,9 @@ func (s taskSize) bytes() int64 {
 	// A batch overshoots by a run, and that by a record. Its slice grows by a quarter.
 	const run = runBytes + stream.MaxRecordBytes
 	batch := (s.batchBytes() + run) * 5 / 4
-	encoders := s.encoders * (batch + parquet.EncoderBytes(s.blockSamples))
+	// The footer passes its limit by the batches that are under way.
+	footer, adding := parquet.MetadataBytes(s.columns, s.layout, s.blockSamples)
+	encoders := s.encoders * (batch + footer + parquet.EncoderBytes(s.blockSamples))
 	if s.isRoomy() {
 		encoders += s.encoders * parquet.ThoroughBytes(s.blockSamples)
 	}
@@ -90,5 +97,5 @@ func (s taskSize) bytes() int64 {
 	if s.lists {
 		list = parquet.ListerBytes(s.blockSamples) + backlogBytes
 	}
-	return int64(encoders + run + list + s.parts*(s.partBytes+s.socketBytes) + s.footerBytes + clientBytes)
+	return int64(encoders + run + list + s.parts*(s.partBytes+s.socketBytes) + s.footerBytes + adding + clientBytes)
 }

@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -53,7 +54,11 @@ type Opener func(ctx context.Context, taskBytes int64, ending func()) (Source, e
 
 // Run does a task. It ends early with ctx, or when nobody polls.
 func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (task.Outcome, error) {
-	size := sizeTask(w.Ledger, w.Cores)
+	columns, err := table.NewColumns(t.LabelColumns)
+	if err := cmp.Or(err, t.Layout.Check()); err != nil {
+		return task.Outcome{}, fault.New(fault.BadRequest, "%v", err)
+	}
+	size := sizeTask(w.Ledger, w.Cores, columns, t.Layout)
 	size.lists = t.List && size.isRoomy()
 	return w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
 		source, err := open(ctx, size.bytes(), running.noteEnding)
@@ -164,24 +169,20 @@ func (r *runningTask) noteEnding() {
 
 // write makes the task's file.
 func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, source Source) (task.Outcome, error) {
-	columns, err := table.NewColumns(t.LabelColumns)
-	if err != nil {
-		return task.Outcome{}, fault.New(fault.BadRequest, "%v", err)
-	}
 	link, err := r.worker.link(t)
 	if err != nil {
 		return task.Outcome{}, err
 	}
 	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
-	upload := encode.NewParquetUpload(parts, columns, t.Layout)
+	upload := encode.NewParquetUpload(parts, size.columns, t.Layout)
 	defer upload.Discard()
 	if size.lists {
-		upload.File.Lister = parquet.NewLister(columns, t.State.Position.Key, func(block []byte) error { return r.list.add(ctx, block) })
+		upload.File.Lister = parquet.NewLister(size.columns, t.State.Position.Key, func(block []byte) error { return r.list.add(ctx, block) })
 	}
 
 	p := &encode.Pipeline{State: t.State}
 	hasTime := func() bool { return size.isRoomy() && parts.IsHeldUp() }
-	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes(), hasTime)
+	p.Encoding = encode.BoundedParquet(size.columns, t.PlainValues, t.Layout, size.blockSamples, size.batchBytes(), hasTime)
 	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
 	defer p.Batcher.Close()
 	p.Write = upload.File.Add

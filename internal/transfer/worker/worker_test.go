@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -35,7 +36,7 @@ func (s discardingStore) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 // runTask stands in for a driver that signs each part with url. It returns the memory that the task reserved.
-func runTask(t *testing.T, options apitest.Options, labels []string, url string, store discardingStore) (reserved int64, _ error) {
+func runTask(t *testing.T, options apitest.Options, work task.Task, url string, store discardingStore) (reserved int64, _ error) {
 	tree := apitest.New(options)
 	w := &Worker{ExportTo: []string{"http://127.0.0.1:1/lake/"}, Ledger: tree.Ledger, Cores: 4}
 	w.Transport = func() (http.RoundTripper, error) { return store, nil }
@@ -53,7 +54,8 @@ func runTask(t *testing.T, options apitest.Options, labels []string, url string,
 			}
 		}
 	})
-	_, err := w.Run(ctx, task.Task{ID: "1", LabelColumns: labels, List: true}, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
+	work.ID, work.List = "1", true
+	_, err := w.Run(ctx, work, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
 		reserved = bytes
 		return tree.Open(ctx, stream.Request{End: series.MaxTime}, query.Client{Overhead: bytes})
 	})
@@ -81,11 +83,11 @@ func TestARefusalSaysWhetherOtherWorkIsInTheWay(t *testing.T) {
 func TestAWorkerChecksEachSignedAddress(t *testing.T) {
 	var sent atomic.Int64
 	options, store := apitest.Options{Data: apitest.Generate(3, 10)}, discardingStore{func() { sent.Add(1) }}
-	_, err := runTask(t, options, nil, "http://127.0.0.1:1/lake/../pond/part?X-Amz-Signature=secret", store)
+	_, err := runTask(t, options, task.Task{}, "http://127.0.0.1:1/lake/../pond/part?X-Amz-Signature=secret", store)
 	if err == nil || !strings.Contains(err.Error(), "export_to") || strings.Contains(err.Error(), "secret") || sent.Load() != 0 {
 		t.Errorf("%d parts were sent, and the error is %v", sent.Load(), err)
 	}
-	if _, err := runTask(t, options, nil, "http://127.0.0.1:1/lake/part", store); err != nil || sent.Load() != 1 {
+	if _, err := runTask(t, options, task.Task{}, "http://127.0.0.1:1/lake/part", store); err != nil || sent.Load() != 1 {
 		t.Errorf("%d parts were sent, and the error is %v", sent.Load(), err)
 	}
 }
@@ -114,7 +116,7 @@ func TestASlowStoreGetsFewerBytes(t *testing.T) {
 				time.Sleep(delay)
 				parts[i].Add(1)
 			}}
-			if _, err := runTask(t, apitest.Options{Data: data, Memory: 2 << 30}, nil, "http://127.0.0.1:1/lake/part", store); err != nil {
+			if _, err := runTask(t, apitest.Options{Data: data, Memory: 2 << 30}, task.Task{}, "http://127.0.0.1:1/lake/part", store); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -153,29 +155,63 @@ func TestATaskHoldsNoMoreThanItReserves(t *testing.T) {
 		"the longest labels":     generate(100, 2, series.MaxLabelBytes-100, 1),
 	} {
 		for _, budget := range []int64{64 << 20, 256 << 20, 1 << 30} {
-			var before, peak atomic.Int64
-			measure := func() int64 {
-				var stats runtime.MemStats
-				runtime.GC()
-				runtime.GC() // which empties the pools
-				runtime.ReadMemStats(&stats)
-				return int64(stats.HeapAlloc)
-			}
-			look := func() { peak.Store(max(peak.Load(), measure()-before.Load())) }
-			store := discardingStore{look}
-			before.Store(measure())
-			options := apitest.Options{Data: data, Memory: flow.Capacity(budget)}
-			options.OnFrame = func(_ context.Context, n int) error {
-				if n%50 == 20 {
-					look()
-				}
-				return nil
-			}
-			reserved, err := runTask(t, options, []string{"serial", "text"}, "http://127.0.0.1:1/lake/part", store)
-			t.Logf("%s, %d MiB: %d of %d KiB", name, budget>>20, peak.Load()>>10, reserved>>10)
-			if err != nil || peak.Load() < s3.MinPartBytes || peak.Load() > reserved {
-				t.Errorf("%s: the task held %d bytes, and reserved %d; %v", name, peak.Load(), reserved, err)
-			}
+			requireFits(t, name, data, task.Task{LabelColumns: []string{"serial", "text"}}, budget)
 		}
+	}
+}
+
+func requireFits(t *testing.T, name string, data apitest.Data, work task.Task, budget int64) {
+	var before, peak atomic.Int64
+	measure := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	look := func() { peak.Store(max(peak.Load(), measure()-before.Load())) }
+	store := discardingStore{look}
+	before.Store(measure())
+	options := apitest.Options{Data: data, Memory: flow.Capacity(budget)}
+	options.OnFrame = func(_ context.Context, n int) error {
+		if n%50 == 20 {
+			look()
+		}
+		return nil
+	}
+	reserved, err := runTask(t, options, work, "http://127.0.0.1:1/lake/part", store)
+	t.Logf("%s, %d MiB: %d of %d KiB", name, budget>>20, peak.Load()>>10, reserved>>10)
+	if err != nil || peak.Load() < s3.MinPartBytes || peak.Load() > reserved {
+		t.Errorf("%s: the task held %d bytes, and reserved %d; %v", name, peak.Load(), reserved, err)
+	}
+}
+
+func manyColumns(nameBytes int) (names []string) {
+	for i := range table.MaxLabelColumns {
+		names = append(names, fmt.Sprintf("c%0*d", nameBytes-1, i))
+	}
+	return names
+}
+
+func TestAWorkerChecksTheShapeOfItsFile(t *testing.T) {
+	for _, work := range []task.Task{
+		{Layout: table.Layout{GroupRows: 1}}, {Layout: table.Layout{GroupRows: -1}}, {Layout: table.Layout{GroupRows: 1 << 62}},
+		{LabelColumns: manyColumns(1000)},
+	} {
+		_, err := runTask(t, apitest.Options{Data: apitest.Generate(3, 10)}, work, "http://127.0.0.1:1/lake/part", discardingStore{func() {}})
+		if !fault.Is(err, fault.BadRequest) {
+			t.Errorf("%+v with %d columns: got %v", work.Layout, len(work.LabelColumns), err)
+		}
+	}
+}
+
+func TestTheWidestTaskHoldsNoMoreThanItReserves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector's memory would count")
+	}
+	work := task.Task{LabelColumns: manyColumns(128), Layout: table.Layout{GroupRows: 4000}}
+	for _, budget := range []int64{128 << 20, 1 << 30} {
+		requireFits(t, "short series", apitest.Generate(30_000, 1), work, budget)
+		requireFits(t, "a row group for each series", apitest.Generate(500, 4000), work, budget)
 	}
 }
