@@ -182,6 +182,7 @@ func (n *node) serve(ctx context.Context) error {
 	server := n.gate.Server(n)
 	server.ErrorLog = slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug) // clients' failed handshakes, mostly
 	defer server.Close()
+	defer n.gate.MuteUnfinished()
 
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(n.gate) }()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/socket"
@@ -23,6 +24,9 @@ type conn struct {
 	gate     *Gate
 	closing  sync.Once
 	batching *socket.Batching // between it and TLS, if there is any
+	// isMute fails all further writes. As it closes, TLS would otherwise send close_notify, which tells the client
+	// that the response has ended in good order. And it would wait for seconds to do so, if the client has stalled.
+	isMute atomic.Bool
 
 	// These belong to the goroutine that serves the connection.
 	hasSlot, hasLargeHead bool
@@ -197,6 +201,17 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if c.isMute.Load() {
+		return 0, net.ErrClosed
+	}
+	n, err := c.write(p)
+	if err != nil {
+		c.isMute.Store(true)
+	}
+	return n, err
+}
+
+func (c *conn) write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.owes {
 		c.since = time.Now() // this is the server's part of a handshake

@@ -79,6 +79,7 @@ type Gate struct {
 	answers    heldAnswers
 	writers    atomic.Int64 // requests of the kind Write
 	overflow   atomic.Int64 // connections that the ledger pays for
+	unfinished sync.Map     // the *conn that ResetIfCut guards
 
 	mu         sync.Mutex
 	serving    int                // slots that requests for data hold
@@ -112,6 +113,7 @@ func (g *Gate) Server(handler http.Handler) *http.Server {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := r.Context().Value(connKey{}).(*conn)
 			defer c.endRequest()
+			defer c.muteIfUnfinished()
 			handler.ServeHTTP(w, c.watchBody(r))
 		}),
 		MaxHeaderBytes:    MaxHeaderBytes,

@@ -13,5 +13,25 @@ func ResetIfCut(r *http.Request) (finished func()) {
 	}
 	// Both calls fail only on a connection that is closed already.
 	_ = c.SetLinger(0)
-	return func() { _ = c.SetLinger(-1) }
+	c.gate.unfinished.Store(c, nil)
+	return func() {
+		if !c.isMute.Load() { // or else some of the response was not sent
+			_ = c.SetLinger(-1)
+		}
+		c.gate.unfinished.Delete(c)
+	}
+}
+
+// muteIfUnfinished comes after each handler, which cuts its response with a panic.
+func (c *conn) muteIfUnfinished() {
+	if _, isCut := c.gate.unfinished.LoadAndDelete(c); isCut {
+		c.isMute.Store(true)
+	}
+}
+
+// MuteUnfinished comes before the server closes connections whose handlers may still run.
+func (g *Gate) MuteUnfinished() {
+	for c := range g.unfinished.Range {
+		c.(*conn).muteIfUnfinished()
+	}
 }

@@ -1,0 +1,13 @@
+# With TLS, nginx passed a cut export on as whole
+
+**Class:** wrong answer. **State:** fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Behind one nginx that speaks HTTP/1.0 to a root with TLS, `curl --fail` exited with 0 for an export that was cancelled midway.
+
+**Cause.** HTTP/1.0 shows a cut only by a reset. But `tls.Conn.Close` first sends close_notify, TLS's word for an orderly end, and nginx never read the reset behind it. The tests of cuts ran without TLS.
+
+**Fix.** The socket below TLS takes no more writes once a response is cut: by its handler, by a failed write, or by a server that stops.
+
+**Test.** `TestOnlyAWholeResponseEndsInGoodOrderUnderTLS` in `internal/httpapi/gate`.
