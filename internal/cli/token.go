@@ -163,7 +163,8 @@ refuses the token, or else names those that may not, and exits with 3.`,
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is revoked.\n", args[0])
 				return err
 			}
-			cmd.PrintErrf("%s is revoked, but these have not answered. If they are cut off, they may take it for up to %v:\n", args[0], keyring.Lease)
+			cmd.PrintErrf("%s is revoked, but these have not confirmed that it does nothing more there. "+
+				"If they are cut off, they may take it for up to %v:\n", args[0], keyring.Lease)
 			for _, node := range unconfirmed.Nodes {
 				cmd.PrintErrln(" ", fault.Printable(node))
 			}

@@ -82,6 +82,10 @@ func classify(pattern string) (auth.Access, gate.Kind) {
 	}
 }
 
+func mayChange(access auth.Access, kind gate.Kind) bool {
+	return access == auth.Administer || kind == gate.Write
+}
+
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
@@ -94,12 +98,11 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer n.refusedWrites.note(r, answer)
 		w = answer
 	}
-	mayChange := access == auth.Administer || kind == gate.Write
-	if err == nil && mayChange && gate.HasHungUp(r) { // it may have made other changes since
+	if err == nil && mayChange(access, kind) && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
 	if err == nil {
-		err = n.enter(kind, w, r)
+		err = n.enter(access, kind, w, r)
 	}
 	if err != nil {
 		n.refuse(w, r, route, kind, fault.From(err))
@@ -121,8 +124,9 @@ func (n *node) authorize(r *http.Request, access auth.Access) (*http.Request, er
 	return r.WithContext(token.WithSender(ctx, token.Sender{Account: account, Job: r.Header.Get(token.JobHeader)})), err
 }
 
-// enter counts a token's exports and edits, and serves a read only until the token is revoked.
-func (n *node) enter(kind gate.Kind, w http.ResponseWriter, r *http.Request) error {
+// enter counts a token's exports and edits, and serves it only while it has the right. A read then ends at once.
+// A change that has arrived whole goes on, since to cut it would leave its outcome open. A revocation waits for it.
+func (n *node) enter(access auth.Access, kind gate.Kind, w http.ResponseWriter, r *http.Request) error {
 	account := token.SenderOf(r.Context()).Account
 	if account == nil {
 		return n.gate.Enter(kind, w, r, n.handler)
@@ -133,11 +137,20 @@ func (n *node) enter(kind gate.Kind, w http.ResponseWriter, r *http.Request) err
 	case writeproto.ReplacePath, prom.DeletePath:
 		account.Edits.Add(1)
 	}
-	if kind == gate.Read {
-		ctx, stop := account.UntilRevoked(r.Context())
-		defer stop()
-		r = r.WithContext(ctx)
+	if mayChange(access, kind) {
+		account.Changes.Add(1)
+		defer account.Changes.Add(-1)
+		if err := account.Revoked(); err != nil { // which may have come before this one was counted
+			return err
+		}
 	}
+	allowed, body, stop := n.guard.Watch(w, r, access)
+	defer stop()
+	if kind != gate.Read && r.Method != http.MethodGet {
+		allowed = r.Context()
+	}
+	r = r.WithContext(allowed)
+	r.Body = body
 	return n.gate.Enter(kind, w, r, n.handler)
 }
 

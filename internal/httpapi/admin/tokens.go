@@ -35,7 +35,7 @@ type Revocation struct {
 	Name string `json:"name"`
 }
 
-// Unconfirmed has a line for each node that may take a revoked token, for up to keyring.Lease.
+// Unconfirmed has a line for each node that may take a revoked token, for up to keyring.Lease, or still run a change of it.
 type Unconfirmed struct {
 	Nodes []string `json:"unconfirmed"`
 }
@@ -56,6 +56,9 @@ func (cfg Config) changeTokens(ctx context.Context, change func(token.Set) (toke
 		return nil, errNoCredentials
 	}
 	t, err := cfg.give(ctx, func(_ *topology.Topology, m *placer.Map) (err error) {
+		if sender, _ := m.Tokens.Find(token.SenderOf(ctx).Hash()); sender.IsRevoked() { // though this server may not have heard
+			return sender.Refusal()
+		}
 		m.Tokens, err = change(m.Tokens)
 		return err
 	})
@@ -143,13 +146,19 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Admin) }) { // it can profile them
 		takers = append(takers, storage...)
 	}
+	// A node that starts asks the map first, and one of release fd531f7c takes no named token.
+	takers = slices.DeleteFunc(takers, func(n *topology.Node) bool {
+		err := untold[n.Name]
+		return err != nil && (fault.ReasonOf(err) == fault.NotRunning || fault.ReasonOf(err) == fault.Unserved)
+	})
+	timing.Sleep(ctx, keyring.Fresh) // for a root that has been added since this server started
+	told := slices.DeleteFunc(slices.Clone(takers), func(n *topology.Node) bool { return untold[n.Name] != nil })
+	busy := cfg.Placer.AwaitChanges(ctx, told, named)
 	for _, n := range takers {
-		// A node that starts asks the map first, and one of release fd531f7c takes no named token.
-		if err := untold[n.Name]; err != nil && fault.ReasonOf(err) != fault.NotRunning && fault.ReasonOf(err) != fault.Unserved {
+		if err := cmp.Or(untold[n.Name], busy[n.Name]); err != nil && fault.ReasonOf(err) != fault.NotRunning {
 			u.Nodes = append(u.Nodes, fmt.Sprintf("%s (%v)", n.Name, err))
 		}
 	}
-	timing.Sleep(ctx, keyring.Fresh) // for a root that has been added since this server started
 	return u, ctx.Err()
 }
 

@@ -3,10 +3,12 @@ package params
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"unicode/utf8"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
@@ -49,7 +51,9 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into 
 	}
 	defer reading.Release()
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, size))
-	if err != nil {
+	if refusal, ok := errors.AsType[*fault.Error](err); ok {
+		return nil, refusal
+	} else if err != nil {
 		return nil, badRequest("the body, which may have %d bytes: %v", MaxFormBytes, err)
 	}
 	memory, err := ReserveJSON(ledger, body)

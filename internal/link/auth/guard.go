@@ -96,7 +96,11 @@ func (g *Guard) checkToken(r *http.Request, access Access) (*token.Account, erro
 		return nil, refuse("this request needs %s, as \"Authorization: Bearer TOKEN\"; "+
 			"commands read it from SLUICE_TOKEN", access.tokens())
 	}
-	account, err := g.identify(r.Context(), secret)
+	return g.checkSecret(r.Context(), secret, access)
+}
+
+func (g *Guard) checkSecret(ctx context.Context, secret string, access Access) (*token.Account, error) {
+	account, err := g.identify(ctx, secret)
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // An Account counts what a token does on one node, and holds it to its limits. Any goroutine may use it.
@@ -16,8 +14,11 @@ type Account struct {
 	revoke context.CancelCauseFunc
 
 	Exports, Edits atomic.Int64
-	series         SeriesQuota
-	queries        QueryQuota
+	// Changes counts the running requests that may change data or the cluster.
+	Changes atomic.Int64
+
+	series  SeriesQuota
+	queries QueryQuota
 }
 
 func newAccount(t Token) *Account {
@@ -31,7 +32,7 @@ func newAccount(t Token) *Account {
 
 func (a *Account) update(t Token) {
 	if a.token.Store(&t); t.IsRevoked() {
-		a.revoke(fault.New(fault.Unauthorized, "the token %s has been revoked", t.Name))
+		a.revoke(t.Refusal())
 	}
 }
 
@@ -43,6 +44,14 @@ func (a *Account) Name() string {
 	return a.token.Load().Name
 }
 
+// Hash returns that of a named token, and nothing for a nil account or one of the grants file.
+func (a *Account) Hash() Hash {
+	if a == nil {
+		return ""
+	}
+	return a.token.Load().Hash
+}
+
 // Rights returns what the token allows.
 func (a *Account) Rights() Rights { return a.token.Load().Rights }
 
@@ -51,7 +60,7 @@ func (a *Account) Revoked() error { return context.Cause(a.valid) }
 
 // UntilRevoked returns a context that also ends with Revoked's error.
 func (a *Account) UntilRevoked(ctx context.Context) (context.Context, context.CancelFunc) {
-	if a.token.Load().Hash == "" { // it is of the grants file
+	if a.Hash() == "" {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

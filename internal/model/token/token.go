@@ -115,3 +115,11 @@ func compareVersions(a, b Token) int {
 	return cmp.Or(a.Revoked.Compare(b.Revoked), cmp.Compare(a.Revision, b.Revision),
 		cmp.Compare(a.MaxNewSeries, b.MaxNewSeries), cmp.Compare(a.MaxExports, b.MaxExports), a.Added.Compare(b.Added))
 }
+
+// Refusal returns fault.Unauthorized if t is revoked.
+func (t Token) Refusal() error {
+	if !t.IsRevoked() {
+		return nil
+	}
+	return fault.New(fault.Unauthorized, "the token %s has been revoked", t.Name)
+}

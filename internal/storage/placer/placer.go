@@ -107,6 +107,7 @@ func Open(cfg Config) (*Placer, error) {
 	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
 	wire.HandleJSON(cfg.Network, canvassCall, p.testify)
 	wire.HandleJSON(cfg.Network, tokensCall, p.answerTokens)
+	wire.HandleJSON(cfg.Network, changesCall, p.answerChanges)
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
 		return struct{}{}, p.checkDisk(callTimeout)
 	})

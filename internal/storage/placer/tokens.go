@@ -71,15 +71,20 @@ func (p *Placer) ShareTokens(ctx context.Context, nodes []*topology.Node) map[st
 	if p.Tokens == nil {
 		return nil
 	}
+	return p.callEach(slices.DeleteFunc(slices.Clone(nodes), p.cfg.Self.Is), func(node *topology.Node) error { return p.shareWith(ctx, node) })
+}
+
+// callEach returns the failures by name.
+func (p *Placer) callEach(nodes []*topology.Node, call func(*topology.Node) error) map[string]error {
 	var (
 		calls    errgroup.Group
 		mu       sync.Mutex
 		failures = map[string]error{}
 	)
 	calls.SetLimit(int(max(1, p.cfg.Self.Memory/bytesPerShare)))
-	for _, node := range slices.DeleteFunc(slices.Clone(nodes), p.cfg.Self.Is) {
+	for _, node := range nodes {
 		calls.Go(func() error {
-			if err := p.shareWith(ctx, node); err != nil {
+			if err := call(node); err != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				failures[node.Name] = err
