@@ -89,7 +89,6 @@ func mayChange(access auth.Access, kind gate.Kind) bool {
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
-	finished := gate.ResetIfCut(r)
 	route, pattern := n.mux.Handler(r)
 	access, kind := classify(pattern)
 	r, err := n.authorize(r, access)
@@ -107,7 +106,6 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		n.refuse(w, r, route, kind, fault.From(err))
 	}
-	finished() // not deferred, since a handler cuts its response with a panic
 }
 
 // authorize returns the request with its sender, also if the guard refuses it.

@@ -79,7 +79,7 @@ type Gate struct {
 	answers    heldAnswers
 	writers    atomic.Int64 // requests of the kind Write
 	overflow   atomic.Int64 // connections that the ledger pays for
-	unfinished sync.Map     // the *conn that ResetIfCut guards
+	unfinished sync.Map     // the *conn whose response in HTTP/1.0 is under way
 
 	mu         sync.Mutex
 	serving    int                // slots that requests for data hold
@@ -114,7 +114,9 @@ func (g *Gate) Server(handler http.Handler) *http.Server {
 			c := r.Context().Value(connKey{}).(*conn)
 			defer c.endRequest()
 			defer c.muteIfUnfinished()
+			finished := c.guardAgainstCut(w, r)
 			handler.ServeHTTP(w, c.watchBody(r))
+			finished() // not deferred, since a handler cuts its response with a panic
 		}),
 		MaxHeaderBytes:    MaxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,

@@ -2,14 +2,20 @@ package gate
 
 import "net/http"
 
-// ResetIfCut makes an HTTP/1.0 connection end with a reset, until finished is called.
+// guardAgainstCut makes sure that a response in HTTP/1.0 looks whole only if finished is called.
 //
-// HTTP/1.0 has no final chunk, so a response that was cut looks whole if its connection closes
-// in good order. nginx speaks it to servers by default. The kernel resets for a killed process too.
-func ResetIfCut(r *http.Request) (finished func()) {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok || r.ProtoAtLeast(1, 1) {
+// HTTP/1.0 has no final chunk, so a response that was cut looks whole if its connection closes in good order.
+// nginx speaks it to servers by default. So the connection ends with a reset, which the kernel sends for a killed process too.
+//
+// Under TLS, nginx takes even a reset for an orderly end. There the answer is in HTTP/1.1, with chunks. RFC 9112 forbids
+// that for the sake of clients from before 1997, but nginx reads them, and nothing else can show it that a server has died.
+func (c *conn) guardAgainstCut(w http.ResponseWriter, r *http.Request) (finished func()) {
+	if r.ProtoAtLeast(1, 1) {
 		return func() {}
+	}
+	if r.TLS != nil {
+		r.ProtoMinor = 1 // by which net/http frames its answer
+		w.Header().Set("Connection", "close")
 	}
 	// Both calls fail only on a connection that is closed already.
 	_ = c.SetLinger(0)
@@ -22,7 +28,6 @@ func ResetIfCut(r *http.Request) (finished func()) {
 	}
 }
 
-// muteIfUnfinished comes after each handler, which cuts its response with a panic.
 func (c *conn) muteIfUnfinished() {
 	if _, isCut := c.gate.unfinished.LoadAndDelete(c); isCut {
 		c.isMute.Store(true)

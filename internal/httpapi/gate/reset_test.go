@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -21,11 +23,7 @@ func askOverTLS(t *testing.T, handler http.HandlerFunc) (_ net.Conn, closeServer
 		t.Fatal(err)
 	}
 	g := New(listener, Config{Ledger: flow.NewLedger(1 << 20), TLS: sample.TLS})
-	server := g.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		finished := ResetIfCut(r)
-		handler(w, r)
-		finished()
-	}))
+	server := g.Server(handler)
 	go func() { _ = server.Serve(g) }()
 	closeServer = func() { g.MuteUnfinished(); _ = server.Close() }
 	t.Cleanup(closeServer)
@@ -55,8 +53,18 @@ func TestOnlyAWholeResponseEndsInGoodOrderUnderTLS(t *testing.T) {
 		if <-begun; end == "server closed" {
 			closeServer()
 		}
-		if _, err := io.ReadAll(client); (err == nil) != (end == "whole") {
-			t.Errorf("%s: the reading ends with %v", end, err)
+		raw, err := io.ReadAll(client)
+		if (err == nil) != (end == "whole") {
+			t.Errorf("%s: the connection ends with %v", end, err)
+		}
+		// This is all that nginx goes by.
+		response, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(raw)), nil)
+		if err == nil {
+			_, err = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+		if (err == nil) != (end == "whole") {
+			t.Errorf("%s: the response ends with %v", end, err)
 		}
 	}
 }
