@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"os"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
@@ -13,6 +14,10 @@ func TestATableOfStepsKeepsItsNightAfterALoss(t *testing.T) {
 	job := []string{"--match", "*", "--day", "1970-01-01", "--step", "1m", "--out", dir + "/night", "--table", dir + "/table"}
 	c.Sluice("export", job...).Succeeded()
 	giveUpAll(t, c)
+	c.Sluice("export", job...).Exited(1, "night differs from the cluster", "has had an override")
+	if err := os.RemoveAll(dir + "/night"); err != nil {
+		t.Fatal(err)
+	}
 	c.Sluice("export", job...).Exited(1, "table keeps its 1970-01-01", "has had an override")
 }
 
