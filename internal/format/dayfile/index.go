@@ -17,6 +17,8 @@ type Index struct {
 	// PassOver, if set, is shown each error of a file. If it returns true, the Index goes on without what it could
 	// not read: some chunks, or the rest of that file.
 	PassOver func(file int, err error) bool
+	// BatchBytes, if set, takes the place of DefaultBatchBytes.
+	BatchBytes int
 
 	files        []File
 	cursors      []cursor

@@ -1,24 +1,31 @@
 package dayfile
 
 import (
+	"cmp"
 	"fmt"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-const (
-	// A batch of rows ends once it has that many bytes to read, of keys, or rows.
-	batchBytes, batchKeyBytes, batchRows = 4 << 20, 1 << 20, 8192
-	// maxGapBytes is the most that is read over to save a request.
-	maxGapBytes = 512 << 10
+// DefaultBatchBytes is how much EachPiece reads at a time, unless the Index says otherwise.
+const DefaultBatchBytes = 4 << 20
 
-	// PiecesBytes is what EachPiece holds beside its Index.
-	PiecesBytes = batchBytes + maxGapBytes + maxChunkBytes + 2*(batchKeyBytes+batchRows*128)
-)
+// These divide a batch's size. It also ends at so many bytes of keys, or so many rows.
+// It reads over a gap of up to so many bytes to save a request.
+const keysShare, rowsShare, gapShare = 4, 512, 8
+
+// PiecesBytes is what EachPiece holds beside an Index with the given BatchBytes.
+func PiecesBytes(batchBytes int) int64 {
+	size := cmp.Or(batchBytes, DefaultBatchBytes)
+	return int64(maxDataBytes(size) + 2*(size/keysShare+size/rowsShare*128))
+}
+
+func maxDataBytes(size int) int { return size + size/gapShare + maxChunkBytes }
 
 // A batch is some rows, and the reads that bring their chunks.
 type batch struct {
+	size  int
 	rows  []batchRow
 	keys  series.Key
 	reads []read
@@ -43,7 +50,7 @@ type read struct {
 // EachPiece shows visit each further row with its chunk, which has been decoded and found to be as the row says.
 // Both are valid during the call.
 func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
-	b := batch{open: make([]int, len(x.files))}
+	b := batch{size: cmp.Or(x.BatchBytes, DefaultBatchBytes), open: make([]int, len(x.files))}
 	var decoder chunk.Decoder
 	for {
 		if err := b.fill(x); err != nil || len(b.rows) == 0 {
@@ -72,7 +79,7 @@ func (x *Index) EachPiece(visit func(row *Row, encoded []byte) error) error {
 func (b *batch) fill(x *Index) error {
 	b.rows, b.keys, b.reads, b.bytes = b.rows[:0], b.keys[:0], b.reads[:0], 0
 	clear(b.open)
-	for b.bytes < batchBytes && len(b.keys) < batchKeyBytes && len(b.rows) < batchRows {
+	for b.bytes < b.size && len(b.keys) < b.size/keysShare && len(b.rows) < b.size/rowsShare {
 		row, err := x.Next()
 		if err != nil {
 			return err
@@ -82,7 +89,7 @@ func (b *batch) fill(x *Index) error {
 		b.add(*row)
 	}
 	if len(b.data) < b.bytes {
-		b.data = make([]byte, min(2*b.bytes, batchBytes+maxGapBytes+maxChunkBytes))
+		b.data = make([]byte, min(2*b.bytes, maxDataBytes(b.size)))
 	}
 	free := b.data
 	for i := range b.reads {
@@ -97,7 +104,7 @@ func (b *batch) fill(x *Index) error {
 }
 
 func (b *batch) add(row Row) {
-	if last := b.open[row.File]; last == 0 || row.Offset-b.reads[last-1].end > maxGapBytes {
+	if last := b.open[row.File]; last == 0 || row.Offset-b.reads[last-1].end > int64(b.size/gapShare) {
 		b.reads = append(b.reads, read{file: row.File, start: row.Offset, end: row.Offset})
 		b.open[row.File] = len(b.reads)
 	}

@@ -57,6 +57,9 @@ type Day struct {
 	Attempt string `json:"attempt,omitempty"`
 }
 
+// IsPatch reports whether d adds to earlier files.
+func (d Day) IsPatch() bool { return d.Action == Write && len(d.Part.Files) > 0 }
+
 // A DayOutcome is the result of a Day.
 type DayOutcome struct {
 	// File is zero if Write has found nothing to write. Tally is the part's, with that file.

@@ -99,7 +99,7 @@ func (d dayRun) find(ctx context.Context, m catalog.Manifest) (found foundDay, e
 }
 
 func (d dayRun) noteLoss(err error) {
-	d.Notify(fmt.Sprintf("warning: what the backups have lost of %s is written anew: %v", catalog.Date(d.start), err))
+	d.Notify(fmt.Sprintf("warning: the backups have lost a part of %s, which must be written anew: %v", catalog.Date(d.start), err))
 }
 
 // update returns a part for each shard.

@@ -23,7 +23,8 @@ func TestBackupsCatchMutants(t *testing.T) {
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
 		"a patch keeps a deleted series": {tasks, patches, tasks + "/earlier.go", "; e.row != nil && (", "; false && ("},
 		"a doubted series is unchanged":  {tasks, patches, tasks + "/patch.go", "was != now {", "was != now && now != doubted {"},
-		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "was.Samples > now.Samples", "false"},
+		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "hasLost || was.Samples > now.Samples", "false"},
+		"counts show every deletion":     {tasks, "TestNoNewSamplesHideADeletion", tasks + "/earlier.go", "hasLost || ", ""},
 		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},
 		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "run <= s.heldThrough", "run < 0"},
 		"a backup ages from its own end": {here, "TestWhatKeepRemoves", here + "/retire.go", "head.Backups[i+1].Finished.After(oldest)", "false"},

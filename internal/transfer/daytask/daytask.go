@@ -27,6 +27,8 @@ type Job struct {
 	// it may give pieces, and gives a Name for a series on which the replicas differ.
 	Scan func(context.Context, stream.Content, stream.Bounds) iter.Seq2[stream.Record, error]
 	Out  io.Writer
+	// CompareBytes, if set, is how much of the earlier files a patch reads at a time.
+	CompareBytes int
 
 	// These select the samples to restore.
 	Selectors []selector.Selector
@@ -39,10 +41,13 @@ type Job struct {
 // Bytes returns the most that Do holds.
 func (j *Job) Bytes() int64 {
 	bytes := dayfile.IndexBytes + j.Part.ReaderBytes()
+	if j.IsPatch() { // earlierTimes has a second index
+		bytes = 2*bytes + dayfile.PiecesBytes(j.CompareBytes)
+	}
 	if j.Action.MakesFile() {
 		return bytes + dayfile.WriterBytes + maxStretchBytes + changedBytes
 	}
-	return bytes + dayfile.PiecesBytes + selector.Cost(j.Selectors) + int64((j.Batches+1)*(j.BatchBytes+stream.MaxRecordBytes))
+	return bytes + dayfile.PiecesBytes(dayfile.DefaultBatchBytes) + selector.Cost(j.Selectors) + int64((j.Batches+1)*(j.BatchBytes+stream.MaxRecordBytes))
 }
 
 // Do carries out the job's action.

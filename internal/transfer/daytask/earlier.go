@@ -35,8 +35,9 @@ func (e *earlier) skipThrough(key series.Key) {
 	}
 }
 
-// take returns the files' tally for the scan's next series. It marks the files as stale if the series has fewer samples now.
-func (e *earlier) take(key series.Key, now stream.Tally) (was stream.Tally, _ error) {
+// take returns the files' tally for the scan's next series.
+// It marks the files as stale if the series has fewer samples now, or is known to have lost some.
+func (e *earlier) take(key series.Key, now stream.Tally, hasLost bool) (was stream.Tally, _ error) {
 	for ; e.row != nil && bytes.Compare(e.row.Key, key) < 0; e.advance() {
 		e.noteStale(e.filesOfRow())
 	}
@@ -44,7 +45,7 @@ func (e *earlier) take(key series.Key, now stream.Tally) (was stream.Tally, _ er
 	for ; e.row != nil && bytes.Equal(e.row.Key, key); e.advance() {
 		was.Add(key, e.row.Summary)
 	}
-	if was.Samples > now.Samples {
+	if hasLost || was.Samples > now.Samples {
 		e.noteStale(files)
 	}
 	return was, e.err

@@ -60,7 +60,7 @@ func (j *Job) findChanges(ctx context.Context) (*changes, error) {
 	c, files := new(changes), j.openEarlier()
 	ignore := func(stream.Record) error { return nil }
 	err := j.eachSeries(ctx, stream.Digests, stream.Bounds{}, ignore, func(key series.Key, now stream.Tally) error {
-		was, err := files.take(key, now)
+		was, err := files.take(key, now, false)
 		if c.note(key, was, now); len(c.hashes) > maxChanged {
 			return errNeedsWhole
 		}
@@ -86,16 +86,19 @@ func (j *Job) patch(ctx context.Context, w *fileWriter) (stream.Tally, error) {
 	changed, err := j.findChanges(ctx)
 	if err != nil {
 		return stream.Tally{}, err
+	} else if len(changed.stretches) == 0 {
+		return changed.before, nil
 	}
-	tally, files := changed.before, j.openEarlier()
+	tally, files, times := changed.before, j.openEarlier(), j.openTimes(changed.has)
+	defer times.stop()
 	add := func(piece stream.Record) error {
 		if !changed.has(piece.Key()) {
 			return nil
 		}
-		return w.add(piece)
+		return cmp.Or(times.pass(piece), w.add(piece))
 	}
 	end := func(key series.Key, now stream.Tally) error {
-		was, err := files.take(key, now)
+		was, err := files.take(key, now, times.endSeries(key))
 		if changed.has(key) {
 			tally = tally.Minus(was).Plus(now)
 		}

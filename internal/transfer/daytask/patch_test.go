@@ -18,8 +18,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// A run is so many samples of one value, a millisecond apart.
-type run struct{ count, value int }
+// A run is so many samples of one value, a millisecond apart, from the time first.
+type run struct{ count, value, first int }
 
 // A shard has a run for each key.
 type shard map[string]run
@@ -59,7 +59,7 @@ func (b *backedUp) scan(_ context.Context, content stream.Content, keys stream.B
 		}
 		var first, rest chunk.Samples
 		for t := range b.now[name].count {
-			rest.Append(int64(t), float64(b.now[name].value))
+			rest.Append(int64(b.now[name].first+t), float64(b.now[name].value))
 		}
 		for rest.Len() > 0 {
 			if first, rest = rest.Cut(); content == stream.Samples {
@@ -102,7 +102,7 @@ func (b *backedUp) read() (held shard, tally stream.Tally) {
 	var decoder chunk.Decoder
 	err := dayfile.NewIndex(0, b.files, nil).EachPiece(func(row *dayfile.Row, encoded []byte) error {
 		samples, err := decoder.Decode(encoded)
-		held[string(row.Key)] = run{held[string(row.Key)].count + samples.Len(), int(samples.Values[0])}
+		held[string(row.Key)] = run{held[string(row.Key)].count + samples.Len(), int(samples.Values[0]), 0}
 		tally.Add(row.Key, row.Summary)
 		return err
 	})
@@ -115,7 +115,7 @@ func (b *backedUp) read() (held shard, tally stream.Tally) {
 func newBackedUp(t *testing.T, meters int) *backedUp {
 	b := &backedUp{t: t, now: shard{}}
 	for n := range meters {
-		b.now[keyOf(2*n+1)] = run{10, 0}
+		b.now[keyOf(2*n+1)] = run{count: 10}
 	}
 	b.backUp()
 	return b
@@ -130,8 +130,8 @@ func TestEachSeriesIsAsItWasAtSomeTimeOfTheTask(t *testing.T) {
 			for range random.IntN(4) {
 				key := keyOf(random.IntN(2*meters + 1))
 				was := b.now[key]
-				b.now[key] = [...]run{{}, {was.count / 2, was.value}, {was.count, was.value + 1}, {was.count + 2000, was.value},
-					{was.count + 1, was.value}}[min(random.IntN(10), 4)]
+				b.now[key] = [...]run{{}, {was.count / 2, was.value, 0}, {was.count, was.value + 1, 0}, {was.count + 2000, was.value, 0},
+					{was.count + 1, was.value, 0}}[min(random.IntN(10), 4)]
 			}
 			maps.DeleteFunc(b.now, func(_ string, r run) bool { return r.count == 0 })
 		}
@@ -153,7 +153,7 @@ func TestEachSeriesIsAsItWasAtSomeTimeOfTheTask(t *testing.T) {
 func TestAPatchFetchesLittleAndHidesNoDeletedSample(t *testing.T) {
 	b := newBackedUp(t, 1000)
 	for _, n := range []int{0, 501, 505, 1999} {
-		b.now[keyOf(n)] = run{11, 0}
+		b.now[keyOf(n)] = run{count: 11}
 	}
 	if b.fetchedSeries = 0; !b.backUp() || b.fetchedSeries != 5 {
 		t.Errorf("four series differ, one lies between two of them, and %d were fetched", b.fetchedSeries)
@@ -161,7 +161,7 @@ func TestAPatchFetchesLittleAndHidesNoDeletedSample(t *testing.T) {
 	if b.backUp(); len(b.files) != 2 {
 		t.Errorf("a task without a change has left %d files", len(b.files))
 	}
-	if b.now[keyOf(7)] = (run{9, 0}); b.backUp() {
+	if b.now[keyOf(7)] = (run{count: 9}); b.backUp() {
 		t.Error("a deleted sample stays in the first file")
 	}
 }
@@ -170,11 +170,27 @@ func TestADeletionMakesJustTheFilesWithItsSeriesStale(t *testing.T) {
 	for meter, want := range map[int][]int{1: {0, 1}, 2: {2}, 3: {0}, 19: {0}} {
 		b := newBackedUp(t, 10)
 		for _, late := range []int{1, 2} {
-			b.now[keyOf(late)] = run{11, 0}
+			b.now[keyOf(late)] = run{count: 11}
 			b.backUp()
 		}
 		if delete(b.now, keyOf(meter)); b.backUp() || !slices.Equal(b.stale, want) {
 			t.Errorf("deleting meter %d makes the files %v stale, want %v", meter, b.stale, want)
+		}
+	}
+}
+
+func TestNoNewSamplesHideADeletion(t *testing.T) {
+	for now, isPatched := range map[run]bool{
+		{count: 3000, first: 10, value: 1}: true,
+		{count: 5000}:                      true,
+		{count: 3000}:                      false,
+		{count: 3000, first: 11}:           false,
+		{count: 9000, first: 2000}:         false,
+	} {
+		b := &backedUp{t: t, now: shard{keyOf(0): {count: 1}, keyOf(1): {count: 3000, first: 10}, keyOf(2): {count: 9000}}}
+		b.backUp()
+		if b.now[keyOf(0)], b.now[keyOf(1)] = (run{count: 2}), now; b.backUp() != isPatched {
+			t.Errorf("with %+v, a patch should be enough: %t", now, isPatched)
 		}
 	}
 }

@@ -20,6 +20,9 @@ const SavingFactor = 4
 func (w *Worker) RunDay(ctx context.Context, t task.Task, job *daytask.Job) (task.Outcome, error) {
 	size := sizeDay(w.Ledger, job)
 	return w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
+		if job.IsPatch() && size.bytes(job) > w.Ledger.Limit(flow.Large) { // whole slices need less
+			return task.Outcome{Day: task.DayOutcome{NeedsWhole: true}}, nil
+		}
 		memory, err := w.Ledger.Reserve(flow.Large, size.bytes(job))
 		if err != nil {
 			return task.Outcome{}, err
@@ -41,7 +44,7 @@ func sizeDay(ledger *flow.Ledger, job *daytask.Job) daySize {
 	s := daySize{partBytes: s3.PartBytes, socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes)}
 	for atOnce := 4; ; atOnce, s.partBytes = atOnce-1, s3.MinPartBytes {
 		if job.Action.MakesFile() {
-			s.parts = atOnce
+			s.parts, job.CompareBytes = atOnce, 16<<10<<(2*atOnce)
 		} else if job.Action.Saves() {
 			job.Batches, job.BatchBytes = atOnce, 64<<10<<atOnce
 		}
