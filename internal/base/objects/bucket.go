@@ -40,16 +40,34 @@ func (b bucketFolder) Create(ctx context.Context, name string, fill func(io.Writ
 }
 
 func (b bucketFolder) Replace(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) { return b.writeParts(ctx, u, 1, fill) })
+}
+
+func (b bucketFolder) Extend(ctx context.Context, name string, from Folder, file string, size int64, tail []byte) (bool, error) {
+	source, inStore := from.(bucketFolder)
+	if !inStore || size < s3.MinPartBytes || size > s3.MaxCopyBytes {
+		return false, nil
+	}
+	return true, b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) {
+		first, err := b.bucket.CopyPart(ctx, u, 1, s3.Location{Bucket: source.at.Bucket, Key: source.at.Child(file)}, size)
+		if err != nil {
+			return nil, err
+		}
+		rest, err := b.writeParts(ctx, u, 2, func(w io.Writer) error {
+			_, err := w.Write(tail)
+			return err
+		})
+		return append([]s3.Part{first}, rest...), err
+	})
+}
+
+// upload makes an object of the parts that send stores.
+func (b bucketFolder) upload(ctx context.Context, name string, send func(s3.Upload) ([]s3.Part, error)) error {
 	upload, err := b.bucket.Begin(ctx, b.at.Child(name))
 	if err != nil {
 		return err
 	}
-	parts := s3.NewWriter(ctx, b.bucket.Link(), b.bucket.Signer(upload), s3.NewBuffers(partsInFlight, s3.PartBytes), 1)
-	defer parts.Discard()
-	if err = fill(parts); err == nil {
-		upload.Parts, err = parts.Finish()
-	}
-	if err == nil {
+	if upload.Parts, err = send(upload); err == nil {
 		err = b.bucket.Complete(ctx, upload)
 	}
 	if err != nil {
@@ -60,12 +78,13 @@ func (b bucketFolder) Replace(ctx context.Context, name string, fill func(io.Wri
 	return err
 }
 
-func (b bucketFolder) Adopt(ctx context.Context, name string, from Folder, file string, size int64) (bool, error) {
-	source, inStore := from.(bucketFolder)
-	if !inStore || size > s3.MaxCopyBytes {
-		return false, nil
+func (b bucketFolder) writeParts(ctx context.Context, u s3.Upload, first int32, fill func(io.Writer) error) ([]s3.Part, error) {
+	parts := s3.NewWriter(ctx, b.bucket.Link(), b.bucket.Signer(u), s3.NewBuffers(partsInFlight, s3.PartBytes), first)
+	defer parts.Discard()
+	if err := fill(parts); err != nil {
+		return nil, err
 	}
-	return true, b.bucket.Copy(ctx, s3.Location{Bucket: source.at.Bucket, Key: source.at.Child(file)}, size, b.at.Child(name))
+	return parts.Finish()
 }
 
 func (b bucketFolder) Size(ctx context.Context, name string) (int64, error) {

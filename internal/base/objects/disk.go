@@ -80,17 +80,8 @@ func (d diskFolder) Replace(ctx context.Context, name string, fill func(io.Write
 	})
 }
 
-// Adopt makes a hard link. Where that fails, as between file systems, a copy works or says why not.
-func (d diskFolder) Adopt(_ context.Context, name string, from Folder, file string, _ int64) (linked bool, _ error) {
-	source, isLocal := from.(diskFolder)
-	if !isLocal {
-		return false, nil
-	}
-	err := inFolderOf(d.path(name), func(string) error {
-		linked = os.Link(source.path(file), d.path(name)) == nil
-		return nil
-	})
-	return linked, err
+func (diskFolder) Extend(context.Context, string, Folder, string, int64, []byte) (bool, error) {
+	return false, nil
 }
 
 func (d diskFolder) Size(_ context.Context, name string) (int64, error) {

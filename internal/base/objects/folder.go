@@ -23,8 +23,8 @@ type Folder interface {
 	Create(ctx context.Context, name string, fill func(io.Writer) error) error
 	// Replace writes a file in one step.
 	Replace(ctx context.Context, name string, fill func(io.Writer) error) error
-	// Adopt is Create with a file of another folder, if that needs no copy through this process.
-	Adopt(ctx context.Context, name string, from Folder, file string, size int64) (done bool, _ error)
+	// Extend is Create with a file of another folder and a tail after it, if that needs no copy through this process.
+	Extend(ctx context.Context, name string, from Folder, file string, size int64, tail []byte) (done bool, _ error)
 	// Size fails with fs.ErrNotExist if there is no file.
 	Size(ctx context.Context, name string) (int64, error)
 	// Open returns a reader for which each read may be a request.

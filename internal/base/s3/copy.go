@@ -2,31 +2,36 @@ package s3
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // MaxCopyBytes is the largest object that a store copies in one request.
 const MaxCopyBytes = 5 << 30
 
-// Copy has the store copy an object of that size to key. It believes the new object, and not the answer.
-func (b *Bucket) Copy(ctx context.Context, from Location, size int64, key string) error {
-	in := s3.CopyObjectInput{
-		Bucket: &b.name, Key: &key, CopySource: new(escapeSource(from)),
-		ServerSideEncryption: b.encryption.kind, SSEKMSKeyId: b.encryption.key,
+// CopyPart has the store make a part of u from an object of that size. It fails if the object is shorter.
+func (b *Bucket) CopyPart(ctx context.Context, u Upload, number int32, from Location, size int64) (Part, error) {
+	part := Part{Number: number}
+	in := s3.UploadPartCopyInput{
+		Bucket: &b.name, Key: &u.Key, UploadId: &u.ID, PartNumber: &number,
+		CopySource: new(escapeSource(from)), CopySourceRange: new(fmt.Sprint("bytes=0-", size-1)),
 	}
-	return b.callWith(ctx, patience{afterSilence: slowestCompletion}, "copying to", key, func(link Link) error {
-		if _, err := b.client.CopyObject(ctx, &in, b.via(link, resultBody)); err != nil {
+	err := b.callWith(ctx, patience{afterSilence: slowestCompletion}, "copying to", u.Key, func(link Link) error {
+		out, err := b.client.UploadPartCopy(ctx, &in, b.via(link, resultBody))
+		if err != nil {
 			return err
 		}
-		object, err := b.head(ctx, link, key)
-		if err == nil && object.Size != size {
-			return lacks("its effect")
+		if out.CopyPartResult == nil || aws.ToString(out.CopyPartResult.ETag) == "" {
+			return lacks("an ETag")
 		}
-		return err
+		part.ETag = *out.CopyPartResult.ETag
+		return nil
 	})
+	return part, err
 }
 
 // escapeSource leaves neither a space nor a plus, which stores read differently.

@@ -15,7 +15,7 @@ import (
 // checkTokens asks each server that answers for each guarded route, without a token and with a wrong one.
 func (c *checker) checkTokens(ctx context.Context) {
 	routes := []string{
-		"export", "export/survey", "export/trailer", "export/tally", "export/cutoff", "export/job", "export/daily",
+		"export", "export/survey", "export/trailer", "export/tally", "export/tally/days", "export/cutoff", "export/job", "export/daily",
 		"count", "read", "series", "labels",
 		"query", "query_range", "write", "admin/override", "admin/replace", "admin/tsdb/delete_series",
 	}

@@ -49,7 +49,8 @@ func (m *Manifest) LineageAtEnd() result.Lineage {
 	return lineage
 }
 
-// LooksBackBeyond reports whether m's first steps have read time that an export with this Cutoff takes as empty.
+// LooksBackBeyond reports whether m's steps may have read samples that an export with this Cutoff lacks.
 func (m *Manifest) LooksBackBeyond(cutoff *int64) bool {
-	return m.Query.Start > 0 && cutoff != nil && *cutoff > series.MinTime && (m.Cutoff == nil || *cutoff > *m.Cutoff)
+	hasMoved := cutoff != nil && *cutoff > series.MinTime && (m.Cutoff == nil || *cutoff > *m.Cutoff)
+	return m.Query.Start > 0 && hasMoved && m.DailyInput.MayReadBefore(*cutoff)
 }

@@ -48,3 +48,16 @@ func (h *History) Placement(shardCount int) series.Placement {
 func (h *History) MayBeEdited() bool {
 	return slices.ContainsFunc(h.Shards, func(s ShardHistory) bool { return s.LastEdit > s.From })
 }
+
+// MayBeginBefore reports whether a clock or any shard's log says that m began before another export of its cluster.
+func (m *Manifest) MayBeginBefore(other *Manifest) bool {
+	if m.History == nil || other.History == nil {
+		return m.BeganMillis < other.BeganMillis
+	}
+	for i, shard := range m.History.Shards[:min(len(m.History.Shards), len(other.History.Shards))] {
+		if 0 < shard.From && shard.From < other.History.Shards[i].From {
+			return true
+		}
+	}
+	return m.History.Began < other.History.Began
+}

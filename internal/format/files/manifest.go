@@ -61,6 +61,8 @@ type Manifest struct {
 	Ranges []Range `json:"ranges,omitempty"`
 	// Input is what a complete export was made from, if that is known. It spares a check the result.
 	Input *result.Input `json:"input,omitempty"`
+	// DailyInput is recorded for a result with steps that is kept fresh.
+	DailyInput result.DailyInput `json:"daily_input,omitzero"`
 }
 
 // A Range is the series of an export that follow the range before it.

@@ -107,13 +107,17 @@ func (w *Writer) Finish() error {
 		return err
 	}
 	start := w.size
-	before, after := w.aroundGroups()
-	for _, part := range slices.Concat([][]byte{before}, w.groups, [][]byte{after}) {
+	for _, part := range w.footerParts() {
 		if err := w.write(part); err != nil {
 			return err
 		}
 	}
 	return w.write(append(le.AppendUint32(nil, uint32(w.size-start)), Magic...))
+}
+
+func (w *Writer) footerParts() [][]byte {
+	before, after := w.aroundGroups()
+	return slices.Concat([][]byte{before}, w.groups, [][]byte{after})
 }
 
 // aroundGroups returns what a format.FileMetaData has before and after its row groups.

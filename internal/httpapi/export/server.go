@@ -70,6 +70,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 		mux.HandleFunc(method+" /api/v1/export/survey", s.aboutExport(s.serveSurvey))
 		mux.HandleFunc(method+" /api/v1/export/trailer", s.aboutExport(s.serveTrailer))
 		mux.HandleFunc(method+" "+result.TallyPath, s.aboutExport(s.serveTally))
+		mux.HandleFunc(method+" "+result.DailyInputPath, s.aboutExport(s.serveDailyInput))
 		mux.HandleFunc(method+" "+result.CutoffPath, s.aboutExport(s.serveCutoff))
 		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}

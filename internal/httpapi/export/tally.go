@@ -46,11 +46,16 @@ func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.T
 		} else if err != nil {
 			return answer, err
 		}
-		input.Sum = series.Mix(input.Sum) // or a sample could move from one read to another; zero stays zero
-		input.Tally, answer.Edits = input.Plus(all.Tally), answer.Edits+all.Edit
+		input.Tally, answer.Edits = withRead(input.Tally, all.Tally), answer.Edits+all.Edit
 	}
 	answer.Input = &input
 	return answer, nil
+}
+
+// withRead adds the tally of a query's next read to that of the ones before.
+func withRead(before, read stream.Tally) stream.Tally {
+	before.Sum = series.Mix(before.Sum) // or a sample could move from one read to another; zero stays zero
+	return before.Plus(read)
 }
 
 // A rememberedTrailer is that of a request, for as long as its input stays the same.

@@ -113,7 +113,11 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 		return err
 	}
 	if !resumes {
-		return b.place.Start(ctx, bucket.Work{})
+		begun, err := bucket.NewWork(c, nil)
+		if err != nil {
+			return err
+		}
+		return b.place.Start(ctx, begun)
 	}
 	*c = *saved
 	if !b.format.folder {
@@ -201,7 +205,7 @@ func (b *bucketDestination) earlier() (earlier, error) {
 	found, err := b.place.Earlier(b.ctx)
 	if found.Manifest != nil {
 		was := earlierOf(found.Manifest)
-		was.isUnsettled = found.Publishing
+		was.isUnsettled = found.Unsettled
 		was.has = func(f table.File) bool {
 			return slices.Contains(found.Names, f.Name) || !b.format.folder && f.Bytes == found.Bytes
 		}

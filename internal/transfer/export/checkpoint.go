@@ -34,21 +34,23 @@ type checkpoint struct {
 	// unchecked says that this run has kept an earlier one's series without comparing them with the cluster.
 	unchecked bool
 	// These are the manifest's.
-	WholeFrom      *int64         `json:"whole_from_ms,omitempty"`
-	Cutoff         *int64         `json:"cutoff_ms,omitempty"`
-	Lineage        int64          `json:"lineage_ms,omitempty"`
-	LineageUnknown bool           `json:"-"`
-	History        *files.History `json:"-"`
-	Input          *result.Input  `json:"-"`
-	Warnings       []string       `json:"warnings,omitempty"`
-	DateZone       string         `json:"-"`
-	Planned        time.Time      `json:"planned,omitzero"`
-	JobMinimum     files.Minimum  `json:"job_minimum,omitzero"`
-	JobKeys        files.KeyRange `json:"-"`
+	WholeFrom      *int64            `json:"whole_from_ms,omitempty"`
+	Cutoff         *int64            `json:"cutoff_ms,omitempty"`
+	Lineage        int64             `json:"lineage_ms,omitempty"`
+	LineageUnknown bool              `json:"-"`
+	History        *files.History    `json:"-"`
+	Input          *result.Input     `json:"-"`
+	DailyInput     result.DailyInput `json:"-"`
+	Warnings       []string          `json:"warnings,omitempty"`
+	DateZone       string            `json:"-"`
+	Planned        time.Time         `json:"planned,omitzero"`
+	JobMinimum     files.Minimum     `json:"job_minimum,omitzero"`
+	JobKeys        files.KeyRange    `json:"-"`
 
 	// Stems has the start of each lane's file names, if the lanes are the ranges of an export that is being refreshed.
 	Stems []string `json:"stems,omitempty"`
-	// Tag ends the names of a folder's files on a disk, if they must differ from those that they replace.
+	// Tag ends the names of a folder's files on a disk, if they replace others. A reader opens one file
+	// after the other by its name, and must not find the next export's there.
 	Tag string `json:"tag,omitempty"`
 
 	// PartLimit lies above all part numbers that a run may have used for a single file in a bucket.
@@ -226,6 +228,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Layout: c.Spec.Layout, BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
 		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff, Ranges: c.ranges(len(content)), Input: c.Input,
+		DailyInput: c.DailyInput,
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -41,6 +42,10 @@ type comparison struct {
 	tallied  result.TallyAnswer
 	// lineage is the cluster's before findStale, if the caller has asked for that.
 	lineage result.Lineage
+	// daily is the input of steps, as it was before any range was compared.
+	daily result.DailyInput
+	// hasLost says that samples which the export has looked back at may have expired.
+	hasLost bool
 	// stale has one for each of rangesOf the manifest.
 	stale []bool
 }
@@ -90,7 +95,12 @@ func (c *comparison) findStale(ctx context.Context) (err error) {
 	if query.Cutoff, _, err = c.client.Cutoff(ctx, query); err != nil {
 		return orExpired(err)
 	}
-	if c.manifest.LooksBackBeyond(query.Cutoff) {
+	if query.Step != 0 {
+		if c.daily, err = c.client.DailyInput(ctx, query); err != nil {
+			return orExpired(err)
+		}
+	}
+	if c.hasLost = c.manifest.LooksBackBeyond(query.Cutoff); c.hasLost && c.isPastJudging(*query.Cutoff) {
 		return ErrExpired
 	}
 	borders := bordersOf(ranges)
@@ -103,6 +113,15 @@ func (c *comparison) findStale(ctx context.Context) (err error) {
 		})
 	}
 	return orExpired(group.Wait())
+}
+
+// isPastJudging is for an export that may have read samples which have since expired. It stays if nothing else has changed.
+// If it has no record of that, it stays only on its last day, after which its own time expires.
+func (c *comparison) isPastJudging(cutoff int64) bool {
+	if m := c.manifest; m.DailyInput == nil || c.daily == nil {
+		return m.Query.Start < cutoff+calendar.Day
+	}
+	return c.manifest.DailyInput.Remains(c.daily, cutoff)
 }
 
 func (c *comparison) isStale(ctx context.Context, r files.Range, query fetch.Query, lane int) (bool, error) {

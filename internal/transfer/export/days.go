@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,7 @@ func RunDays(ctx context.Context, jobs []Job) ([]Day, result.Trailer, error) {
 	}
 	ended = withoutDaysBeforeData(ended)
 	trailer, err := sumUpDays(ended)
+	err = cmp.Or(err, jobs[0].upgradeTables(ctx))
 	jobs[0].reportEnd(ctx, began, trailer, err)
 	jobs[0].reportDaily(ctx, len(jobs), ended[0].Trailer, ended[0].Err)
 	return ended, trailer, err

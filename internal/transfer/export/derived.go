@@ -67,17 +67,40 @@ func overlap(a, b string) bool {
 	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
 }
 
+func (j Job) night() lake.Night {
+	return lake.Night{
+		Out: j.Out, Date: j.Derived.Date, Table: j.Derived.Table, SeriesOut: j.Derived.SeriesOut,
+		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
+		Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify, IsFresh: j.isFresh,
+	}
+}
+
+func (j Job) isFresh(ctx context.Context, m *files.Manifest) (bool, error) {
+	isStale, err := IsStale(ctx, j.Client, m)
+	if errors.Is(err, ErrExpired) {
+		return false, nil
+	}
+	return !isStale, err
+}
+
+// upgradeTables comes after all of a command's days, since those are better made from their exports.
+func (j Job) upgradeTables(ctx context.Context) error {
+	if j.Derived.Table == "" || ctx.Err() != nil {
+		return nil
+	}
+	if err := j.Derived.Lake.Upgrade(ctx, j.withDefaults().night()); err != nil {
+		return publishingError{err}
+	}
+	return nil
+}
+
 // withDerived calls export, and then brings what is derived up to date. It finds most obstacles before the work.
 func (j Job) withDerived(ctx context.Context, export func(Job) error) error {
 	d := j.Derived
 	if !d.isWanted() {
 		return export(j)
 	}
-	night := lake.Night{
-		Out: j.Out, Date: d.Date, Table: d.Table, SeriesOut: d.SeriesOut,
-		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
-		Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify,
-	}
+	night := j.night()
 	for _, path := range []string{d.Table, d.SeriesOut} {
 		if target, err := ospath.Target(path); path != "" && !s3.IsURL(path) && err == nil {
 			if err := checkNotNested(target); err != nil {

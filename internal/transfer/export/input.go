@@ -22,6 +22,14 @@ func (r *exportRun) tallyBefore(ctx context.Context) (err error) {
 	return err
 }
 
+// dailyInput asks for the input of steps from the run's cutoff. It is nil for other jobs.
+func (r *exportRun) dailyInput(ctx context.Context) (result.DailyInput, error) {
+	if !r.IfChanged || r.Query.Step == 0 || r.checkpoint.unchecked {
+		return nil, nil
+	}
+	return r.Client.DailyInput(ctx, r.query())
+}
+
 // input returns what the finished run was made from, or nil if that is unknown. The export is whole without it.
 func (r *exportRun) input(ctx context.Context, lineage result.Lineage) *result.Input {
 	c := &r.checkpoint

@@ -140,12 +140,7 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if err != nil {
 		return result.Trailer{}, err
 	}
-	if job.Notify == nil {
-		job.Notify = func(string) {}
-	}
-	if job.Warn == nil {
-		job.Warn = job.Notify
-	}
+	job = job.withDefaults()
 	var trailer result.Trailer
 	err = job.withDerived(ctx, func(job Job) (err error) {
 		trailer, err = job.export(ctx, format)
@@ -164,6 +159,16 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 		}
 	}
 	return trailer, err
+}
+
+func (j Job) withDefaults() Job {
+	if j.Notify == nil {
+		j.Notify = func(string) {}
+	}
+	if j.Warn == nil {
+		j.Warn = j.Notify
+	}
+	return j
 }
 
 func (j Job) export(ctx context.Context, format format) (result.Trailer, error) {
@@ -278,6 +283,10 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 	if err == nil {
 		err = r.pinCutoff(ctx)
 	}
+	dailyBefore := r.comparison.daily
+	if err == nil && dailyBefore == nil {
+		dailyBefore, err = r.dailyInput(ctx)
+	}
 	if err == nil && r.checkpoint.trailer().Samples > 0 {
 		err = r.recheck(ctx)
 	}
@@ -291,6 +300,9 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 		}
 	}
 	r.progress = Progress{Series: saved.Series, Samples: saved.Samples}
+	if replaces := r.earlier.manifest != nil || r.earlier.unreadable != nil || r.earlier.holdsData; replaces && !r.checkpoint.Sealed {
+		r.checkpoint.Tag = "-" + r.id
+	}
 	if r.IfChanged && r.earlier.manifest != nil {
 		r.keepFreshRanges()
 	}
@@ -309,7 +321,8 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 	if err := r.reviewRefresh(lineage); err != nil {
 		return err
 	}
-	r.checkpoint.Input = r.input(ctx, lineage)
+	dailyAfter, _ := r.dailyInput(ctx) // the export is whole without it
+	r.checkpoint.Input, r.checkpoint.DailyInput = r.input(ctx, lineage), dailyBefore.Until(dailyAfter)
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
 	}

@@ -65,6 +65,8 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 		return m, nil
 	case err != nil:
 		return nil, err
+	case slices.Contains(r.comparison.stale, true) && r.comparison.hasLost && !r.Overwrite:
+		return nil, r.errLookBackExpired()
 	case slices.Contains(r.comparison.stale, true):
 		return nil, r.refuseEarly(was)
 	case !all(m.Files, was.has):
@@ -120,9 +122,6 @@ func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 // An export that is stale throughout is cut anew. A resumed run stays with its lanes.
 func (r *exportRun) keepFreshRanges() {
 	c, m := &r.checkpoint, r.comparison.manifest
-	if !c.hasWork() {
-		c.Tag = "-" + r.id
-	}
 	// A range from the beginning may have lost a day by the end of the run, which its kept files would still have.
 	if !r.format.folder || r.Query.Start <= 0 || !reflect.DeepEqual(m, r.earlier.manifest) {
 		return
@@ -200,7 +199,7 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 		return nil
 	}
 	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
-		return reject("%s may be the better copy, since its steps look back at time that has now expired; --overwrite replaces it all the same", r.Out)
+		return r.errLookBackExpired()
 	}
 	if err := m.CheckShrinkage(r.checkpoint.trailer().Totals); err != nil && !r.Overwrite {
 		return r.keepBetterCopy(err)
@@ -222,6 +221,11 @@ func (r *exportRun) refuseEarly(was earlier) error {
 		return nil
 	}
 	return r.checkContinues(was, r.comparison.lineage)
+}
+
+func (r *exportRun) errLookBackExpired() error {
+	return reject("%s differs from the cluster, but may be the better copy, since its steps look back at time that has now expired; "+
+		"--overwrite replaces it all the same", r.Out)
 }
 
 func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {

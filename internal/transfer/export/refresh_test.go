@@ -119,3 +119,18 @@ func TestARefreshThatIsKilledAtAnyCallIsFinishedByTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFileOfANewExportHasTheNameOfAnOldOne(t *testing.T) {
+	t.Parallel()
+	data := pastData(10)
+	job, used := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet"), map[string]bool{}
+	for range 3 {
+		requireRun(t, job, data)
+		for _, file := range filesOf(t, job) {
+			if used[file.Name] {
+				t.Fatalf("a reader of the earlier export would go on in this one's %s", file.Name)
+			}
+			used[file.Name] = true
+		}
+	}
+}

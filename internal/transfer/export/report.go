@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 func RunAndReport(ctx context.Context, job Job) (result.Trailer, error) {
 	began := time.Now()
 	trailer, err := Run(ctx, job)
+	err = cmp.Or(err, job.upgradeTables(ctx))
 	job.reportEnd(ctx, began, trailer, err)
 	job.reportDaily(ctx, 1, trailer, err)
 	return trailer, err

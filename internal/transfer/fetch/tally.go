@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
@@ -15,4 +16,15 @@ func (c *Client) Tally(ctx context.Context, query Query, lane int) (answer resul
 		return result.TallyAnswer{}, nil
 	}
 	return answer, err
+}
+
+// DailyInput asks what query would read of each day from its Cutoff on. That is nil if the cluster
+// cannot tell: if a shard is missing from a partial result, or beside servers of cbf88cf3.
+func (c *Client) DailyInput(ctx context.Context, query Query) (result.DailyInput, error) {
+	var answer result.DailyAnswer
+	err := c.ask(ctx, 0, query.form(result.DailyInputPath, query.values()), &answer)
+	if isOldServer(err) || fault.ReasonOf(err) == fault.TooNew || query.AllowPartial && fault.Is(err, fault.ShardUnavailable) {
+		return nil, nil
+	}
+	return answer.Days, err
 }

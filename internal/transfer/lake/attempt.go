@@ -28,6 +28,8 @@ type attempt struct {
 	replaced *heldNight
 	// prefix begins the names of its files.
 	prefix string
+	// isUpgrade says that it only gives the night's own files the NightColumn.
+	isUpgrade bool
 }
 
 // A heldNight is a night's manifest in a table. Its files are those of the export that have rows.
@@ -36,18 +38,23 @@ type heldNight struct {
 	export *files.Manifest
 }
 
-func decodeHeldNight(file []byte) (held *heldNight, err error) {
-	held = new(heldNight)
-	if held.Manifest, err = iceberg.DecodeManifest(file); err == nil {
-		held.export, err = files.ParseManifest(held.Note)
-	}
-	return held, err
+func (t *table) readNight(ctx context.Context, listed iceberg.Listed) (*heldNight, error) {
+	return readNeeded(ctx, t.at, path.Base(listed.Path), func(file []byte) (held *heldNight, err error) {
+		held = new(heldNight)
+		if held.Manifest, err = iceberg.DecodeManifest(file); err == nil {
+			held.export, err = files.ParseManifest(held.Note)
+		}
+		if err == nil && len(held.Files) != int(listed.Files) {
+			err = fmt.Errorf("it is damaged: it lists %d of its %d files", len(held.Files), listed.Files)
+		}
+		return held, err
+	})
 }
 
 func (t *table) newAttempt(base *version, night Night, from source) *attempt {
 	return &attempt{
-		table: t, origin: origin{night.Date, from.digest, base.number}, night: night, source: from, base: base,
-		prefix: fmt.Sprintf("%s-%d-%s", night.Date, base.number, newID()),
+		table: t, origin: origin{date: night.Date, base: base.number}, night: night, source: from, base: base,
+		prefix: fmt.Sprintf("%s-%d-%s", night.Date, base.number, newID()+nightColumnMark),
 	}
 }
 
@@ -61,7 +68,10 @@ func (a *attempt) run(ctx context.Context) (err error) {
 		return err
 	}
 	if listed, isHeld := a.base.nights[a.night.Date]; isHeld {
-		if a.replaced, err = readNeeded(ctx, a.at, path.Base(listed.Path), decodeHeldNight); err != nil {
+		if a.replaced, err = a.readNight(ctx, listed); err != nil {
+			return err
+		}
+		if err := a.night.checkIsNotOlder(ctx, a.at, a.replaced.export, a.source.Manifest); err != nil {
 			return err
 		}
 		if err := a.night.checkKeepsData(a.at, a.replaced.export, a.source.Manifest); err != nil {
@@ -130,8 +140,11 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 		if current.hasOvertaken(a.origin) { // as its own commit does
 			return false, nil
 		}
-		if err := a.checkTakes(current, a.night); err != nil {
-			return false, err
+		if !a.isUpgrade { // which may be of a night that an earlier job has made
+			if err := a.checkTakes(current, a.night); err != nil {
+				return false, err
+			}
+			next.Properties[jobProperty] = describeJob(a.source.Manifest)
 		}
 		if current.number == 0 {
 			maps.Copy(first.Properties, next.Properties)
@@ -168,7 +181,7 @@ func (a *attempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snap
 		list, rows, files = append(list, manifest), rows+manifest.Rows, files+int64(manifest.Files)
 	}
 	s.Summary["total-records"], s.Summary["total-data-files"] = strconv.FormatInt(rows, 10), strconv.FormatInt(files, 10)
-	next.Snapshots, next.Properties[jobProperty] = append(next.Snapshots, s), describeJob(a.source.Manifest)
+	next.Snapshots = append(next.Snapshots, s)
 	next.expire(a.now())
 	content, err := iceberg.EncodeList(s, list)
 	if err != nil {

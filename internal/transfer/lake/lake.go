@@ -36,6 +36,8 @@ type Night struct {
 	Asked *files.Manifest
 	// Table and SeriesOut may be empty. With both, SeriesOut is a table too.
 	Table, SeriesOut string
+	// IsFresh reports whether the cluster has just shown that it agrees with an export.
+	IsFresh func(context.Context, *files.Manifest) (bool, error)
 	// Draft may be nil.
 	Draft *Draft
 

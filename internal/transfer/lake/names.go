@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/files"
 )
@@ -18,16 +19,17 @@ import (
 //	metadata/DATE-BASE-ID-DIGEST.avro          its manifest, and the digest of its export
 //	data/DATE/DATE-BASE-ID-NUMBER.parquet      its files
 //
-// An ID is random, so no name is used twice.
+// An ID is random, so no name is used twice. An attempt's ends with nightColumnMark, unless release cbf88cf3 made it.
 const (
 	metadataDir, dataDir = "metadata", "data"
 	hintName             = files.VersionHint
+	nightColumnMark      = "_n"
 )
 
 var (
 	versionName = regexp.MustCompile(`^v(\d{1,18})\.metadata\.json$`)
 	listName    = regexp.MustCompile(`^snap-(\d{1,18})-\w+\.avro$`)
-	attemptName = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)-(\d{1,18})-\w+(?:\.begun|-(\w+)\.avro|-\d+\.parquet)$`)
+	attemptName = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)-(\d{1,18})-(\w+)(?:\.begun|-(\w+)\.avro|-\d+\.parquet)$`)
 )
 
 func newID() string { return rand.Text()[:16] }
@@ -46,8 +48,9 @@ func numberIn(pattern *regexp.Regexp, name string) (version int64) {
 
 // An origin is what the name of an attempt's file says. Only a manifest's has a digest.
 type origin struct {
-	date, digest string
-	base         int64
+	date, digest   string
+	base           int64
+	hasNightColumn bool
 }
 
 // originOf returns the zero origin for any other name.
@@ -57,5 +60,5 @@ func originOf(name string) origin {
 		return origin{}
 	}
 	base, _ := strconv.ParseInt(match[2], 10, 64) // it has few enough digits
-	return origin{date: match[1], base: base, digest: match[3]}
+	return origin{date: match[1], base: base, digest: match[4], hasNightColumn: strings.HasSuffix(match[3], nightColumnMark)}
 }

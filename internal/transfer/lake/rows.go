@@ -3,14 +3,9 @@ package lake
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"slices"
-	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -21,12 +16,14 @@ import (
 
 // rows are what a table holds of each night.
 type rows interface {
-	// columns returns the names of the data files' columns, in order.
+	// columns returns the names of the data files' columns, in order, but for the NightColumn at their end.
 	columns(labels columns.Columns) []string
 	// times bounds the timestamps of an export's rows, if they have any.
 	times(*files.Manifest) *iceberg.TimeRange
 	// write makes the data files of an attempt.
 	write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error)
+	// originals returns the files of an export that the data files begin with, if they are copies.
+	originals(*files.Manifest) []columns.File
 }
 
 // fields returns the schema of data files with these columns. A column's id is its place, from 1.
@@ -41,7 +38,7 @@ func fields(names []string) (schema []iceberg.Field) {
 	return schema
 }
 
-// sampleRows are the export's own files. The table has copies, since a refresh deletes files that snapshots still need.
+// sampleRows are copies of the export's own files.
 type sampleRows struct{}
 
 func (sampleRows) columns(labels columns.Columns) []string { return labels.Names() }
@@ -58,31 +55,15 @@ func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, er
 		return nil, fault.New(fault.BadRequest, "another export, without --table, has replaced %v", a.source.folder)
 	}
 	held := make(map[columns.File]iceberg.DataFile)
-	if was := a.replaced; was != nil {
+	if was := a.replaced; was != nil && a.base.originOf(a.night.Date).hasNightColumn {
 		for i, file := range withRows(was.export.Files) {
 			held[file] = was.Files[i]
 		}
 	}
-	wanted := withRows(a.source.Files)
-	data := make([]iceberg.DataFile, len(wanted))
-	copier := copier{a.source.folder, a.at, make(chan struct{}, streamsAtOnce)}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(requestsAtOnce / 2)
-	for i, file := range wanted {
-		group.Go(func() error {
-			if copied, isHeld := held[file]; isHeld {
-				data[i] = copied
-				if _, err := a.at.Size(ctx, strings.TrimPrefix(copied.Path, a.base.path(""))); !errors.Is(err, fs.ErrNotExist) {
-					return err
-				}
-			}
-			name := a.dataName(i)
-			data[i] = iceberg.DataFile{Path: a.base.path(name), Rows: file.Rows, Bytes: file.Bytes}
-			return copier.copy(ctx, file, name)
-		})
-	}
-	return data, group.Wait()
+	return a.copyFiles(ctx, a.source.folder, withRows(a.source.Files), held)
 }
+
+func (sampleRows) originals(m *files.Manifest) []columns.File { return withRows(m.Files) }
 
 func withRows(all []columns.File) []columns.File {
 	return slices.DeleteFunc(slices.Clone(all), func(f columns.File) bool { return f.Rows == 0 })
@@ -95,6 +76,8 @@ func (seriesRows) columns(labels columns.Columns) []string { return parquet.Seri
 
 func (seriesRows) times(*files.Manifest) *iceberg.TimeRange { return nil }
 
+func (seriesRows) originals(*files.Manifest) []columns.File { return nil }
+
 func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFile, _ error) {
 	if a.source.Trailer.Series == 0 {
 		return nil, nil
@@ -102,9 +85,19 @@ func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFil
 	name := a.dataName(0)
 	err := a.at.Create(ctx, name, func(w io.Writer) error {
 		file, err := writeSeries(ctx, w, a.source, a.night.Draft)
-		if err == nil {
-			data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size()}}
+		if err != nil {
+			return err
 		}
+		footer, err := file.Footer()
+		if err != nil {
+			return err
+		}
+		tail, err := a.night.column(footer)
+		if err != nil {
+			return err
+		}
+		data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size() + int64(len(tail))}}
+		_, err = w.Write(tail)
 		return err
 	})
 	return data, err

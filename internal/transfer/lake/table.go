@@ -2,7 +2,6 @@ package lake
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +19,8 @@ const NightColumn = "night"
 // A table is an Iceberg table in which each night is one partition, with one manifest.
 //
 // An attempt at a night reads the table's version, then the export, and commits only if that night has had no commit
-// since. So a night never goes back to an older export, and no clock is needed to tell which files are garbage.
+// since. So a night never goes back to an older export of one folder, and no clock is needed to tell which files are garbage.
+// Among several folders, checkIsNotOlder decides.
 type table struct {
 	*catalog
 	rows rows
@@ -79,10 +79,7 @@ func (t *table) update(ctx context.Context, night Night, from folder) error {
 		case err != nil:
 			return err
 		case v.holds(night.Date, s.digest):
-			if err := t.tidy(ctx, v, last); err != nil { // the next run does the same
-				night.Notify(fmt.Sprintf("warning: removing the old files of %v failed: %v", t.at, err))
-			}
-			return ctx.Err()
+			return t.tidyUp(ctx, v, night, last)
 		case failure != nil && last.source.digest == s.digest && !v.hasOvertaken(last.origin):
 			return failure // which was no other job's doing
 		}

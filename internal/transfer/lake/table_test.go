@@ -15,8 +15,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"path"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +26,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/objects"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
+	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/result"
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
@@ -74,24 +75,47 @@ func (f memoryFolder) Put(_ context.Context, name, tag string, content []byte) e
 	})
 }
 
-func (f memoryFolder) Create(context.Context, string, func(io.Writer) error) error {
-	return errors.ErrUnsupported
+func (f memoryFolder) Create(_ context.Context, name string, fill func(io.Writer) error) error {
+	var content bytes.Buffer
+	if err := fill(&content); err != nil {
+		return err
+	}
+	return f.do(func() error {
+		f.files[f.root+"/"+name] = content.Bytes()
+		return nil
+	})
 }
 
 func (f memoryFolder) Replace(context.Context, string, func(io.Writer) error) error {
 	return errors.ErrUnsupported
 }
 
-func (f memoryFolder) Open(context.Context, string) (objects.Reader, error) {
-	return nil, errors.ErrUnsupported
+func (f memoryFolder) Open(ctx context.Context, name string) (objects.Reader, error) {
+	content, _, err := f.Get(ctx, name)
+	return struct {
+		io.ReaderAt
+		io.Closer
+	}{bytes.NewReader(content), io.NopCloser(nil)}, err
 }
 
-// adopt takes whatever has the file's name, as a hard link does.
-func (f memoryFolder) Adopt(_ context.Context, name string, from folder, file string, _ int64) (bool, error) {
+// Extend takes whatever has the file's name by then, unchecked, as a store does.
+func (f memoryFolder) Extend(_ context.Context, name string, from folder, file string, _ int64, tail []byte) (bool, error) {
 	return true, f.do(func() error {
-		f.files[f.root+"/"+name] = f.files[from.String()+"/"+file]
+		f.files[f.root+"/"+name] = slices.Concat(f.files[from.String()+"/"+file], tail)
 		return nil
 	})
+}
+
+// numberedFile returns a Parquet file whose number numberOf reads.
+func numberedFile(number int) []byte {
+	var file bytes.Buffer
+	_ = parquet.NewSeriesWriter(&file, nil).FinishSeries(fmt.Sprintf("<%d>", number)) // a buffer takes all
+	return file.Bytes()
+}
+
+func numberOf(file []byte) (number int) {
+	_, _ = fmt.Sscanf(string(regexp.MustCompile(`<\d+>`).Find(file)), "<%d>", &number) // the caller compares it
+	return number
 }
 
 func (f memoryFolder) Size(ctx context.Context, name string) (int64, error) {
@@ -148,7 +172,7 @@ func (w *world) refresh(date string, from int) {
 		if i >= from {
 			content[i] = number
 		}
-		name, text := fmt.Sprint("part-", i), []byte(strconv.Itoa(content[i]))
+		name, text := fmt.Sprint("part-", i), numberedFile(content[i])
 		w.files["/"+date+"/"+name] = text
 		m.Files = append(m.Files, columns.File{Name: name, Rows: 1, Bytes: int64(len(text)), CRC32C: crc32.ChecksumIEEE(text)})
 	}
@@ -160,6 +184,9 @@ func (w *world) refresh(date string, from int) {
 func (w *world) run(night Night, keep *time.Duration, step func() error) error {
 	t := &table{rows: sampleRows{}, catalog: newCatalog(memoryFolder{&w.store, "/table", step}, keep)}
 	night.Asked, night.Notify = cmp.Or(night.Asked, &files.Manifest{}), func(string) {}
+	if night.IsFresh == nil {
+		night.IsFresh = func(context.Context, *files.Manifest) (bool, error) { return false, nil }
+	}
 	return t.update(w.t.Context(), night, memoryFolder{&w.store, "/" + night.Date, step})
 }
 
@@ -193,8 +220,7 @@ func (w *world) check() map[string]bool {
 			manifest, manifestErr := iceberg.DecodeManifest(read(listed.Path))
 			var content []int
 			for _, file := range manifest.Files {
-				number, _ := strconv.Atoi(string(read(file.Path)))
-				content = append(content, number)
+				content = append(content, numberOf(read(file.Path)))
 			}
 			date := originOf(path.Base(listed.Path)).date
 			current[date] = slices.IndexFunc(w.exports[date], func(export []int) bool { return slices.Equal(export, content) })

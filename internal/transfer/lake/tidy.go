@@ -2,6 +2,7 @@ package lake
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"slices"
 
@@ -9,6 +10,14 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
+
+// tidyUp is tidy, but only warns of a failure, since the next run does the same.
+func (t *table) tidyUp(ctx context.Context, v *version, night Night, own *attempt) error {
+	if err := t.tidy(ctx, v, own); err != nil {
+		night.Notify(fmt.Sprintf("warning: removing the old files of %v failed: %v", t.at, err))
+	}
+	return ctx.Err()
+}
 
 // tidy removes the files that v does not need, and that no later version can: those of expired snapshots, and of
 // attempts that were overtaken. v need not be the newest. own, if set, is the caller's attempt.

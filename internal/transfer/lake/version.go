@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/iceberg"
@@ -35,9 +36,18 @@ type version struct {
 
 func (v *version) path(name string) string { return v.Location + "/" + name }
 
-// holds reports whether the night is that of the export with the digest.
+// nameOf is the reverse of path.
+func (v *version) nameOf(file iceberg.DataFile) string {
+	return strings.TrimPrefix(file.Path, v.path(""))
+}
+
+// originOf returns that of a night's manifest.
+func (v *version) originOf(date string) origin { return originOf(path.Base(v.nights[date].Path)) }
+
+// holds reports whether the night is that of the export with the digest, in today's form.
 func (v *version) holds(date, digest string) bool {
-	return originOf(path.Base(v.nights[date].Path)).digest == digest
+	held := v.originOf(date)
+	return held.digest == digest && held.hasNightColumn
 }
 
 // hasOvertaken reports whether an attempt can no longer commit, because its night has had a commit since it began.

@@ -3,6 +3,7 @@ package bucket_test
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -248,5 +250,31 @@ func TestTheManualsTable(t *testing.T) {
 		if got := e2e.Finish(t, recipe).Succeeded().Stdout; got != want {
 			t.Errorf("with %s the recipe prints %q, want %q", lake, got, want)
 		}
+	}
+}
+
+func TestTheStoreCopiesALargeFileIntoTheTable(t *testing.T) {
+	r := newRig(t)
+	reader, held := r.newTableReader(), e2e.Samples{}
+	for i := range int64(900) { // their random names make the file larger than the least part
+		var name strings.Builder
+		for range 300 {
+			name.WriteString(rand.Text())
+		}
+		held[e2e.Point{Name: "kw" + name.String(), Time: midnight + i}] = 1
+	}
+	for part := range int64(9) {
+		r.Save(held.Only(func(p e2e.Point) bool { return p.Time%9 == part }))
+	}
+	var copies atomic.Int64
+	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
+		if request.Header.Get("X-Amz-Copy-Source") != "" {
+			copies.Add(1)
+		}
+		pass()
+	})
+	r.run(tableJob(r.url("nights +ø"), r.url("table"), r.url("series"))...).Succeeded()
+	if must(t, reader.samples(r.url("table")).Diff(held)); copies.Load() == 0 {
+		t.Error("the file has passed through the client")
 	}
 }

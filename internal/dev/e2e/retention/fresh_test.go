@@ -32,3 +32,26 @@ func TestExpiredNightsAreLeftAlone(t *testing.T) {
 		t.Errorf("the nights were %s, and are %s", before, after)
 	}
 }
+
+func TestANightThatLooksFarBackGetsItsCorrections(t *testing.T) {
+	c, dir := up(t), t.TempDir()
+	c.Save(e2e.Samples{{Name: "load", Time: daysAgo(2)}: 1, {Name: "rating", Time: daysAgo(6)}: 10})
+	yesterday := time.UnixMilli(daysAgo(1)).UTC().Format(time.DateOnly)
+	refresh := func(name string, more ...string) e2e.Outcome {
+		return c.Sluice("export", append(more, "--query", "sum_over_time("+name+"[1y]) or "+name+" offset 2y",
+			"--step", "1h", "--day", yesterday, "--if-changed", "--out", dir+"/"+name)...)
+	}
+	refresh("load").Succeeded()
+	refresh("rating").Succeeded()
+	retain(t, c, 0, 3)
+	refresh("load").Exited(0, "is fresh")
+	refresh("rating").Exited(0, "is left as it is")
+
+	c.Save(e2e.Samples{{Name: "load", Time: daysAgo(2) + 1}: 2, {Name: "rating", Time: daysAgo(1)}: 20})
+	e2e.Run(t, "verify", "--server", c.URL, dir).Exited(4, "load is stale", "rating is stale")
+	refresh("load").Succeeded()
+	refresh("rating").Exited(1, "may be the better copy", "--overwrite")
+	refresh("rating", "--overwrite").Succeeded()
+	refresh("load").Exited(0, "is fresh")
+	refresh("rating").Exited(0, "is fresh")
+}

@@ -22,9 +22,10 @@ type Earlier struct {
 	Unreadable error
 	// Bytes is the size of a single file.
 	Bytes int64
-	// Names are a folder's entries, and Publishing says that a commit to the folder has not ended.
-	Names      []string
-	Publishing bool
+	// Names are a folder's entries.
+	Names []string
+	// Unsettled says that some run has not ended, and may yet publish unless another takes the place.
+	Unsettled bool
 }
 
 // Earlier fails if the place is taken by anything but a file or an earlier export's folder. It changes nothing.
@@ -37,6 +38,10 @@ func (p *Place) Earlier(ctx context.Context) (Earlier, error) {
 
 func (p *Place) findFile(ctx context.Context) (Earlier, error) {
 	at := p.config.At
+	r, _, err := readRecord(ctx, p.config.Store, p.recordAt)
+	if err != nil {
+		return Earlier{}, err
+	}
 	found, names, err := p.look(ctx)
 	if err != nil {
 		return Earlier{}, err
@@ -45,7 +50,7 @@ func (p *Place) findFile(ctx context.Context) (Earlier, error) {
 		return Earlier{}, fault.New(fault.BadRequest, "%v is a folder, and this format writes a file; name a file inside it", at)
 	}
 	object, err := p.head(ctx, at.Key)
-	found.Bytes = object.Size
+	found.Bytes, found.Unsettled = object.Size, r.isUnsettled()
 	return found, err
 }
 
@@ -59,7 +64,7 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 			return Earlier{}, err
 		}
 		found, names, err := p.look(ctx)
-		found.Names, found.Publishing = names, r.Commit != nil
+		found.Names, found.Unsettled = names, r.isUnsettled()
 		stranger := p.firstStranger(names, p.ownFiles(r, found.Manifest))
 		switch {
 		case err != nil || stranger == "":

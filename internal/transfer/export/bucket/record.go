@@ -25,6 +25,9 @@ type record struct {
 	Leftovers []string `json:"leftovers,omitempty"`
 }
 
+// isUnsettled holds from before a run reads its first sample, until it has published or given its work up.
+func (r record) isUnsettled() bool { return r.Checkpoint != nil || r.Commit != nil }
+
 // readRecord returns an empty ETag if there is no record.
 func readRecord(ctx context.Context, store *s3.Bucket, at s3.Location) (record, string, error) {
 	text, etag, err := store.Get(ctx, at.Key)

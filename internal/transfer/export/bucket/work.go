@@ -43,7 +43,7 @@ func (p *Place) keepOnly(ctx context.Context, w Work) error {
 	if err != nil {
 		return err
 	}
-	changed := p.owner.unwritten || p.owner.record.Checkpoint != nil
+	changed := p.owner.unwritten || p.owner.record.Checkpoint != nil || w.Checkpoint != nil
 	p.owner.record.Work = w
 	unneeded := p.unneeded(listed)
 	if !changed && len(unneeded) == 0 {
