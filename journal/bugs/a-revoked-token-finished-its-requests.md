@@ -14,4 +14,5 @@
 
 **Cost.** Beside a server of the last release, `revoke` exits with 3. When the map is away for 30 s, running exports of named tokens end with an error, as new ones did already.
 
-**Test.** `TestARequestThatWasBegunBeforeARevocationChangesNothing` and `TestARevocationIsNotConfirmedWhileAWriteOfItsTokenRuns` in `internal/dev/e2e/teams`, and `TestARequestEndsOnceItsTokenCanNoLongerBeChecked` in `internal/link/auth`.
+**Test.** `TestARequestThatWasBegunBeforeARevocationChangesNothing` in `internal/dev/e2e/teams`, `TestARevocationWaitsForTheChangesOfItsToken` in `internal/storage/placer`, and `TestARequestEndsOnceItsTokenCanNoLongerBeChecked` in `internal/link/auth`.
+A first test of the wait, with a shard that had no quorum, passed without the fix too, and was dropped.

@@ -10,4 +10,4 @@
 
 **Fix.** The worker checks the layout and the columns before it opens the query, with the client's own code. The names may have 8 KiB together. A task reserves what its batches can add to the footer, by its columns and its layout, so a wide one is made smaller or refused.
 
-**Test.** `TestAWorkerChecksTheShapeOfItsFile` and `TestTheWidestTaskHoldsNoMoreThanItReserves` in `internal/transfer/worker`.
+**Test.** `TestAWorkerChecksTheShapeOfItsFile` in `internal/transfer/worker` fails without the fix. `TestTheWidestTaskHoldsNoMoreThanItReserves` measures the widest task that is still allowed; that one fitted the old reservation's slack too.

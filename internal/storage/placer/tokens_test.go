@@ -29,3 +29,23 @@ func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
 		}
 	})
 }
+
+func TestARevocationWaitsForTheChangesOfItsToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(2)
+		_, placers := startPlacers(t, cluster)
+		root, revoked := placers["root-0"], token.Set{{Hash: "a", Revoked: time.Now()}}
+		for _, name := range []string{"root-0", "storage-1-a"} {
+			placers[name].Tokens.Unite(revoked)
+			account := placers[name].Tokens.Account("a")
+			account.Changes.Add(1)
+			time.AfterFunc(changesWait*3/2, func() { account.Changes.Add(-1) })
+			if busy := root.AwaitChanges(t.Context(), cluster.Nodes, revoked); len(busy) != 1 || busy[name] == nil {
+				t.Errorf("%s runs a change, and these are named: %v", name, busy)
+			}
+			if busy := root.AwaitChanges(t.Context(), cluster.Nodes, revoked); len(busy) > 0 {
+				t.Errorf("the change has ended in time, and these are named: %v", busy)
+			}
+		}
+	})
+}

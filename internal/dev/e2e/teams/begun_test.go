@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,26 +67,4 @@ func TestARequestThatWasBegunBeforeARevocationChangesNothing(t *testing.T) {
 	if names := r.send(r.admin, r.URL+"/api/v1/label/__name__/values", nil); names.Status != http.StatusOK || strings.Contains(names.Text, "late") {
 		t.Errorf("the cluster has %v", names)
 	}
-}
-
-func TestARevocationIsNotConfirmedWhileAWriteOfItsTokenRuns(t *testing.T) {
-	r := up(t, "--shards", "2")
-	leaver := r.add("leaver", "write")
-	header, write := manySeries("late", 50, time.Now().UnixMilli()).RemoteWrite()
-	finish, answered := r.begin(leaver, writePath, header, write), make(chan int, 1)
-	for _, name := range []string{"storage-1-a", "storage-1-b"} {
-		r.Pause(name)
-		defer r.Resume(name)
-	}
-	go func() { answered <- finish() }()
-	e2e.Eventually(t, func() error {
-		if r.Metric("root-0", "sluice_quorum_calls_total") == 0 {
-			return errors.New("the write has not reached a shard")
-		}
-		return nil
-	})
-	if r.revoke("leaver").Status == 0 && r.Metric("root-0", "sluice_quorum_failed_writes_total") == 0 {
-		t.Error("revoke has exited with 0 beside a write that may yet be saved")
-	}
-	<-answered
 }
