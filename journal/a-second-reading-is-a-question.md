@@ -44,7 +44,7 @@ A table's only label counts as a status only if it looks like one, or under `--r
 | 2 million rows of CSV for 20,000 meters, into two shards; the client's processor time in four runs, on 32 cores at a load near 280 | 5.6 to 5.9 s | 5.9 to 6.4 s |
 | The same, by the clock | 4.6 to 6.7 s | 5.3 to 7.3 s |
 
-So no variant and no earlier input is newly refused. Of the project's own cases, two were: a lone `mins` of 30, which may be a duration, and quarter-hours sorted by local time on the long day. Each bug's file names what else now needs a flag.
+So no variant and no earlier input is newly refused. Of the project's own cases, two were: a lone `mins` of 30, which may be a duration, and quarter-hours sorted by local time on the long day. Each bug's file names what else now needs a flag. So do a date or a time of day under a name that does not say when, such as `interval`, and other numbers beside times of day, such as `Daily kWh`.
 
 A table now needs every shard to be readable, where it needed only its own. Files that share a meter and differ in a constant column, as `direction` does, need `--label-column` once they meet in the cluster.
 
@@ -53,12 +53,13 @@ A table now needs every shard to be readable, where it needed only its own. File
 - Any whole floats with about as many rows each were to be devices. A transformer's 32.0, 33.0 and 34.0 kV then stopped.
 - A command was hidden if its column told two rows apart. Rows that agree in their readings do not clash, so that hid a good one.
 - The command for a correction took the labels of the last kin that was found. Beside `column="kvar"` and `column="kw"` that was right only by the alphabet. Now the column's own name decides, and with several kin no such command is printed.
+- Ranges were first looked for after a `T` as after a space. That made a range of New York's daily `T04:00-05:00`. Likewise the title `Time zone,UTC` became the header above `time,kW`. No test showed either; 45 more tables did, run through the old program and the new side by side.
 - The seeded tables found three faults in the new rules: data taken for a header, `040000` taken for a day's number, and a register taken for an id.
 
 ## What no file shows
 
 - Hourly rows that were sorted the other way are, time by time, a download in that order.
-- A device's number as one float throughout a file, or a status under a known name as one word, look like a steady reading and a name.
+- A device's number as one float throughout a file, or a status under a known name as one unknown word, look like a steady reading and a name.
 - A meter that only a title names is compared with the titles of the same run. The cluster keeps no titles.
 - A joined file whose status has neither a known name nor known words looks like one of imports and exports, unless `--duplicates` is given.
 

@@ -12,4 +12,4 @@
 
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/lookalikes`.
 
-**Cost.** `power meter`, and a constant `billing account`, need `--label-column`.
+**Cost.** `power meter`, and a constant `smart meter`, need `--label-column`.

@@ -41,10 +41,13 @@ func chooseOfTwo(lines []header, lower header, row []string) (header, error) {
 	}
 	areUnits := !slices.ContainsFunc(lowers, func(name string) bool { return !unitSpelling().MatchString(name) })
 	lowerNamesTime, upperNamesTime := namesTimes(lower.name(timeAt)), namesTimes(upper.name(timeAt))
+	isUnderName := upperNamesTime || timeUnitSpelling().MatchString(lower.name(timeAt))
+	mayBeTitle := len(row) == 2 // a word and its value, as in Site,Harbour
 	switch {
-	case namesAll && areUnits && (upperNamesTime || timeUnitSpelling().MatchString(lower.name(timeAt)) && len(row) > 2):
+	case namesAll && areUnits && !lowerNamesTime && (upperNamesTime || isUnderName && !mayBeTitle):
 		return chooseOfTwo(lines, upper, row)
-	case !hasTwins && (lowerNamesTime && (!upperNamesTime || len(row) == 2) || !upperNamesTime && len(row) == 2 || upper.line < lower.line-1):
+	case hasTwins:
+	case lowerNamesTime && (!upperNamesTime || mayBeTitle), mayBeTitle && !isUnderName, upper.line < lower.line-1:
 		return lower, nil
 	}
 	var joined []string

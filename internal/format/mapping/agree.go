@@ -24,7 +24,7 @@ type Roles struct {
 	// alone and several are the last tables whose named series come from one column of readings, and from more.
 	alone, several string
 	loneColumn     string
-	// loose has the unknown labels that may be a status, and whether they look like one.
+	// loose has the labels that may be a status, and whether they look like one.
 	loose map[string]bool
 	// makesKeys says that some table does not spell its series out, as an export does.
 	makesKeys bool
@@ -50,6 +50,11 @@ func (roles *Roles) Add(table string, r *Reader) error {
 		roles.unknown[c.name] = namedLayout{l, table}
 		if len(l.labels) > 1 || c.mayBeStatus() { // a table's only label says whose the rows are
 			roles.loose[c.name] = roles.loose[c.name] || c.mayBeStatus()
+		}
+	}
+	for _, c := range l.labels {
+		if !c.given && c.holdsStatuses() && c.distinct() == 1 { // whatever its name
+			roles.loose[c.name] = true
 		}
 	}
 	roles.makesKeys = roles.makesKeys || l.allLabels == nil

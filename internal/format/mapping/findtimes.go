@@ -49,7 +49,7 @@ func (a *assigner) findTimes() error {
 	if t.millisecond == nil && (t.clock != nil || t.hasTimeOfDay) {
 		t.millisecond = a.take(func(c *column) bool { return c.isWhole() && c.word.is(milliNames) })
 	}
-	return cmp.Or(a.checkClock(), a.findZone(), a.checkAgainstUTC())
+	return cmp.Or(checkRanges(t.main, t.clock), a.checkClock(), a.findZone(), a.checkAgainstUTC())
 }
 
 // checkAgainstUTC asks if local times would be read as UTC, although a column like time_utc has other times.

@@ -11,9 +11,10 @@ import (
 // These are the known names. docs/importing.md gives examples of each list.
 const (
 	// things have readings, and their numbers are no readings.
-	things = "meter feeder substation phase site station region device customer account client user serial " +
-		"mpan mprn nmi ean gsrn pod cups esiid ptid dataid zip postcode location host hostname instance job replica " +
-		"zähler zaehler zählpunkt gerät compteur contador medidor contatore måler mätare"
+	things = "meter feeder substation phase site station region device customer client user " + registered +
+		" location host hostname instance job replica zähler zaehler gerät compteur contador medidor contatore måler mätare"
+	// registered are the things that are only a number, and so show none.
+	registered = "account serial mpan mprn nmi ean gsrn pod cups esiid ptid dataid zip postcode zählpunkt"
 	// measuredThings also lend their names to their readings, as in the temperatures "ambient" and "transformer".
 	measuredThings = "transformer line bus unit circuit channel sensor plant building house household zone area node " +
 		"inverter turbine room raum flat asset machine vehicle series"
@@ -47,6 +48,7 @@ const (
 	// timeWords make numbers times. Those that are not plainTimeWords also name readings, as in U_T and day_ahead.
 	plainTimeWords = timeNames + " date dato datum zeit fecha epoch unix unixtime utc"
 	timeWords      = plainTimeWords + " day t ts ds dt"
+	events         = "created updated modified fetched exported received installed commissioned"
 	startWords     = "start starttime begin beginning from von van fra"
 	endWords       = "end endtime ending stop to bis tot til"
 	hourNames      = "hour he hourending hrend hourbeginning hourofday hourutc utchour stunde heure hora uur time"

@@ -39,7 +39,31 @@ func (c *column) holdsRanges(isTime bool) bool {
 		}
 	}
 	regular := len(lengths) == 1 && (len(ends) > 1 || length > 0 && length <= hourMillis)
-	return 2*count > len(c.sample) && (regular || forward && (links > 1 || len(ends) > 2) || latest > 12*hourMillis)
+	if count > 0 && (isISO(c.sample[0]) || !strings.Contains(c.sample[0], ":")) {
+		regular = regular && (len(ends) > 2 || len(ends) == 2 && !isISO(c.sample[0])) // summer time makes two offsets
+	}
+	return 2*count > len(c.sample) && (regular || forward && links > 1 || latest > 12*hourMillis)
+}
+
+// isISO reports whether a T stands between the date and the time, as programs write it.
+func isISO(text string) bool {
+	at := strings.IndexAny(text, "T_")
+	return at > 0 && hasDigit(text[at:])
+}
+
+// checkRanges fails for cells like 06-09 that may all be ranges, although they are not plainly so.
+func checkRanges(columns ...*column) error {
+	mayBeRange := func(text string) bool {
+		from, to, ok := cutRange(text)
+		return ok && from < to && !isISO(text) && !strings.Contains(text, ":")
+	}
+	for _, c := range without(columns, nil) {
+		if !c.ranges && len(c.sample) > 0 && c.all(mayBeRange) && (!cell.IsTime(c.sample[0]) || cell.IsTime(rangeStart(c.sample[0]))) {
+			return fmt.Errorf("the column %s has cells like %.40q, which may end in an offset or be ranges; "+
+				"write an offset as in 06:00:00-09:00, or a range as in 06:00 - 09:00", list(c), c.sample[0])
+		}
+	}
+	return nil
 }
 
 func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }

@@ -35,8 +35,8 @@ func (a *assigner) repeatsTimeIn(dialect cell.Dialect, c *column) bool {
 				continue
 			}
 			shown := []int64{t.Written()}
-			if !t.Local {
-				shown = append(shown, t.Millis, t.Millis+a.offsetAt(t))
+			if instant, _, err := m.zone.Instant(t); err == nil {
+				shown = append(shown, instant, instant+a.offsetAt(cell.Time{Millis: instant}))
 			}
 			if !slices.ContainsFunc(shown, func(millis int64) bool { return c.shows(text, millis, parser) }) {
 				return false

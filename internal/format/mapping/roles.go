@@ -167,7 +167,7 @@ func (r rules) rolesByItself(c *column) []role {
 // rolesOfOtherTime leaves a column out unasked only if it repeats the time, or if it can be nothing but a time.
 func (r rules) rolesOfOtherTime(c *column) []role {
 	isPlainTime := c.content == dateTime || c.placeholder != 0 || c.holdsTimes() && c.word.has(endWords) ||
-		(c.content == date || c.content == clock || c.all(cell.IsPackedDate)) && c.saysWhen()
+		(c.content == date || c.content == clock || c.all(cell.IsPackedDate)) && (c.saysWhen() || c.word.is(events))
 	switch {
 	case c.partition, c.content == empty, isPlainTime, r.repeatsTime(c):
 		return []role{unread}
@@ -205,7 +205,7 @@ func (r rules) rolesOfNumbers(c *column) []role {
 	saysID := c.namesID() || c.word.endsIn(idWords)
 	isMeasured := c.word.has(units) && !saysID && !isThing || r.numbered[c] && !saysID
 	isFloatedID := (saysID || isThing || c.word.is(parts)) && c.holdsWholeFloats(0) || c.holdsWholeFloats(math.Pow10(floatDigits)) ||
-		!c.word.has(statistics) && c.mayNumberDevices()
+		!c.word.has(statistics) && c.mayNumberDevices() && c.changesWithin(r.identifying(c))
 	switch {
 	case isMeasured || c.content == fraction && !isFloatedID:
 		if r.wide {
@@ -225,11 +225,11 @@ func (r rules) rolesOfNumbers(c *column) []role {
 func (r rules) numbersThings(c *column) bool {
 	hasValue := !r.wide && r.ValueColumns == nil
 	switch {
-	case c.word.has(units), !hasValue && c.content != code && !c.word.endsIn(things):
+	case c.word.has(units) && !c.word.endsIn(registered), !hasValue && c.content != code && !c.word.endsIn(things):
 		return false
 	case c.mayBeOnlyID():
 		return true
-	case len(c.word.words()) > 1: // as "main meter" and "A phase" have
+	case len(c.word.words()) > 1 && !c.word.endsIn(registered): // as "main meter" and "A phase" have
 		return c.recurs() && r.tellsRowsApart(c)
 	}
 	return hasValue || r.tellsRowsApart(c) || !c.changesWithin(r.identifying(c))

@@ -69,7 +69,7 @@ func (c *column) mayNumberDevices() bool {
 	if greatest-least+1 == len(counts) { // as a steady reading has them too
 		return least%100 == 1
 	}
-	return least >= 100 && counts[0] > 1 && 2*slices.Max(counts) <= 3*counts[0]
+	return least >= 1000 && counts[0] > 1 && 2*slices.Max(counts) <= 3*counts[0]
 }
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -77,6 +78,25 @@ func TestOverloadIsRetried(t *testing.T) {
 	if err != nil || report != (Report{Saved: 20_000}) || needed < 3 || requests != needed+1 {
 		t.Errorf("%+v, %v after %d requests, where %d are needed", report, err, requests, needed)
 	}
+}
+
+func TestATokenThatMayNotReadSavesNoTableWithAStatus(t *testing.T) {
+	for column, stops := range map[string]bool{"status": true, "tariff": false} {
+		_, requests, err := run(t, "time,meter,kw,"+column+"\n2027-05-14,m,1.5,E\n", false, accept)
+		if (err != nil) != stops || (requests == 0) != stops {
+			t.Errorf("with %s: %v after %d requests", column, err, requests)
+		}
+	}
+}
+
+func TestMetersThatOnlyTitlesNameStayApartAcrossRuns(t *testing.T) {
+	knownbug.Expect(t, `both meters go to {__name__="kw"}`, func(t *testing.T) {
+		first, _ := delivered(t, piped("Meter,12\ntime,kw\n2027-05-14,1.5\n"))
+		second, _ := delivered(t, piped("Meter,13\ntime,kw\n2027-05-15,1.5\n"))
+		if first == second && first[0] != '!' {
+			t.Errorf("both meters go to %s", first)
+		}
+	})
 }
 
 func TestRefusalCountsWhatWasSaved(t *testing.T) {

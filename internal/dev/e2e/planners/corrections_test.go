@@ -21,6 +21,7 @@ func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 		{"time,meter,kw,status|T1,m,10,estimated", "time,meter,kw,status|T1,m,12,actual", "", "--replace", "--label status=estimated", "[12]"},
 		{"time,meter,kw,Art|T1,m,10,E", "time,meter,kw,Art|T1,m,12,W", "", "", "--label Art=E --replace", "[12]"},
 		{"time,meter,kw,Art|T1,m,10,E", "time,meter,kw,Art|T1,m,12,W", "", "", "--new-series", "[10][12]"},
+		{"time,meter,site,kw|T1,m,estimated,10", "time,meter,site,kw|T1,m,actual,12", "", "--replace", "--label site=estimated", "[12]"},
 		{"time,meter,value,status|T1,m,10,E", "time,meter,value|T1,m,12", "", "", "--label status=E --replace", "[12]"},
 		{"time,feeder,meter,kw|T1,f,m.1,10", "time,meter,kw|T1,m.1,12", "", "--replace", "--label feeder=f", "[12]"},
 		{"time,meter,kw|T1,m,10", "time,feeder,meter,kw|T1,f,m,12", "", "--replace", "--drop-label feeder", "[12]"},
