@@ -129,9 +129,17 @@ func (l *Log) scanAll(log *raft.Log) error {
 			break
 		}
 	}
+	rest := l.readRemainder(log)
+	if rest.isDamaged && rest.commit.Index > l.commit.Index { // the log can go on past bad data before that
+		l.commit = rest.commit
+		return l.scanAll(log)
+	}
 	// The commit position was written only once its entry was durable.
 	if !log.Holds(l.commit) {
 		return disk.Corrupt(l.opts.Dir, "the saved entries %d to %d are missing", log.Last().Index+1, l.commit.Index)
+	}
+	if rest.isDamaged {
+		return disk.Corrupt(l.opts.Dir, "the records after entry %d are damaged, and no crash explains that", log.Last().Index)
 	}
 	return nil
 }
@@ -162,7 +170,7 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 		if !ok || s.end+size > s.size {
 			return true, nil
 		}
-		if h.Index <= base || !log.Holds(raft.Position{Term: h.previous, Index: h.Index - 1}) {
+		if h.Index <= base || !log.Holds(h.before()) {
 			return false, nil
 		}
 		data = slices.Grow(data[:0], int(size))[:size]
@@ -170,7 +178,7 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 			return false, disk.ReadError(s.path, err)
 		}
 		// Bad data in a committed entry is damage, which a peer makes up for.
-		// In a later one, it is a write that a crash cut short.
+		// In a later one, it may be a write that a crash cut short.
 		// The log cannot go on past a roster that it cannot read.
 		isNeeded := h.Index > l.commit.Index || h.Kind == raft.Seats
 		if isNeeded && disk.Checksum(data[2*headerBytes:]) != h.checksum {

@@ -20,12 +20,20 @@ type header struct {
 	previous uint64
 	size     int
 	checksum uint32
+	// mark takes the byte of Replica, for which a command has no use.
+	mark mark
 }
+
+// before returns the position of the previous entry.
+func (h header) before() raft.Position { return raft.Position{Term: h.previous, Index: h.Index - 1} }
 
 // RecordBytes returns the space that an entry takes on disk.
 func RecordBytes(e raft.Entry) int { return 2*headerBytes + len(e.Data) }
 
-func appendRecord(dst []byte, e raft.Entry, previous uint64, at place) []byte {
+func appendRecord(dst []byte, e raft.Entry, previous uint64, m mark, at place) []byte {
+	if e.Kind == raft.Command {
+		e.Replica = int(m)
+	}
 	start := len(dst)
 	dst = le.AppendUint64(dst, e.Index)
 	dst = le.AppendUint64(dst, e.Term)
@@ -55,6 +63,9 @@ func parseHeader(src []byte, at place) (header, bool) {
 		h := header{previous: le.Uint64(b[16:]), size: int(le.Uint32(b[26:])), checksum: le.Uint32(b[30:])}
 		h.Index, h.Term = le.Uint64(b), le.Uint64(b[8:])
 		h.Kind, h.Replica = raft.EntryKind(b[24]), int(b[25])
+		if h.Kind == raft.Command {
+			h.mark, h.Replica = mark(h.Replica), 0
+		}
 		return h, true
 	}
 	return header{}, false

@@ -124,12 +124,15 @@ func (l *Log) append(entries []raft.Entry, previous uint64) error {
 		size += RecordBytes(e)
 	}
 	tail := l.tail()
-	records := make([]byte, 0, size)
+	records, m := make([]byte, 0, size), afterSync
+	if l.commit.Index == entries[0].Index-1 {
+		m = afterCommit
+	}
 	for _, e := range entries {
 		at := place{tail.number, uint32(tail.end) + uint32(len(records))}
 		l.put(e, previous, at)
-		records = appendRecord(records, e, previous, at)
-		previous = e.Term
+		records = appendRecord(records, e, previous, m, at)
+		previous, m = e.Term, unmarked
 	}
 	return tail.append(records, l.opts.padBytes())
 }
