@@ -2,7 +2,6 @@ package heal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -78,12 +77,7 @@ func Format(dir datadir.Dir, node *topology.Node) error {
 }
 
 func holdsReplica(dir datadir.Dir) bool {
-	for _, folder := range []string{datadir.StoreDir, datadir.LogDir} {
-		if _, err := dir.FS.Stat(dir.Path(folder)); !errors.Is(err, os.ErrNotExist) {
-			return true
-		}
-	}
-	return false
+	return dir.MayHave(datadir.StoreDir) || dir.MayHave(datadir.LogDir)
 }
 
 // A Tenant finds out when a storage node is to take a seat, or to leave its own.
@@ -91,14 +85,14 @@ type Tenant struct {
 	Spreader
 	Dir datadir.Dir
 	// AskToLeave succeeds if the node's shard can do without its disk. It takes the seat that the map has for
-	// the node now. A spare has none. Without mayErase, the disk is set aside.
-	AskToLeave func(ctx context.Context, next topology.Seat) (mayErase bool, err error)
+	// the node now. A spare has none. What the proof does not cover is set aside.
+	AskToLeave func(ctx context.Context, next topology.Seat) (datadir.Proof, error)
 
-	// keepsDisk and takeover pass from Await to Move.
-	keepsDisk bool
-	takeover  takeover
-	refusal   atomic.Pointer[error]
-	hasAsked  atomic.Bool
+	// proof and takeover pass from Await to Move.
+	proof    datadir.Proof
+	takeover takeover
+	refusal  atomic.Pointer[error]
+	hasAsked atomic.Bool
 }
 
 // Await returns the seat that the node is to have next, once it may, or false if ctx ends first.
@@ -157,8 +151,8 @@ func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topo
 		voters := now.Replicas(t.Self.Shard)
 		t.ExchangeAll(ctx, voters[:])
 	}
-	mayErase, err := t.AskToLeave(ctx, next)
-	t.keepsDisk = !mayErase
+	proof, err := t.AskToLeave(ctx, next)
+	t.proof = proof
 	t.refusal.Store(&err)
 	return err == nil
 }
@@ -173,14 +167,7 @@ func (t *Tenant) Refusal() error {
 
 // Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
 func (t *Tenant) Move(next topology.Seat) error {
-	if t.keepsDisk {
-		t.Dir.Log.Warn("the disk is set aside, since it may hold what its shard's voters lack", "folder", t.Dir.Path(datadir.OverriddenDir))
-		// The log goes last, since it gives the reason again after a crash.
-		if err := t.Dir.SetAside(datadir.OverriddenDir, datadir.StoreDir, datadir.LogDir); err != nil {
-			return err
-		}
-	}
-	if err := t.Dir.Erase(); err != nil {
+	if err := t.Dir.Vacate(t.proof); err != nil {
 		return err
 	}
 	if err := t.takeover.save(t.Dir); err != nil {

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -128,6 +128,8 @@ const otherSparesTime = 2 * time.Minute
 type releaseRequest struct {
 	Seat     topology.Seat
 	Founding raft.Founding
+	// ServesSince is the time of the caller's last override, if it still serves, and beside none of the nodes that it asks.
+	ServesSince int64 `json:",omitzero"`
 }
 
 // answerRelease consents only if this replica is whole, and the map has a roster with another voter in the caller's seat.
@@ -152,6 +154,9 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 		return voters, s.notReady()
 	case req.Founding != 0 && req.Founding != v.History.Founding:
 		return voters, fault.New(fault.Unavailable, "it is of another founding of the shard")
+	case req.ServesSince > v.History.LostAt:
+		s.end(errOverriddenElsewhere)
+		return voters, s.ended()
 	case !isSettled:
 		return voters, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
 	case v.excluded == req.Seat.Replica:
@@ -167,45 +172,48 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 // A guest need not ask if it holds nothing, or if the map has given it a next seat. Only an empty node gets one, so this
 // disk is a copy from before its release. The voters may be waiting for it in that seat.
 //
-// A disk that holds anything may be erased only if it is known to be of the shard's founding, and does not serve
-// with other voters. The shard would then have gone on in two places, and those who consent may be the ones on old disks.
+// Leave to go is no leave to erase. The proof says how much of the disk may be erased.
 // After success the replica has stopped, or it could become a voter again before its disk is emptied.
-func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (mayErase bool, err error) {
+func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (datadir.Proof, error) {
 	before := r.session.Load().view.Load().LastRoster
-	if mayErase, err = r.obtainRelease(ctx, next); err != nil {
-		return false, err
+	proof, err := r.obtainRelease(ctx, next)
+	if err != nil {
+		return datadir.Unproven, err
 	}
 	// A cancelled learner may have been named again, and even added, while the answers were on their way.
 	v := r.session.Load().view.Load()
 	isAdded := v.LastRoster != before && v.LastRoster.Nodes[r.self] == v.Node && v.LastRoster.Out() != r.self
 	if now := r.cfg.Nodes.Snapshot().Node(r.cfg.Self.Name); isAdded || now != nil && now.Seat() == r.cfg.Self.Seat() {
-		return false, errors.New("it has got its seat back")
+		return datadir.Unproven, errors.New("it has got its seat back")
 	}
 	r.stop()
-	return mayErase, nil
+	return proof, nil
 }
 
-func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (mayErase bool, _ error) {
+func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (datadir.Proof, error) {
 	s := r.session.Load()
 	if s.heir.Load() != nil || r.cfg.Nodes.Snapshot().IsHeir(r.cfg.Self) {
-		return true, mayAbandon(s, next)
+		if err := mayAbandon(s, next); err != nil {
+			return datadir.Unproven, err
+		}
+		return prove(ctx, s)
 	}
 	v := s.view.Load()
-	isEmpty, founding := v.Last.Index == 0 && s.store.Load().Applied() == 0, v.History.Founding
-	switch {
-	case v.isGuest && isEmpty:
-		return true, nil
-	case v.isGuest && next != topology.NoSeat:
-		reply, err := r.cfg.Placers.Do(ctx, placer.Request{Shard: r.cfg.Self.Shard})
-		return founding != 0 && founding == reply.Row.Founding, err
+	if v.isGuest && (inventoryOf(s).reach() == 0 || next != topology.NoSeat) {
+		return prove(ctx, s)
+	}
+	req := releaseRequest{Seat: r.cfg.Self.Seat(), Founding: v.History.Founding}
+	seated := r.cfg.Nodes.Snapshot().Replicas(r.cfg.Self.Shard)
+	servesApart := s.servesWithout(seated[:])
+	if servesApart {
+		req.ServesSince = v.History.LostAt
 	}
 	var (
-		req       = releaseRequest{r.cfg.Self.Seat(), founding}
 		consented [raft.Size]raft.NodeID
 		named     [][raft.Size]raft.NodeID
 		failures  error
 	)
-	for seat, node := range r.cfg.Nodes.Snapshot().Replicas(r.cfg.Self.Shard) {
+	for seat, node := range seated {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		voters, err := wire.CallJSON[[raft.Size]raft.NodeID](ctx, r.cfg.Network, node, releaseCall, req)
 		if cancel(); err != nil {
@@ -217,18 +225,22 @@ func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (mayEra
 	hasConsent := slices.Equal(slices.Compact(named), [][raft.Size]raft.NodeID{consented})
 	wasVoter := cmp.Or(v.LastRoster.Nodes, r.founders())[r.self] == v.Node
 	if hasConsent && wasVoter && slices.Contains(consented[:], 0) {
-		return false, r.mayLeavePair()
+		return datadir.Unproven, r.mayLeavePair()
 	}
-	if r.pairSince = (time.Time{}); hasConsent {
-		return isEmpty || founding != 0 && !s.servesWithout(consented), nil
+	switch r.pairSince = (time.Time{}); {
+	case !hasConsent:
+		return datadir.Unproven, cmp.Or(failures, errors.New("the shard's voters are changing"))
+	case servesApart: // it may save more at any moment
+		return datadir.Unproven, nil
+	default:
+		return prove(ctx, s)
 	}
-	return false, cmp.Or(failures, errors.New("the shard's voters are changing"))
 }
 
 // servesWithout reports whether the replica serves in a roster that has none of some nodes.
-func (s *session) servesWithout(nodes [raft.Size]raft.NodeID) bool {
+func (s *session) servesWithout(nodes []*topology.Node) bool {
 	voters := s.view.Load().voters
-	return s.isCurrent() && !slices.ContainsFunc(nodes[:], func(id raft.NodeID) bool { return id != 0 && slices.Contains(voters[:], id) })
+	return s.isCurrent() && !slices.ContainsFunc(nodes, func(n *topology.Node) bool { return slices.Contains(voters[:], raft.NodeID(n.ID())) })
 }
 
 // mayLeavePair lets a retired voter go on a pair's word, once no other spare has come for the seat that is out.

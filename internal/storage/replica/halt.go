@@ -19,6 +19,8 @@ import (
 var (
 	errContradicted = errors.New("this disk and a peer's have saved different entries, and no override explains it")
 	errPeerHalted   = errors.New("a peer has found that the shard's disks have saved different entries")
+	// errOverriddenElsewhere follows an override that took replicas for dead which were only cut off.
+	errOverriddenElsewhere = errors.New("after an override, other nodes serve this shard too, and may have saved different entries")
 )
 
 // haltPeers tells each peer once, so that one which an operator starts again stays up.
@@ -60,7 +62,7 @@ func (s *session) answerHalt(ctx context.Context, from int, request []byte) ([]b
 
 func (l *loop) isForked() bool {
 	cause := context.Cause(l.ctx)
-	return errors.Is(cause, errContradicted) || errors.Is(cause, errPeerHalted)
+	return errors.Is(cause, errContradicted) || errors.Is(cause, errPeerHalted) || errors.Is(cause, errOverriddenElsewhere)
 }
 
 // isHalted reports whether the session has ended for a reason that starting again does not remove.

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 )
 
@@ -24,6 +25,7 @@ func newHeir(s *session) *heir.Heir {
 	return heir.New(s.ctx, heir.Config{
 		Nodes: cfg.Nodes, Self: cfg.Self, Network: cfg.Network, AskMap: cfg.Placers.Do, Store: s.store, Incarnation: status.Incarnation,
 		Ledger: cfg.Ledger, Log: cfg.Log, BatchBytes: cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: cfg.random,
+		Prove: func(ctx context.Context) (datadir.Proof, error) { return prove(ctx, s) },
 	})
 }
 

@@ -35,8 +35,7 @@ func newParts(s *session) (p parts) {
 	p.store = newStore(s)
 	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() func() { return s.watchStore(scrubStuckAfter) }, func() {
 		s.checked.Store(new(s.cfg.now()))
-		// The replica has all that the folder may hold. After an override nobody can know what is missing.
-		if s.view.Load().caughtUp && !s.hasHadLoss() && s.store.Load().Stats().DamagedFiles == 0 {
+		if proof, _ := vouchFor(s, inventory{}); proof == datadir.AllHeld { // or else after a later pass
 			s.dir.Discard(datadir.DamagedDir)
 		}
 	})

@@ -156,6 +156,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	cfg.Network.Handle(wire.Raft, r.answerRaft)
 	wire.HandleJSON(cfg.Network, releaseCall, r.answerRelease)
+	wire.HandleJSON(cfg.Network, holdsCall, r.answerHolds)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return s.pinger.answer(request)
@@ -220,7 +221,7 @@ func (r *Replica) run(ctx context.Context) error {
 		case errors.Is(cause, errContradicted):
 			s.haltPeers(ctx)
 			<-ctx.Done()
-		case errors.Is(cause, errPeerHalted):
+		case errors.Is(cause, errPeerHalted), errors.Is(cause, errOverriddenElsewhere):
 			<-ctx.Done()
 		case wire.IsTwin(cause):
 			timing.Sleep(ctx, twinPause)

@@ -9,8 +9,7 @@ import (
 
 // TestSplitsCatchMutants takes out each rule of splitting a shard.
 func TestSplitsCatchMutants(t *testing.T) {
-	// Each is a test, after its package if that is another, a file, and pairs of its text and what replaces it.
-	for name, m := range map[string][]string{
+	catchMutants(t, map[string][]string{
 		"heirs hold nothing durably": {"TestGrowing", "heir/heir.go", "if req.Durably {", "if false {"},
 		"a stale reader is answered": {"TestGrowing", "scan.go", "req.Modulus, held); err != nil {", "req.Modulus, held); err != nil && false {"},
 		"a stale writer is served":   {"TestGrowing", "write.go", "s.store.Load().Residue()); refused {", "s.store.Load().Residue()); refused && false {"},
@@ -54,7 +53,12 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"a cut that was given up is recorded": {"../placer/TestACutCountsOnlyInItsParentsHistory", "../placer/cut.go", "!parent.IsCurrent(c.In) || ", ""},
 		"fewer shards supersede more":         {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", "l.Revision+revisionsPerCut", "l.Revision"},
 		"a late record undoes a reseed":       {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", " || row.Reseed.History.ID != 0", ""},
-	} {
+	})
+}
+
+// catchMutants takes for each a test, after its package if that is another, a file, and pairs of its text and what replaces it.
+func catchMutants(t *testing.T, all map[string][]string) {
+	for name, m := range all {
 		t.Run(name, func(t *testing.T) {
 			pkg, test := path.Split(m[0])
 			planted := mutant.New(t, m[1], m[2:]...).In(pkg + ".")

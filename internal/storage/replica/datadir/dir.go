@@ -70,17 +70,6 @@ func (d Dir) SetAside(into string, folders ...string) error {
 	return nil
 }
 
-// Erase deletes all of a replica, but for what it keeps for an operator. The log goes first, so that a crash leaves
-// a disk which knows that it is lost.
-func (d Dir) Erase() error {
-	for _, name := range []string{LogDir, StoreDir, RefillDir, DamagedDir, DamageNote, ScrubNote, CompareNote} {
-		if err := d.FS.RemoveAll(d.Path(name)); err != nil {
-			return err
-		}
-	}
-	return disk.SyncDir(d.FS, d.Root)
-}
-
 // Discard deletes a folder that was set aside.
 func (d Dir) Discard(folder string) {
 	if err := d.FS.RemoveAll(d.Path(folder)); err != nil {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +49,8 @@ type Config struct {
 	// Store must be changed by nothing else.
 	Store       *datadir.Store
 	Incarnation uint64
+	// Prove returns how much of the store the shards' voters hold.
+	Prove func(context.Context) (datadir.Proof, error)
 
 	// These are those of refill.Config.
 	Ledger     *flow.Ledger
@@ -87,9 +88,9 @@ func New(ctx context.Context, cfg Config) *Heir {
 		Random:     cfg.Random,
 		Guard:      func(attempt func(context.Context) error) error { return attempt(h.ctx) },
 		IsUrgent:   func() bool { return false },
-		HasLost:    func() bool { return false },
-		Replicated: func() uint64 { return math.MaxUint64 },
-		OnCopied:   func(dir string) error { return h.folder(dir).SaveNote(lineNote, h.parents.line) },
+		HasLost:    func() bool { return h.parents.losses > 0 || h.parents.line.History.LostAt > 0 },
+		Replicated: h.replicated,
+		OnCopied:   h.noteCopy,
 		OnReplaced: h.noteStore,
 	})
 	h.noteStore(nil)
@@ -102,6 +103,32 @@ func (h *Heir) folder(path string) datadir.Dir {
 
 func (h *Heir) storeFolder() datadir.Dir { return h.folder(h.cfg.Store.Dir.Path(datadir.StoreDir)) }
 
+// hasMissedLoss reports whether the parent has given up damaged samples that this store may still hold.
+func (h *Heir) hasMissedLoss() bool {
+	own := h.cfg.Store.Load()
+	return own.Applied() > 0 && own.Losses().Count < h.parents.losses
+}
+
+// replicated returns the index through which the parent holds all that this store does.
+func (h *Heir) replicated() uint64 {
+	if h.hasMissedLoss() {
+		return 0
+	}
+	return h.parents.line.Last.Index
+}
+
+// noteCopy comes before a complete copy replaces the store.
+func (h *Heir) noteCopy(copied string) error {
+	if own, dir := h.cfg.Store.Load(), h.cfg.Store.Dir; h.hasMissedLoss() {
+		aside := dir.FS.PathJoin(dir.Path(datadir.OverriddenDir), fmt.Sprintf("heir-%d-at-%d", h.cfg.Self.Shard, own.Applied()))
+		if err := own.KeepCopy(h.ctx, aside); err != nil {
+			return err
+		}
+		h.cfg.Log.Warn("the parent has given up samples that this copy may hold, so it is set aside", "folder", aside)
+	}
+	return h.folder(copied).SaveNote(lineNote, h.parents.line)
+}
+
 // noteStore takes the outcome of opening a store.
 func (h *Heir) noteStore(err error) {
 	if h.noted.Store(new(datadir.ReadNote[raft.Line](h.storeFolder(), lineNote))); err != nil {
@@ -109,7 +136,8 @@ func (h *Heir) noteStore(err error) {
 	}
 }
 
-func (h *Heir) lineAt(applied uint64) raft.Line {
+// LineAt returns that of the store, once it has applied an entry.
+func (h *Heir) LineAt(applied uint64) raft.Line {
 	line := *h.noted.Load()
 	line.Last.Index = max(line.Last.Index, applied)
 	return line
@@ -156,7 +184,7 @@ func (h *Heir) askParent() (news News, _ error) {
 	ctx, cancel := context.WithTimeout(h.ctx, 2*PollTime+time.Duration(h.cfg.BatchBytes)*time.Second/peer.SlowestLink)
 	defer cancel()
 	own := h.cfg.Store.Load()
-	req := Request{Line: h.lineAt(own.Applied()), Applied: own.Applied(), Durable: own.Durable()}
+	req := Request{Line: h.LineAt(own.Applied()), Applied: own.Applied(), Durable: own.Durable()}
 	reply, err := h.parents.ask(ctx, h.parents.source, FollowCall, req)
 	if err == nil {
 		err = cbor.Unmarshal(reply, &news)
@@ -166,11 +194,12 @@ func (h *Heir) askParent() (news News, _ error) {
 
 func (h *Heir) catchUp(news News) error {
 	own := h.cfg.Store.Load()
-	if h.parents.line = news.Line; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
+	if h.parents.line, h.parents.losses = news.Line, news.Losses; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
 		return h.refiller.Refill(max(news.Base, own.Applied()))
 	}
 	for _, e := range news.Entries {
 		if store.IsLoss(e.Command()) { // no entry says which samples the parent's stores have dropped
+			h.parents.losses = max(news.Losses, own.Losses().Count+1) // release cbf88cf3 sends no count
 			return h.refiller.Refill(e.Index)
 		}
 		if line := news.Line; e.Term != h.noted.Load().Last.Term || own.Applied() == 0 {
@@ -201,9 +230,14 @@ func (h *Heir) beginAnew(theirs raft.HistoryID) error {
 	return h.empty()
 }
 
+// empty deletes the store if the shards hold all of it, and otherwise sets it aside.
 func (h *Heir) empty() error {
+	proof, err := h.cfg.Prove(h.ctx)
+	if err != nil {
+		return err
+	}
 	h.refiller.DropCopy()
-	err := h.cfg.Store.Replace("")
+	err = h.cfg.Store.Dispose(proof)
 	h.noteStore(err)
 	return err
 }
@@ -224,10 +258,10 @@ func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
 	if isCut {
 		applied--
 	}
-	from := h.lineAt(applied)
+	from := h.LineAt(applied)
 	isNamed := len(reply.Row.Ancestors) == 0 && birth.Roster.Nodes[self.Replica] == raft.NodeID(self.ID())
 	if !isNamed || applied != birth.After.Index || from.Last != birth.After {
-		h.cfg.Log.Info("the shard has begun without this copy, which is deleted")
+		h.cfg.Log.Info("the shard has begun without this copy")
 		return nil, h.empty()
 	}
 	if !isCut {
@@ -248,7 +282,7 @@ func (h *Heir) Hold(req Hold) (Held, error) {
 		own = h.cfg.Store.Load()
 	}
 	applied := own.Applied()
-	line := h.lineAt(applied) // before the flush, which fails if the store has been replaced
+	line := h.LineAt(applied) // before the flush, which fails if the store has been replaced
 	if req.Seat != h.cfg.Self.Seat() || applied < req.Through || own.Stats().DamagedFiles > 0 {
 		return Held{}, fault.New(fault.Unavailable, "it %s", h.Explain())
 	}

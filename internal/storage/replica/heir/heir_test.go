@@ -41,6 +41,7 @@ func TestAnHeirGivesUpItsCopyOnlyIfTheMapAgrees(t *testing.T) {
 				seats := map[int][topology.Replicas]string{1: {"spare-0", "spare-1", "spare-2"}}
 				return reply, cfg.Nodes.Replace(file.With(topology.Layout{Shards: c.shards, Seats: seats}))
 			}
+			cfg.Prove = func(context.Context) (datadir.Proof, error) { return datadir.Unproven, nil }
 			err := New(t.Context(), cfg).beginAnew(c.theirs)
 			if isKept := held.Load().Applied() > 0; isKept != c.isKept {
 				t.Errorf("the copy is kept: %t (%v)", isKept, err)

@@ -1,0 +1,37 @@
+package replica
+
+import "testing"
+
+// TestKeptCopiesCatchMutants takes out each rule that keeps a disk, a log's end or a shard's days from being lost.
+func TestKeptCopiesCatchMutants(t *testing.T) {
+	const (
+		overridden = "TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat"
+		split      = "TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf"
+		heirs      = "TestHeirsSetAsideWhatTheirParentGivesUp"
+		torn       = "./wal/TestAfterAPowerCutDamageDoesNotPassForATornWrite"
+		stale      = "TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange"
+	)
+	catchMutants(t, map[string][]string{
+		"leave to go is leave to erase": {overridden, "../heal/seat.go", "Vacate(t.proof)", "Vacate(datadir.AllHeld)"},
+		"a voter holds any log": {"TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat", "proof.go",
+			"verdict := voter.Holds(i.Line)", "verdict := continuity.Held"},
+		"only what is committed counts": {"TestAVoterHoldsOnlyWhatItCanShow", "proof.go", ", mayLeapWithin(voter, sure, i.reach())", ""},
+		"damage is no loss":             {"TestARetiredDiskIsKeptIfItsShardHasGivenUpDamage", "proof.go", " losses > i.Losses,", ""},
+		"what cannot be opened is held": {"TestADrainKeepsWhatCouldNotBeOpenedOnlyAfterALoss", "datadir/dispose.go", " && folder != DamagedDir", ""},
+		"one voter's word is a proof":   {"TestADiskIsKeptIfOnlyOneVoterCanTell", "proof.go", "len(answers) < raft.Size-1", "len(answers) == 0"},
+		"a parent speaks for its child": {split, "proof.go", "ShardsOf(p.disk.Series)", "ShardsOf(p.disk.Series)[:1]"},
+		"an heir needs no proof":        {split, "heir/heir.go", "Dispose(proof)", "Dispose(max(proof, datadir.AllHeld))"},
+		"an heir keeps only its files":  {heirs, "proof.go", "s.store.Load().Flush(ctx)", "nil"},
+		"an heir copies a loss":         {heirs, "heir/heir.go", "Dir; h.hasMissedLoss() {", "Dir; false {"},
+		"an ended history serves on": {"TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere", "guests.go",
+			"req.ServesSince > v.History.LostAt", "false"},
+
+		"no mark restores the commit": {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/torn.go", "h.mark == afterCommit", "false"},
+		"a later append is torn too":  {torn, "wal/torn.go", " || offset > 0 && h.mark != unmarked", ""},
+		"any later record is damage":  {torn, "wal/torn.go", " && h.mark != unmarked", ""},
+		"a crash may flip a bit":      {torn, "wal/torn.go", "slices.Max(sector) == 0", "slices.Max(sector) >= 0"},
+
+		"a spare goes by its file":       {stale, "../heal/settings.go", "settingsOf(t).joining(told)", "settingsOf(t)"},
+		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
+	})
+}

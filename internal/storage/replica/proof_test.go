@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+func TestAVoterHoldsOnlyWhatItCanShow(t *testing.T) {
+	history := raft.History{Founding: 1}
+	at := func(term, index uint64) raft.Position { return raft.Position{Term: term, Index: index} }
+	voter := raft.Status{History: history, Commit: at(9000, 90)}
+	voter.Leaps = raft.NewLeaps(0, raft.Leap{Index: 1, To: 2000}, raft.Leap{Index: 50, From: 2001, To: 9000})
+	disk := func(commit, last raft.Position, applied uint64) inventory {
+		return inventory{Line: raft.Line{History: history, Last: commit}, Last: last, Applied: applied}
+	}
+	for name, c := range map[string]struct {
+		disk   inventory
+		isHeld bool
+	}{
+		"a log that is behind":                 {disk(at(2001, 40), at(2001, 40), 40), true},
+		"a log from before a rollback":         {disk(at(2001, 60), at(2001, 60), 60), false},
+		"a longer log":                         {disk(at(9000, 91), at(9000, 91), 91), false},
+		"an end that an election has replaced": {disk(at(9000, 89), at(9000, 95), 89), true},
+		"an end that a rollback may have cost": {disk(at(2001, 40), at(2001, 60), 40), false},
+		"a store without a log":                {disk(at(0, 0), at(0, 0), 40), true},
+		"such a store beyond a leap":           {disk(at(0, 0), at(0, 0), 60), false},
+	} {
+		if verdict := c.disk.heldBy(&voter, 0); (verdict == continuity.Held) != c.isHeld {
+			t.Errorf("%s is %v", name, verdict)
+		}
+	}
+}
+
+// loseWhatAHolds overrides the shard without the last writes, and returns the only disk that has them. A is then empty.
+func (c *cluster) loseWhatAHolds() *vfs.MemFS {
+	c.kill(G)
+	c.crash(C)
+	c.awaitFence(C)
+	c.save(point{slices.Collect(maps.Keys(c.want))[0].series, daysAgo(1)}.with(1))
+	c.crash(A, B)
+	disk := c.backup(A)
+	for _, i := range []int{A, B} {
+		c.replaceFolder(i, datadir.LogDir, nil)
+		c.replaceFolder(i, datadir.StoreDir, nil)
+	}
+	c.start(A, B, C)
+	c.overrideOnceBlocked(C)
+	c.awaitHolders(A, B, C)
+	c.machines[G].isGone = false
+	c.start(G)
+	c.pass(5 * time.Second)
+	return disk
+}
+
+// bringBack starts a machine on a disk, and waits until it has left the seat of that.
+func (s *shard) bringBack(machine int, disk *vfs.MemFS) {
+	s.restore(machine, disk)
+	s.start(machine)
+	seat := s.seatOf(machine)
+	s.awaitMoves("released", func() bool { return s.seatOf(machine) != seat })
+}
+
+func (s *shard) expectKept(machine int, prefix string) {
+	s.t.Helper()
+	kept, _ := s.machines[machine].disk.List("/data/" + datadir.OverriddenDir) // it may be missing
+	if !slices.ContainsFunc(kept, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
+		s.t.Errorf("broken promise: %s has kept %v, and no %s", letter(machine), kept, prefix)
+	}
+}
+
+func TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat(t *testing.T) {
+	for name, replaced := range map[string][]int{"for none": {A}, "for another": {A, C}} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				disk := c.loseWhatAHolds()
+				for _, i := range replaced {
+					c.replace(i)
+				}
+				c.bringBack(A, disk)
+				c.expectKept(A, datadir.StoreDir)
+				c.expectKept(A, datadir.LogDir)
+			})
+		})
+	}
+}
+
+func TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.forgetLastSaved()
+		early := []*vfs.MemFS{c.backup(A), c.backup(B), c.backup(C)}
+		c.save(point{slices.Collect(maps.Keys(c.want))[0].series, daysAgo(1)}.with(1))
+		c.flush(A)
+		late := c.backup(A)
+		c.mount(early, early, A, B, C)
+		c.awaitHolders(A, B, C)
+		c.replace(A)
+		c.bringBack(A, late)
+		c.expectKept(A, datadir.StoreDir)
+	})
+}
+
+func TestARetiredDiskIsKeptIfItsShardHasGivenUpDamage(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		disk := c.backup(C)
+		c.replace(C)
+		c.flush(A, B, G)
+		for _, i := range []int{A, B, G} {
+			c.damageSamples(i)
+		}
+		c.pass(3 * time.Minute)
+		c.mustOverride()
+		c.awaitReady(A, B, G)
+		c.bringBack(C, disk)
+		c.expectKept(C, datadir.StoreDir)
+	})
+}
+
+func TestADrainKeepsWhatCouldNotBeOpenedOnlyAfterALoss(t *testing.T) {
+	for name, hasLost := range map[string]bool{"after a loss": true, "without one": false} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				if hasLost {
+					c.loseWhatAHolds()
+				}
+				c.must(c.machines[B].disk.MkdirAll("/data/damaged/store", 0o755))
+				c.replace(B)
+				if kept, _ := c.machines[B].disk.List("/data/overridden"); slices.Equal(kept, []string{"damaged"}) != hasLost || len(kept) > 1 {
+					c.t.Errorf("B has kept %v", kept)
+				}
+			})
+		})
+	}
+}
+
+func TestHeirsSetAsideWhatTheirParentGivesUp(t *testing.T) {
+	t.Run("writes", func(t *testing.T) {
+		inFamily(t, func(f *family) {
+			f.arm()
+			disks := f.backUpParent()
+			f.saveMore()
+			time.Sleep(time.Second)
+			applied := f.status(f.heirs[0]).Applied
+			f.putParentBack(disks)
+			f.pass(time.Minute)
+			f.expectKept(f.heirs[0], datadir.StoreDir)
+			r := f.live(f.heirs[0])
+			kept, err := store.Open("/data/overridden/store", identity(f.topology, r.cfg.Self), store.Options{FS: f.backup(f.heirs[0])})
+			f.must(err)
+			if f.must(kept.Close()); kept.Applied() != applied {
+				f.t.Errorf("the store that is kept has %d of %d entries", kept.Applied(), applied)
+			}
+		})
+	})
+	t.Run("damage", func(t *testing.T) {
+		inFamily(t, func(f *family) {
+			f.arm()
+			for i := range raft.Size {
+				(&cluster{shard: f.shard}).damageSamples(i)
+			}
+			f.pass(3 * time.Minute)
+			f.mustOverride()
+			f.pass(time.Minute)
+			f.expectKept(f.heirs[0], "")
+		})
+	})
+}
+
+func TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf(t *testing.T) {
+	for name, hasLost := range map[string]bool{"after a loss": true, "without one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFamily(t, func(f *family) {
+				letCut := f.arm()
+				third := f.heirs[2]
+				f.flush(third)
+				ofParent, ofHeir := f.backup(C), f.backup(third)
+				f.saveMore()
+				letCut()
+				f.expectHalves()
+				(&cluster{shard: f.shard}).replace(C)
+				if hasLost {
+					(&cluster{shard: f.shard}).mount(make([]*vfs.MemFS, len(f.machines)), nil, f.heirs...)
+					f.overrideOnceBlocked(third)
+					f.awaitReady(f.heirs...)
+				}
+				f.restore(third, ofHeir)
+				f.start(third)
+				f.bringBack(C, ofParent)
+				f.awaitReady(third)
+				for _, i := range []int{C, third} {
+					if f.has(i, datadir.OverriddenDir+"/"+datadir.StoreDir) != hasLost {
+						f.t.Errorf("%s has kept its store: %t", letter(i), !hasLost)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestADiskIsKeptIfOnlyOneVoterCanTell(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.impose(false, func(r route) bool { return r.method == holdsCall && r.to != c.machines[A].node })
+		c.replace(C)
+		c.expectKept(C, datadir.StoreDir)
+	})
+}
+
+// The operator has taken replicas for dead that were only cut off.
+func TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		var disks []*vfs.MemFS
+		for i := range G {
+			disks = append(disks, c.backup(i))
+		}
+		c.machines[H].isGone, c.machines[I].isGone = false, false
+		c.start(H, I)
+		c.must(c.give(heal.Drain, A, B, C))
+		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(0)) == G && c.isWhole(0) })
+		reunite := c.impose(false, func(r route) bool { return r.from.IsSpare() != r.to.IsSpare() })
+		for i, disk := range disks {
+			c.restore(i, disk)
+		}
+		c.restartRoots()
+		c.mount(make([]*vfs.MemFS, raft.Size), nil, B, C)
+		c.start(c.all()...)
+		c.overrideOnceBlocked(B)
+		c.awaitReady(A, B, C)
+
+		reunite()
+		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
+		c.awaitMoves("halted", func() bool { return c.status(G).Halted && c.status(H).Halted && c.status(I).Halted })
+		c.pass(time.Minute)
+		c.expect(c.want, A)
+	})
+}
