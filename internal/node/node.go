@@ -140,6 +140,13 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	if err != nil {
 		return err
 	}
+	if cfg.Self.Role == topology.Storage {
+		lock, err := cfg.dataDir().Lock()
+		if err != nil {
+			return errors.Join(err, listener.Close())
+		}
+		defer lock.Close()
+	}
 	budget := divide(cfg.Self)
 	n.ledger = budget.newLedger(budget.ledger)
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,

@@ -101,9 +101,6 @@ func (t *tenancy) close(closeReplica func() error) error {
 type spare struct{ *tenancy }
 
 func newSpare(n *node) (role, error) {
-	if err := vfs.Default.MkdirAll(n.Self.DataDir, 0o755); err != nil {
-		return nil, err
-	}
 	t, err := openTenancy(n, newPlacerClient(n), nil)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -33,17 +32,26 @@ func FormatDisks(ctx context.Context, t *topology.Topology, nodes []*topology.No
 	})
 }
 
+// formatDisk deletes nothing from a folder that it refuses.
 func formatDisk(t *topology.Topology, n *topology.Node) error {
-	if err := heal.Format(datadir.Dir{FS: vfs.Default, Root: n.DataDir}, n); err != nil {
+	dir := datadir.Dir{FS: vfs.Default, Root: n.DataDir}
+	lock, err := dir.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := heal.RequireUnmoved(dir, n); err != nil {
 		return err
 	}
 	if n.IsSpare() {
-		return os.RemoveAll(filepath.Join(n.DataDir, placer.Dir))
+		err = placer.Format(dir.FS, dir.Root, t.Cluster)
+	} else if err = replica.Init(t, n); err == nil {
+		err = lineage.In(n.DataDir).Begin()
 	}
-	if err := replica.Init(t, n); err != nil {
+	if err != nil {
 		return err
 	}
-	return lineage.In(n.DataDir).Begin()
+	return heal.ForgetLayout(dir)
 }
 
 // placeDisks puts every storage node's data in the folder, and returns the paths.

@@ -68,13 +68,16 @@ func readSeat(dir datadir.Dir, node string) *seatRecord {
 	return &seatRecord{id.Cluster, node, topology.Seat{Shard: id.Shard, Replica: id.Replica}}
 }
 
-// Format makes a folder forget an earlier cluster's layout, for `sluice init`. It refuses one that has had another seat.
-func Format(dir datadir.Dir, node *topology.Node) error {
+// RequireUnmoved refuses a folder that has had another seat, for `sluice init`.
+func RequireUnmoved(dir datadir.Dir, node *topology.Node) error {
 	if _, err := dir.FS.Stat(dir.Path(seatNote)); err == nil || node.IsSpare() && holdsReplica(dir) {
 		return fmt.Errorf("%s has been in use: %w", dir.Root, os.ErrExist)
 	}
-	return dir.FS.RemoveAll(dir.Path(layoutNote))
+	return nil
 }
+
+// ForgetLayout deletes an earlier cluster's layout from a folder that has been formatted.
+func ForgetLayout(dir datadir.Dir) error { return dir.FS.RemoveAll(dir.Path(layoutNote)) }
 
 func holdsReplica(dir datadir.Dir) bool {
 	return dir.MayHave(datadir.StoreDir) || dir.MayHave(datadir.LogDir)

@@ -26,6 +26,8 @@ const (
 	lengthBytes = 4
 	// minFileBytes holds the map of a small cluster. A file that gets too small doubles.
 	minFileBytes = 4 << 10
+	// scrubEvery is how often the files are read again. A map may not change for months, and only a start needs them.
+	scrubEvery = time.Minute
 )
 
 // A saved is what a file holds. The one with the higher Sequence is current.
@@ -43,6 +45,17 @@ type files struct {
 	last saved
 	// failingSince is when the save that is under way began, or the first of those that have failed. Otherwise it is nil.
 	failingSince atomic.Pointer[time.Time]
+}
+
+// Format deletes an earlier cluster's map from a data folder, for `sluice init`. It refuses a copy of this cluster's.
+func Format(fs vfs.FS, dataDir, cluster string) error {
+	f := &files{fs: fs, dir: fs.PathJoin(dataDir, Dir)}
+	for number := range uint64(2) {
+		if s, ok := f.read(number); ok && s.Cluster == cluster && s.State.Accepted.Ballot != (register.Ballot{}) {
+			return fmt.Errorf("%s holds a copy of this cluster's map: %w", f.dir, os.ErrExist)
+		}
+	}
+	return fs.RemoveAll(f.dir)
 }
 
 // isFailing reports whether the disk has saved nothing for so long, although it should have.
@@ -88,14 +101,31 @@ func (f *files) read(number uint64) (s saved, ok bool) {
 func (f *files) save(state register.State) error {
 	f.failingSince.CompareAndSwap(nil, new(time.Now()))
 	if f.last.Sequence == 0 {
-		if err := disk.MakeDir(f.fs, f.dir); err != nil {
-			return err
-		}
-		if err := f.write(state); err != nil {
-			return err
-		}
+		return f.writeBoth(state)
 	}
 	return f.write(state)
+}
+
+func (f *files) writeBoth(state register.State) error {
+	if err := disk.MakeDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	if err := f.write(state); err != nil {
+		return err
+	}
+	return f.write(state)
+}
+
+// scrub writes the last state again, unless both files are sound and one has that. No save may run meanwhile.
+func (f *files) scrub() (wereDamaged bool, _ error) {
+	if f.last.Sequence == 0 {
+		return false, nil
+	}
+	latest, isSound := f.read(f.last.Sequence)
+	if _, isOtherSound := f.read(f.last.Sequence + 1); isSound && isOtherSound && latest.Sequence == f.last.Sequence {
+		return false, nil
+	}
+	return true, f.writeBoth(f.last.State)
 }
 
 func (f *files) write(state register.State) error {

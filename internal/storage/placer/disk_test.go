@@ -140,3 +140,17 @@ func TestTheMapOfAnotherClusterIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestFormattingRefusesACopyOfTheClustersOwnMap(t *testing.T) {
+	f, state := newFiles(vfs.NewMem(), "ours"), numbered(1, 100)
+	state.Accepted.Ballot = state.Promised
+	if err := f.save(state); err != nil {
+		t.Fatal(err)
+	}
+	for _, cluster := range []string{"ours", "another"} {
+		err := Format(f.fs, "", cluster)
+		if _, isKept := f.read(0); isKept != (cluster == "ours") || isKept != (err != nil) {
+			t.Errorf("formatting for %s gives %v, and keeps the map: %t", cluster, err, isKept)
+		}
+	}
+}

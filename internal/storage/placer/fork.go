@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
 // A Line is one of several in which the map has gone on.
@@ -76,9 +77,24 @@ func (p *Placer) dropDisowned() error {
 	switch {
 	case err != nil: // it has none
 	case known.Disowns(m.Origin):
+		if err := p.keepCopy(m.Origin, v); err != nil {
+			return err
+		}
 		return p.member.Forget(v.Ballot)
 	default:
 		p.ownedOrigin.Store(m.Origin)
 	}
 	return nil
+}
+
+// keepCopy sets a map aside on a storage node. A layout is no proof that another map holds what this one has recorded.
+func (p *Placer) keepCopy(origin uint64, v register.Value) (err error) {
+	if p.files == nil {
+		return nil
+	}
+	kept := &files{fs: p.cfg.FS, last: saved{Cluster: p.Topology.Snapshot().Cluster}}
+	kept.dir = kept.fs.PathJoin(p.cfg.Self.DataDir, datadir.OverriddenDir, fmt.Sprintf("%s-%x", Dir, origin))
+	p.cfg.Log.Warn("the node's copy of the map is of another founding, and is set aside", "folder", kept.dir)
+	p.member.BetweenSaves(func() { err = kept.writeBoth(register.State{Promised: v.Ballot, Accepted: v}) })
+	return err
 }

@@ -273,3 +273,17 @@ func TestPlacersThatHearOfALaterLayoutLookForAnotherMap(t *testing.T) {
 		}
 	})
 }
+
+func TestAMapThatALayoutDisownsIsSetAside(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		name, origin := f.former[len(f.former)-1], f.look().Origin
+		seats := map[int][topology.Replicas]string{0: {"storage-0-a", "storage-0-b", "storage-0-c"}}
+		f.placers[name].Adopt(topology.Layout{Origin: origin + 1, Revision: 9, Seats: seats})
+		time.Sleep(2 * tendEvery)
+		kept := newFiles(f.disks[name], f.cluster.Cluster)
+		kept.dir = fmt.Sprintf("overridden/map-%x", origin)
+		if state, _, err := kept.load(); err != nil || !slices.Equal(state.Accepted.Members, f.former) {
+			f.t.Errorf("the copy has the placers %v: %v", state.Accepted.Members, err)
+		}
+	})
+}

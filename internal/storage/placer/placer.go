@@ -131,7 +131,18 @@ func Open(cfg Config) (*Placer, error) {
 	p.mu.Unlock()
 	p.workers.Go(p.tender.run)
 	p.workers.Go(p.watchForRivals)
+	p.workers.Go(p.scrubFiles)
 	return p, nil
+}
+
+func (p *Placer) scrubFiles() {
+	for p.files != nil && timing.Sleep(p.ctx, scrubEvery) {
+		p.member.BetweenSaves(func() {
+			if wereDamaged, err := p.files.scrub(); wereDamaged {
+				p.cfg.Log.Error("a file of the map is damaged or missing, and is written again", "failure", err)
+			}
+		})
+	}
 }
 
 func (p *Placer) openMember() error {

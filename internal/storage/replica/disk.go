@@ -183,9 +183,16 @@ func (r *Replica) noteDamage(err error) {
 }
 
 // probeIfIdle has an idle replica try its own disk, so that it falls silent if that hangs, and is fenced before a peer needs it.
+// Any replica starts again from its disk if a file of its log is gone.
 func (s *session) probeIfIdle() {
-	switch {
-	case !s.due(s.probedAt.Add(greetEvery)):
+	if !s.due(s.probedAt.Add(greetEvery)) {
+		return
+	}
+	switch err := s.log.CheckNames(); {
+	case err != nil:
+		s.noteDamage(err)
+		s.flush(closeFlushTimeout) // the store may soon have the only copy of its entries
+		s.end(err)
 	case s.syncedAt.After(s.probedAt): // it is not idle
 		s.probedAt = s.syncedAt
 		s.room.check()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -85,7 +86,7 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 		bytes -= size
 		buffer, err = f.sequential().Fetch(buffer, s.scrub.Checked.Size, int(size))
 		if err == nil {
-			err = s.scrub.add(f, buffer)
+			err = cmp.Or(s.checkName(f), s.scrub.add(f, buffer))
 		}
 		if errors.Is(s.notice(err), ErrCorrupt) {
 			s.scrub.skipTo(f.Number + 1)
@@ -96,6 +97,18 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 		}
 	}
 	return false, context.Cause(ctx)
+}
+
+// checkName fails unless the next start would find a file. One that has been removed can still be read while it is open.
+func (s *Store) checkName(f file) error {
+	switch info, err := s.fs.Stat(s.filePath(f.Number, f.suffix)); {
+	case err != nil:
+		return cmp.Or(s.err(), disk.ReadError(f.disk.Path, err)) // a store that is replaced is closed first
+	case info.Size() < f.extent.Size:
+		return disk.Corrupt(f.disk.Path, "a shorter file has taken its name")
+	default:
+		return nil
+	}
 }
 
 // next returns the file to go on with.

@@ -187,3 +187,9 @@ func foundTwice(t *testing.T) *e2e.Cluster {
 	}
 	return c
 }
+
+func TestInitRefusesARunningSpare(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	e2e.Run(t, "init", "--topology", c.TopologyFile(), "--name", "spare-0").Exited(1, "in use")
+}

@@ -96,6 +96,13 @@ func (m *Member) Forget(round Ballot) error {
 	return nil
 }
 
+// BetweenSaves runs f while the member saves nothing.
+func (m *Member) BetweenSaves(f func()) {
+	m.turn <- struct{}{}
+	defer func() { <-m.turn }()
+	f()
+}
+
 func (m *Member) isIn(v Value) bool { return v.Incarnations[m.name] == m.incarnation }
 
 func (m *Member) set(next State) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -143,6 +144,20 @@ func (l *Log) dropTrimmed() error {
 		}
 		if err := errors.Join(s.file.Close(), l.opts.FS.Remove(s.path)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// CheckNames fails with disk.ErrCorrupt if a file has been removed. It would still take writes, until it is closed.
+func (l *Log) CheckNames() error {
+	paths := []string{l.opts.FS.PathJoin(l.opts.Dir, stateName)}
+	for _, s := range l.segments {
+		paths = append(paths, s.path)
+	}
+	for _, path := range paths {
+		if _, err := l.opts.FS.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return disk.ReadError(path, err)
 		}
 	}
 	return nil
