@@ -22,15 +22,17 @@ func (n *node) openArchive() archive.Bucket {
 // startArchiver returns the function that describes the replica's archived days.
 func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *replica.Replica) func() status.Archived {
 	n.gauge("archive_days", "Days whose chunks this replica reads from the archive.", func() int64 { return int64(len(r.Archived().Sources)) })
+	cfg := archive.Config{Bucket: bucket, Topology: n.Topology, Replica: r, Network: n.network, Ledger: n.ledger, Log: n.Log}
+	go (&archive.Auditor{Config: cfg}).Run(ctx)
 	if !n.Topology.Archive.IsOn() {
 		return func() status.Archived { return describeArchived(r, 0, checkArchive(n.Topology, r)) }
 	}
-	a := archive.New(archive.Config{Bucket: bucket, Topology: n.Topology, Replica: r, Network: n.network, Ledger: n.ledger, Log: n.Log})
+	a := archive.New(cfg)
 	go a.Run(ctx)
 
 	n.gauge("archive_bytes", "The size of those chunks.", func() int64 { return r.Archived().Bytes })
 	n.gauge("archive_days_due", "Days that have yet to be archived or fetched back.", a.Due)
-	n.gauge("archive_failing", "1 if the archive's catalog cannot be read, or keeps no files for this replica's archived days.", func() int64 {
+	n.gauge("archive_failing", "1 if the archive's catalog cannot be read or keeps no files for this replica, or a due day's backup is damaged.", func() int64 {
 		if a.Failure() != nil {
 			return 1
 		}
@@ -38,7 +40,9 @@ func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *repl
 	})
 	n.counter("archive_requests_total", "Requests for chunks.", bucket.Chunks.Requests.Load)
 	n.counter("archive_failed_requests_total", "Requests for chunks that failed after all their tries.", bucket.Chunks.Failures.Load)
-	n.counter("archive_bad_reads_total", "Reads that found a file missing or damaged.", bucket.Chunks.BadReads.Load)
+	n.counter("archive_bad_reads_total", "Reads that found a file missing or damaged.", func() int64 {
+		return bucket.Chunks.BadReads.Load() + bucket.Checks.BadReads.Load()
+	})
 	n.counter("archive_read_bytes_total", "Bytes of chunks fetched, with the gaps that were read over.", bucket.Chunks.Bytes.Load)
 	return func() status.Archived { return describeArchived(r, a.Due(), a.Failure()) }
 }

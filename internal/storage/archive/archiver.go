@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -32,11 +33,15 @@ type Replica interface {
 	Archived() store.Archived
 	// SetLacksArchive says whether the replica has archived days that it may be unable to read.
 	SetLacksArchive(bool)
+	// SetAudited says why the stubs of a store keep the replica from being ready, or with nil that they don't.
+	SetAudited(*store.Store, error)
+	// AskPeers yields the answers of the peers that give one.
+	AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
 	Leads() bool
 	Attach(context.Context, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
 }
 
-// Config is what an Archiver needs.
+// Config is what an Archiver and an Auditor need.
 type Config struct {
 	Bucket
 	Topology *topology.Topology
@@ -46,6 +51,11 @@ type Config struct {
 	Log      *slog.Logger
 }
 
+// firstLocal returns the start of the first day that belongs on the disk.
+func (cfg Config) firstLocal(now time.Time) int64 {
+	return chunk.WindowStart(now.Add(-cfg.Topology.Archive.LocalTime()).UnixMilli())
+}
+
 // An Archiver keeps one replica's old days in the latest backup, and its recent ones on its disk.
 // Each replica does so by itself, as it merges by itself.
 type Archiver struct {
@@ -53,6 +63,8 @@ type Archiver struct {
 	underWay underWay
 	due      atomic.Int64
 	seen     atomic.Pointer[sighting]
+	// badBackup is the first that the last review has met, if any.
+	badBackup atomic.Pointer[badBackupError]
 	// hasAttached says that a restore has attached a day, which may be recent enough to belong on the disk.
 	hasAttached atomic.Bool
 
@@ -63,8 +75,9 @@ type Archiver struct {
 
 // An occasion is what decides where each day belongs.
 type occasion struct {
-	manifest   string // of the latest backup, if the cluster may read that
-	firstLocal int64  // the start of a day
+	manifest   string       // of the latest backup, if the cluster may read that
+	firstLocal int64        // the start of a day
+	store      *store.Store // which a refill replaces
 }
 
 // New returns an Archiver, and registers its calls.
@@ -104,7 +117,7 @@ func (a *Archiver) Run(ctx context.Context) {
 
 func (a *Archiver) reviewIfDue(ctx context.Context, s *store.Store) (err error) {
 	began, seen := time.Now(), a.seen.Load()
-	now := occasion{seen.manifest, chunk.WindowStart(began.Add(-a.Topology.Archive.LocalTime()).UnixMilli())}
+	now := occasion{seen.manifest, a.firstLocal(began), s}
 	if seen.failure != nil && !errors.Is(seen.failure, errNotHeld) { // it may still fetch its days back
 		return seen.failure
 	}
@@ -131,8 +144,13 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 	if head, _, err := a.Catalog.Head(ctx); err != nil || a.latestManifest(head) != now.manifest {
 		return err
 	}
+	var badBackup *badBackupError
+	defer func() { a.badBackup.Store(badBackup) }()
 	for _, day := range due {
 		if err := a.move(ctx, s, day); err != nil {
+			if badBackup == nil {
+				badBackup, _ = errors.AsType[*badBackupError](err)
+			}
 			failure = cmp.Or(failure, fmt.Errorf("%s: %w", catalog.Date(day.Start), err))
 			if _, _, err := a.Catalog.Head(ctx); err != nil {
 				break // each further day would wait for the bucket too
@@ -166,23 +184,27 @@ func inStore(d catalog.Day) store.ArchivedDay {
 	return store.ArchivedDay{Start: d.Start, Source: d.List}
 }
 
-func (a *Archiver) shareOf(s *store.Store) share { return share{s.Residue(), a.Topology.ShardBy} }
+func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) error {
+	files, release, err := a.openDay(ctx, s, day, func(bytes int64) (*flow.Reservation, error) { return a.awaitMemory(ctx, s.ArchiveBytes()+bytes) })
+	badReads := a.Checks.BadReads.Load()
+	if err == nil {
+		defer release()
+		err = s.Archive(ctx, inStore(day), files)
+	}
+	if err != nil && day.List != "" && (catalog.IsUnusable(err) || a.Checks.BadReads.Load() > badReads) {
+		return &badBackupError{day.Start, err}
+	}
+	return err
+}
 
-func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) (err error) {
-	var list catalog.List
-	if day.List != "" {
-		if list, err = a.Catalog.List(ctx, day); err != nil {
-			return err
-		}
-	}
-	own := a.shareOf(s)
-	parts := list.PartsOf(own.Residue, own.by)
-	memory, err := a.awaitMemory(ctx, s.ArchiveBytes()+indexBytes(parts))
-	if err != nil {
-		return err
-	}
-	defer memory.Release()
-	return s.Archive(ctx, inStore(day), a.openIndex(ctx, list, parts, own).next)
+// A badBackupError keeps a day where it is, until an operator has it backed up anew.
+type badBackupError struct {
+	day   int64
+	cause error
+}
+
+func (e *badBackupError) Error() string {
+	return fmt.Sprintf("the latest backup is damaged, so run `sluice backup --rewrite %s`: %v", catalog.Date(e.day), e.cause)
 }
 
 func (a *Archiver) awaitMemory(ctx context.Context, bytes int64) (*flow.Reservation, error) {

@@ -29,7 +29,8 @@ const (
 // A Bucket is a storage node's way to the archive.
 type Bucket struct {
 	Catalog catalog.Reader
-	Chunks  *remote.Client
+	// Chunks reads what stubs point at, and Checks the files to which they are about to.
+	Chunks, Checks *remote.Client
 }
 
 // Open returns the Bucket of a node with so much memory. It neither fails nor waits, so a node starts without its archive.
@@ -44,7 +45,7 @@ func In(backups catalog.Reader, ledger *flow.Ledger, requests int) Bucket {
 	read := func(ctx context.Context, name string, p []byte, offset int64) error {
 		return backups.Objects.ReadAt(ctx, path.Join(backups.Prefix, name), p, offset)
 	}
-	return Bucket{backups, remote.NewClient(read, ledger, requests)}
+	return Bucket{backups, remote.NewClient(read, ledger, requests), remote.NewClient(read, ledger, 1)}
 }
 
 // A lazyBucket looks for its credentials at each use, until it has found some.

@@ -24,10 +24,10 @@ type sighting struct {
 // watch reads the head until ctx ends. So a failure is known before any query meets it, also during a long review.
 func (a *Archiver) watch(ctx context.Context) {
 	for ticks := time.Tick(pollEvery); ; {
-		hasStubs := len(a.Replica.Archived().Sources) > 0 // first, so that the head is newer than these stubs
-		seen := a.look(ctx, hasStubs)
+		sources := a.Replica.Archived().Sources // first, so that the head is newer than these stubs
+		seen := a.look(ctx, sources)
 		a.seen.Store(&seen)
-		a.Replica.SetLacksArchive(hasStubs && seen.failure != nil)
+		a.Replica.SetLacksArchive(len(sources) > 0 && seen.failure != nil)
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -36,12 +36,19 @@ func (a *Archiver) watch(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) look(ctx context.Context, hasStubs bool) sighting {
+func readHead(ctx context.Context, backups catalog.Reader) (catalog.Head, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, pollTimeout, fmt.Errorf("it has not answered within %v", pollTimeout))
 	defer cancel()
-	head, _, err := a.Catalog.Head(ctx)
-	if err == nil && hasStubs && !head.Holds(a.Topology.ArchiveHolder(), 0) {
-		err = errNotHeld
+	head, _, err := backups.Head(ctx)
+	return head, err
+}
+
+func (a *Archiver) look(ctx context.Context, sources map[string]int64) sighting {
+	head, err := readHead(ctx, a.Catalog)
+	for source := range sources {
+		if run, _ := catalog.RunOf(source); err == nil && !head.Holds(a.Topology.ArchiveHolder(), run) { // a list names no later file
+			err = errNotHeld
+		}
 	}
 	return sighting{a.latestManifest(head), err}
 }
@@ -55,4 +62,10 @@ func (a *Archiver) latestManifest(head catalog.Head) string {
 }
 
 // Failure says why the node cannot rely on the archive, if so.
-func (a *Archiver) Failure() error { return a.seen.Load().failure }
+func (a *Archiver) Failure() error {
+	failure := a.seen.Load().failure
+	if bad := a.badBackup.Load(); failure == nil && bad != nil {
+		return bad
+	}
+	return failure
+}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -19,7 +21,7 @@ const archiveWait = 3 * time.Second
 func (r *Replica) ReadyStore() (*store.Store, error) {
 	s := r.session.Load()
 	switch v := s.view.Load(); {
-	case !v.readable || !v.caughtUp || v.needed > 0 || s.ctx.Err() != nil:
+	case !v.readable || !v.caughtUp || v.behind || v.needed > 0 || s.ctx.Err() != nil:
 		return nil, s.notReady()
 	case v.Version < raft.NamesNodes:
 		return nil, fault.New(fault.Unavailable, "some replica of its shard has yet to be upgraded")
@@ -31,6 +33,47 @@ func (r *Replica) ReadyStore() (*store.Store, error) {
 func (r *Replica) SetLacksArchive(lacks bool) {
 	if r.lacksArchive.Swap(lacks) != lacks {
 		r.session.Load().wakeLoop()
+	}
+}
+
+// An audit is what an archive.Auditor has last said of a store.
+type audit struct {
+	store   *store.Store
+	failure error
+}
+
+var errUnaudited = errors.New("checking that the archive has the files of its old days")
+
+// SetAudited implements archive.Replica.
+func (r *Replica) SetAudited(s *store.Store, failure error) { r.audit.Store(&audit{s, failure}) }
+
+// stubFailure returns why the replica may be unable to read some archived day, or nil.
+func (r *Replica) stubFailure(s *store.Store) error {
+	if last := r.audit.Load(); last != nil && last.store == s {
+		return last.failure
+	}
+	if len(s.Archived().Sources) > 0 {
+		return errUnaudited
+	}
+	return nil
+}
+
+// AskPeers implements archive.Replica.
+func (r *Replica) AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		s, peers := r.session.Load(), raft.Peers(r.self)
+		answers := make(chan []byte, len(peers))
+		for _, peer := range peers {
+			go func() {
+				answer, _ := s.peers.Call(ctx, peer, method, request) // none, if it fails
+				answers <- answer
+			}()
+		}
+		for range peers {
+			if answer := <-answers; answer != nil && !yield(answer) {
+				return
+			}
+		}
 	}
 }
 

@@ -81,6 +81,7 @@ func (s *shard) openArchiving(cfg Config) (*Replica, error) {
 	a := archive.New(archive.Config{Bucket: access, Topology: &settings, Replica: r, Network: cfg.Network, Ledger: cfg.Ledger, Log: cfg.Log})
 	ctx, cancel := context.WithCancel(context.Background())
 	s.dying.Go(func() { a.Run(ctx) })
+	s.dying.Go(func() { (&archive.Auditor{Config: a.Config}).Run(ctx) })
 	stop := r.stop
 	r.stop = func() { cancel(); stop() }
 	return r, nil
@@ -136,6 +137,11 @@ func (s *shard) writeDay(start int64, points []point, values map[point]float64) 
 	part.Files = []catalog.File{{Name: catalog.NewFileName(start, s.bucket.head.Run), Info: info, ReadBack: true}}
 	s.bucket.objects.Store(part.Files[0].Name, content.Bytes())
 	return part
+}
+
+// attachDay attaches a day of the first backup.
+func (s *shard) attachDay(day catalog.Day) (catalog.Attached, error) {
+	return archive.Attach(s.t.Context(), s.topology, s.process(s.topology.Tier(1)[0]), catalog.Attachment{Run: 1, Day: day})
 }
 
 // archivedDays counts those of all replicas that run.

@@ -145,7 +145,7 @@ func TestAttachingLeavesTheFirstValue(t *testing.T) {
 		days := s.publish(map[point]float64{taken: 1, free: 2, recent: 3}).Days
 		s.save(taken.with(9))
 		for i, want := range []catalog.Attached{{Added: 1, Left: 1}, {Added: 1}, {Present: 1, Left: 1}} {
-			got, err := archive.Attach(s.t.Context(), s.topology, s.process(s.topology.Tier(1)[0]), catalog.Attachment{Run: 1, Day: days[i%2]})
+			got, err := s.attachDay(days[i%2])
 			if err != nil || got != want {
 				s.t.Errorf("attachment %d gets %+v, %v", i, got, err)
 			}

@@ -26,7 +26,7 @@ type bequest struct {
 	view   *atomic.Pointer[view]
 	store  *datadir.Store
 	lender *refill.Lender
-	// isCurrent is the session's.
+	// isCurrent is the session's, but false while a stub may dangle.
 	isCurrent func() bool
 
 	// The rest belongs to the loop.

@@ -45,17 +45,9 @@ func (r *Replica) Confirm(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	peers := raft.Peers(s.self)
-	replies := make(chan []byte, len(peers))
-	for _, peer := range peers {
-		go func() {
-			encoded, _ := s.peers.Call(ctx, peer, fencedCall, nil) // none, if it fails
-			replies <- encoded
-		}()
-	}
-	for range peers {
+	for answer := range r.AskPeers(ctx, fencedCall, nil) {
 		var reply fenceReply
-		if json.Unmarshal(<-replies, &reply) == nil {
+		if json.Unmarshal(answer, &reply) == nil {
 			if reply.Fenced {
 				s.fencedAt.Store(&reply.Commit)
 			}

@@ -116,6 +116,7 @@ type Replica struct {
 	wasUnused bool
 	// lacksArchive is for leadership.Report.
 	lacksArchive atomic.Bool
+	audit        atomic.Pointer[audit]
 	counters
 
 	stop context.CancelFunc

@@ -106,7 +106,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.heir.Store(newHeir(s))
 	s.bequest = &bequest{
 		loop: s.loop, shard: s.cfg.Self.Shard, nodes: s.cfg.Nodes, view: &s.view, store: s.store, lender: s.lender,
-		isCurrent: s.isCurrent, entries: s.entries,
+		isCurrent: func() bool { return s.isCurrent() && s.stubFailure(s.store.Load()) == nil }, entries: s.entries,
 	}
 	s.cutter = &cutter{
 		bequest: s.bequest, node: s.node, network: s.cfg.Network, placers: s.cfg.Placers, random: s.cfg.random,

@@ -93,6 +93,7 @@ func (s *session) notReady() error {
 // waiting says what keeps the replica from reading or writing, if anything.
 func (s *session) waiting() string {
 	v, refill, failure := s.view.Load(), s.refiller.Progress(), s.applier.Failure()
+	unread := s.stubFailure(s.store.Load())
 	switch h := s.heir.Load(); {
 	case s.ctx.Err() != nil:
 		return s.ended().Error()
@@ -151,6 +152,8 @@ func (s *session) waiting() string {
 		return fmt.Sprintf("has fallen behind, and is at entry %d of %d", v.Commit.Index, v.peerCommit)
 	case s.store.Load().Stats().DamagedFiles > 0:
 		return "mending damaged files from its peers"
+	case unread != nil:
+		return unread.Error()
 	case !s.store.Load().IsWarm():
 		return "loading the numbers of its series"
 	case len(s.comparer.Differences()) > 0:

@@ -147,10 +147,11 @@ func (t *trimmer) isOverdueForAFlush(durable uint64) bool {
 }
 
 // eraseDeleted ends the log's current file after an edit or a purge, so that trimming frees it soon.
+// So it does after an attachment, whose files may be gone by the time that a new replica would replay it.
 func (t *trimmer) eraseDeleted() {
 	source := t.store.Load()
 	base := t.node.Base()
-	holdsDeleted := source.LastEdit() > base || source.Purged() != t.purged
+	holdsDeleted := max(source.LastEdit(), source.LastAttachment()) > base || source.Purged() != t.purged
 	if t.eraseThrough > base || !holdsDeleted || !t.loop.due(t.lastRoll.Add(eraseEvery)) {
 		return
 	}

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
@@ -26,6 +28,31 @@ func (d ArchivedDay) overlaps(f *segmentFile) bool { return f.Times.Overlaps(d.t
 
 // A DayIndex returns the series of an ArchivedDay in the order of their keys, and then nil.
 type DayIndex func() (*piece.RemoteSeries, error)
+
+// DayFiles are the open files of an ArchivedDay. The zero value has no series.
+type DayFiles struct {
+	Index  DayIndex
+	Chunks remote.Reader
+}
+
+// A dayCursor walks through a day's index beside the store's own series. Its Index is nil after the end.
+type dayCursor struct {
+	DayFiles
+	next *piece.RemoteSeries
+}
+
+// seek returns the series with a key, or nil. Keys must not fall.
+func (c *dayCursor) seek(key series.Key) (_ *piece.RemoteSeries, err error) {
+	for err == nil && c.Index != nil && (c.next == nil || bytes.Compare(c.next.Key, key) < 0) {
+		if c.next, err = c.Index(); c.next == nil {
+			c.Index = nil
+		}
+	}
+	if err != nil || c.next == nil || !bytes.Equal(c.next.Key, key) {
+		return nil, err
+	}
+	return c.next, nil
+}
 
 // ErrUnsettled means that a day cannot be archived until its mends and the backlog of deletions are over.
 var ErrUnsettled = errors.New("the day's files wait for a mend or a purge")
@@ -61,13 +88,13 @@ func (v *view) mayHoldUnsealed(times piece.Range) bool {
 	return slices.ContainsFunc(v.attached, func(f *attachedStub) bool { return f.Times.Overlaps(times) })
 }
 
-// ArchiveBytes is what Archive holds, beside its index.
+// ArchiveBytes is what Archive holds, beside its DayFiles.
 func (s *Store) ArchiveBytes() int64 { return ScanBytes + s.budget.job() }
 
 // Archive replaces the segments of a day by one stub. No answer changes, since it is a merge like any other: a series'
 // chunks are left to the archive only if that has exactly the samples of these segments. All others are local afterwards.
-// So a day without a Source is fetched back whole.
-func (s *Store) Archive(ctx context.Context, day ArchivedDay, index DayIndex) error {
+// It reads each chunk that it newly leaves there, and changes nothing if one is damaged. A day without a Source is fetched back whole.
+func (s *Store) Archive(ctx context.Context, day ArchivedDay, files DayFiles) error {
 	if s.view.Load().mayHoldUnsealed(day.times()) {
 		if err := s.Flush(ctx); err != nil {
 			return err
@@ -83,7 +110,7 @@ func (s *Store) Archive(ctx context.Context, day ArchivedDay, index DayIndex) er
 		if c == nil {
 			return err
 		}
-		isDone, err := s.stepTowardsStub(ctx, c, day, index)
+		isDone, err := s.stepTowardsStub(ctx, c, day, files)
 		err = s.notice(err)
 		if s.jobs.unclaim(c, false); isDone || err != nil {
 			return err
@@ -92,8 +119,8 @@ func (s *Store) Archive(ctx context.Context, day ArchivedDay, index DayIndex) er
 }
 
 // stepTowardsStub splits a segment that the day shares with others, or else writes the stub.
-func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, index DayIndex) (isDone bool, _ error) {
-	j := fileJob{kind: archive, segments: where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, index: index}}
+func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, files DayFiles) (isDone bool, _ error) {
+	j := fileJob{kind: archive, segments: where(c.Segments, day.overlaps), archiving: &archiving{ctx: ctx, ArchivedDay: day, files: dayCursor{DayFiles: files}}}
 	isUnsettled := func(f *segmentFile) bool {
 		return f.damaged.Load() || f.Provisional > c.State.Index || f.Deleted > c.removals.index
 	}
@@ -114,21 +141,18 @@ func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, 
 type archiving struct {
 	ctx context.Context
 	ArchivedDay
-	index DayIndex // nil after its end
-	next  *piece.RemoteSeries
+	files dayCursor
+	// present are the rows of the day's stubs, whatever their source.
+	present keptRows
 }
 
 // find returns the archive's fragments of the series that r is at, if those have just r's samples.
-func (a *archiving) find(row table.Row, r *reader, span piece.Range) (_ []piece.Remote, err error) {
-	for err = context.Cause(a.ctx); err == nil && a.index != nil && (a.next == nil || bytes.Compare(a.next.Key, row.Key) < 0); {
-		if a.next, err = a.index(); a.next == nil {
-			a.index = nil
-		}
-	}
-	if err != nil || a.next == nil || !bytes.Equal(a.next.Key, row.Key) {
+func (a *archiving) find(row table.Row, r *reader, span piece.Range) ([]piece.Remote, error) {
+	found, err := a.files.seek(row.Key)
+	if err = cmp.Or(context.Cause(a.ctx), err); err != nil || found == nil {
 		return nil, err
 	}
-	archived := a.next.Total()
+	archived := found.Total()
 	if archived.MinTime < span.Start {
 		return nil, nil
 	}
@@ -140,7 +164,22 @@ func (a *archiving) find(row table.Row, r *reader, span piece.Range) (_ []piece.
 	if err != nil || own != archived {
 		return nil, err
 	}
-	return a.next.Fragments, nil
+	return found.Fragments, a.check(row, found.Fragments)
+}
+
+// check reads the chunks to which no stub points yet. The backup has read them back, but that may be weeks ago.
+func (a *archiving) check(row table.Row, fragments []piece.Remote) error {
+	a.present.focus(row)
+	for _, f := range fragments {
+		isPresent, err := a.present.has(f)
+		if err == nil && !isPresent {
+			_, err = a.files.Chunks.Read(f.Block)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // totalOfLayers adds up their fragments from start on.
@@ -177,10 +216,10 @@ func (j fileJob) prepareStub(w *segmentWriter, r *reader) stub {
 	record := stubOf(j.segments)
 	if w.archiving = j.archiving; j.archiving != nil {
 		s := w.store
-		record = stub{Source: j.archiving.Source}
+		record, j.archiving.present = stub{Source: j.archiving.Source}, openRows(where(j.segments, (*segmentFile).isStub))
 		r.cursors.Archive = s.opts.Archive.Sequence(j.archiving.ctx, s.budget.job()/2)
 	}
-	w.kept = openKeptRows(j.segments, record.Source)
+	w.kept = openRows(where(j.segments, func(f *segmentFile) bool { return f.isStub() && f.Stub.Source == record.Source }))
 	return record
 }
 

@@ -24,6 +24,7 @@ import (
 // A testArchive is a bucket in memory, with a client.
 type testArchive struct {
 	*remote.Client
+	checks   *remote.Client
 	ledger   *flow.Ledger
 	objects  sync.Map
 	versions int
@@ -34,6 +35,7 @@ type testArchive struct {
 func newTestArchive(ledgerBytes int64) *testArchive {
 	a := &testArchive{ledger: flow.NewStorageLedger(ledgerBytes)}
 	a.Client = remote.NewClient(a.read, a.ledger, 512)
+	a.checks = remote.NewClient(a.read, a.ledger, 1)
 	return a
 }
 
@@ -55,12 +57,13 @@ func (a *testArchive) read(ctx context.Context, name string, p []byte, offset in
 type publishedDay struct {
 	ArchivedDay
 	series []*piece.RemoteSeries
+	in     *testArchive
 }
 
 // backUp publishes a day of m, and deals its series to so many objects.
 func (a *testArchive) backUp(m model, start int64, objects int) publishedDay {
 	a.versions++
-	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.versions)}}
+	published := publishedDay{ArchivedDay: ArchivedDay{start, fmt.Sprint("version-", a.versions)}, in: a}
 	contents := make(map[string][]byte)
 	var encoder chunk.Encoder
 	for i, key := range slices.Sorted(maps.Keys(m)) {
@@ -97,13 +100,21 @@ func (d publishedDay) index() DayIndex {
 	}
 }
 
+// files reads the chunks by a client of its own, as an archiver does. So the testArchive counts only the stubs' reads.
+func (d publishedDay) files() DayFiles {
+	if d.in == nil {
+		return DayFiles{}
+	}
+	return DayFiles{d.index(), d.in.checks.Sequence(context.Background(), readAheadBytes)}
+}
+
 // archive backs up so many days from the epoch on, and archives them in some stores.
 func (a *testArchive) archive(t testing.TB, m model, days int64, stores ...*Store) {
 	t.Helper()
 	for d := range days {
 		published := a.backUp(m, epoch+d*day, 1)
 		for _, s := range stores {
-			check(t, s.Archive(t.Context(), published.ArchivedDay, published.index()))
+			check(t, s.Archive(t.Context(), published.ArchivedDay, published.files()))
 		}
 	}
 }

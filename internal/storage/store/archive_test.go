@@ -71,7 +71,7 @@ func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
 			a := newArchivedStore(t, 20, 1, 1<<30)
 			old := a.backUp(a.model, epoch, 1)
 			change(a)
-			check(t, a.Archive(t.Context(), old.ArchivedDay, old.index()))
+			check(t, a.Archive(t.Context(), old.ArchivedDay, old.files()))
 			holds(t, a.Store, a.model)
 			if stubs := a.view.Load().Segments; len(stubs) != 1 || stubs[0].Size*4 > stubs[0].RemoteBytes {
 				t.Errorf("the other series are not left to the archive: %+v", stubs[0])
@@ -248,7 +248,7 @@ func TestAMendKeepsTheSoundRowsOfAStub(t *testing.T) {
 
 func TestADayIsFetchedBack(t *testing.T) {
 	a := newArchivedStore(t, 300, 1, 1<<30)
-	check(t, a.Archive(t.Context(), ArchivedDay{Start: epoch}, nil))
+	check(t, a.Archive(t.Context(), ArchivedDay{Start: epoch}, DayFiles{}))
 	a.objects.Clear()
 	if holds(t, a.Store, a.model); len(a.Archived().Sources) > 0 || a.Requests.Load() > 10 {
 		t.Errorf("after %d requests, the store reads %v", a.Requests.Load(), a.Archived().Sources)

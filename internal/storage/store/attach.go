@@ -143,10 +143,17 @@ func (s *Store) attach(ctx context.Context, index uint64, a command.Attachment) 
 	w.active.stubBytes += 2 * f.Size // as a file in memory grows
 	w.active.replayCost += runCost * f.Fragments
 	s.machine.changes.note(index, f.Times)
+	s.lastAttachment.Store(index)
 	f.keys = &keyRange{a.Series[0].Key, a.Series[len(a.Series)-1].Key}
 	s.publish(func(v *view) { v.attached = append(slices.Clip(v.attached), &attachedStub{f, index}) })
 	return nil
 }
+
+// IsAttachment reports whether a command has rows that point into the archive.
+func IsAttachment(cmd []byte) bool { return command.KindOf(cmd) == command.Attach }
+
+// LastAttachment returns the index of the last attachment that has added samples since the store was opened, or 0.
+func (s *Store) LastAttachment() uint64 { return s.lastAttachment.Load() }
 
 func (s *Store) stubInMemory(all []*piece.RemoteSeries, numbers []uint64) (*segmentFile, error) {
 	const name = "attached"

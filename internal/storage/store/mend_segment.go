@@ -47,15 +47,16 @@ type attempt struct {
 	// lossy leaves out what is lost everywhere.
 	lossy bool
 
-	through series.Cursor // the end of a front
-	out     *segmentWriter
-	written segment.Total
-	cursor  *segment.Cursor
-	ahead   []segment.Gap // those that it has not passed
-	inGap   *supply       // for the first of them
-	lost    lostRun       // the latest
-	codec   piece.Codec
-	later   replacerCursors
+	through  series.Cursor // the end of a front
+	out      *segmentWriter
+	written  segment.Total
+	cursor   *segment.Cursor
+	ahead    []segment.Gap // those that it has not passed
+	inGap    *supply       // for the first of them
+	lost     lostRun       // the latest
+	codec    piece.Codec
+	later    replacerCursors
+	recovery *stubRecovery // of a dangling stub
 
 	tombstones *tombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
 	matched    []*tombstone     // the current series
@@ -146,6 +147,11 @@ func (m *segmentMend) try(a *attempt) error {
 	s, f := m.store, m.file
 	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
 	a.later = openReplacers(m.replacers)
+	record := f.Stub
+	if a.recovery = m.openRecovery(); a.recovery != nil {
+		defer a.recovery.release()
+		record = stub{}
+	}
 	if a.trusting {
 		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
 	}
@@ -181,7 +187,7 @@ func (m *segmentMend) try(a *attempt) error {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.Since, out.LastReplacement = f.Deleted, m.replaced(), f.Since, f.LastReplacement
 			out.Provisional = f.Provisional
-			out.Stub = f.Stub
+			out.Stub = record
 		}
 		for _, linked := range rest {
 			linked.follow(f)
@@ -255,6 +261,10 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	switch block, isRemote, err := a.cursor.Remote(); {
 	case err != nil:
 		return 0, err
+	case isRemote && a.recovery != nil && a.later.mayTouch(times):
+		return times.End, a.fetchFragment(row, times)
+	case isRemote && a.recovery != nil:
+		return times.End, a.recoverFragment(row, summary)
 	case isRemote && !a.later.mayTouch(times):
 		a.written.Add(summary)
 		return times.End, a.out.addRemote(row, piece.Remote{Summary: summary, Block: block})

@@ -64,7 +64,7 @@ func (a *modelArchive) act(r *replica) {
 
 func (a *modelArchive) archiveOn(r *replica, d publishedDay) {
 	a.retry(r, func() error {
-		if err := r.Archive(a.t.Context(), d.ArchivedDay, d.index()); !errors.Is(err, ErrUnsettled) {
+		if err := r.Archive(a.t.Context(), d.ArchivedDay, d.files()); !errors.Is(err, ErrUnsettled) {
 			return err
 		}
 		return nil

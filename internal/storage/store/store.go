@@ -99,6 +99,8 @@ type Store struct {
 
 	view              atomic.Pointer[view] // replaced under mu
 	applied, lastEdit atomic.Uint64
+	lastAttachment    atomic.Uint64
+	dangling          atomic.Pointer[Dangling]
 	cache             numberCache
 	pages             *tree.PageCache
 	matches           *cache.Cache[matchesID, matches]

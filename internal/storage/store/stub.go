@@ -43,12 +43,10 @@ func (s *Store) StubScanBytes() int64 {
 // keptRows finds the rows of some stubs that a copy of them can keep.
 type keptRows []*segment.Cursor
 
-func openKeptRows(segments []*segmentFile, source string) (rows keptRows) {
+func openRows(stubs []*segmentFile) (rows keptRows) {
 	pool := segment.NewPool(cursorBytes / 4)
-	for _, f := range segments {
-		if f.isStub() && f.Stub.Source == source {
-			rows = append(rows, pool.Cursor(f.open(), 0))
-		}
+	for _, f := range stubs {
+		rows = append(rows, pool.Cursor(f.open(), 0))
 	}
 	return rows
 }
@@ -57,6 +55,21 @@ func (k keptRows) focus(row table.Row) {
 	for _, c := range k {
 		c.Focus(row.Key, row.Number)
 	}
+}
+
+// has reports whether a row of the current series points at a fragment's chunk.
+func (k keptRows) has(f piece.Remote) (bool, error) {
+	for _, c := range k {
+		own, err := c.At(f.MinTime)
+		var block remote.Block
+		if err == nil && own == f.Summary {
+			block, _, err = c.Remote()
+		}
+		if err != nil || block == f.Block {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // find returns the row that has just the samples of r's next piece, if there is one.

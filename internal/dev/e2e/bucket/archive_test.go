@@ -252,7 +252,7 @@ func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
 	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
 		r, copied, saved := newCopy(t)
 		r.abandonFiles().Succeeded()
-		copied.Up()
+		r.run("up", "--dir", copied.Dir, "--wait", "1s") // which leaves its nodes running, ready or not
 		copied.RequireHolds(0, saved)
 	})
 }

@@ -70,6 +70,8 @@ type Heir struct {
 	// noted is the lineNote.
 	noted   atomic.Pointer[raft.Line]
 	failure atomic.Pointer[error]
+	// hasCopied says that the store has come from a parent since New.
+	hasCopied bool
 }
 
 // An Inheritance is what a replica's log begins with, as raft.Node.Inherit takes it.
@@ -91,7 +93,10 @@ func New(ctx context.Context, cfg Config) *Heir {
 		HasLost:    func() bool { return h.parents.losses > 0 || h.parents.line.History.LostAt > 0 },
 		Replicated: h.replicated,
 		OnCopied:   h.noteCopy,
-		OnReplaced: h.noteStore,
+		OnReplaced: func(err error) {
+			h.hasCopied = err == nil && h.cfg.Store.Load().Applied() > 0 // a full disk may have emptied it
+			h.noteStore(err)
+		},
 	})
 	h.noteStore(nil)
 	return h
@@ -202,6 +207,9 @@ func (h *Heir) catchUp(news News) error {
 			h.parents.losses = max(news.Losses, own.Losses().Count+1) // release cbf88cf3 sends no count
 			return h.refiller.Refill(e.Index)
 		}
+		if store.IsAttachment(e.Command()) && !h.hasCopied { // the parent may have let go of its files long ago
+			return h.refiller.Refill(e.Index)
+		}
 		if line := news.Line; e.Term != h.noted.Load().Last.Term || own.Applied() == 0 {
 			line.Last = e.Position
 			if err := h.storeFolder().SaveNote(lineNote, line); err != nil {
@@ -237,6 +245,7 @@ func (h *Heir) empty() error {
 		return err
 	}
 	h.refiller.DropCopy()
+	h.hasCopied = false
 	err = h.cfg.Store.Dispose(proof)
 	h.noteStore(err)
 	return err
