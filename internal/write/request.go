@@ -50,7 +50,7 @@ func newRequest(attempt withdrawal.Attempt, source Source) *request {
 
 // requestFrom returns the request of ctx's client.
 func requestFrom(ctx context.Context, source Source) *request {
-	r := newRequest(attemptOf(ctx), source)
+	r := newRequest(AttemptOf(ctx), source)
 	if r.attempt == (withdrawal.Attempt{}) {
 		r.watch = watchOf(ctx)
 	}

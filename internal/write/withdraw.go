@@ -24,7 +24,8 @@ func WithAttempt(ctx context.Context, attempt withdrawal.Attempt) context.Contex
 	return context.WithValue(ctx, attemptKey{}, attempt)
 }
 
-func attemptOf(ctx context.Context) withdrawal.Attempt {
+// AttemptOf returns the attempt that WithAttempt has set, or the zero one.
+func AttemptOf(ctx context.Context) withdrawal.Attempt {
 	attempt, _ := ctx.Value(attemptKey{}).(withdrawal.Attempt)
 	return attempt
 }

@@ -36,6 +36,8 @@ const (
 	ItemRefused Reason = "item_refused"
 	// Split means that a shard no longer holds all the series that the caller expects there, and has done nothing.
 	Split Reason = "split"
+	// DeletedSince refuses an attachment that might undo a deletion which has come after it was asked for.
+	DeletedSince Reason = "deleted_since"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
 	ArchiveUnreadable Reason = "archive_unreadable"
 	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.

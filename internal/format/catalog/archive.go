@@ -26,9 +26,11 @@ type Attached struct {
 	Present int64 `json:"present"`
 	// Left counts the samples of series that have different ones in the cluster. They must be written, so that the first value stays.
 	Left int64 `json:"left"`
+	// Epoch, if set, says that the counts mean nothing, and that the client must make a new attempt in that epoch.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Plus returns the sum of two.
 func (a Attached) Plus(b Attached) Attached {
-	return Attached{a.Added + b.Added, a.Present + b.Present, a.Left + b.Left}
+	return Attached{a.Added + b.Added, a.Present + b.Present, a.Left + b.Left, max(a.Epoch, b.Epoch)}
 }

@@ -6,7 +6,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/storage/archive"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 var errNoArchive = fault.New(fault.BadRequest, "the cluster has no archive")
@@ -23,7 +27,7 @@ func (cfg Config) registerArchive(mux *http.ServeMux) {
 		lists, err := cfg.held(r.Context())
 		answer(w, lists, err)
 	})
-	mux.Handle("POST "+catalog.AttachPath, handle(cfg.Ledger, cfg.attach))
+	mux.Handle("POST "+catalog.AttachPath, respond.OrError(cfg.attach))
 }
 
 func (cfg Config) held(ctx context.Context) ([]string, error) {
@@ -34,10 +38,17 @@ func (cfg Config) held(ctx context.Context) ([]string, error) {
 	return archive.Held(ctx, t, cfg.Network)
 }
 
-func (cfg Config) attach(ctx context.Context, request catalog.Attachment) (catalog.Attached, error) {
-	t := cfg.Topology.Snapshot()
-	if !t.Archive.IsOn() {
-		return catalog.Attached{}, errNoArchive
+// attach sends heartbeats, since a day may take minutes.
+func (cfg Config) attach(w http.ResponseWriter, r *http.Request) error {
+	var day catalog.Attachment
+	memory, err := params.ReadJSON(w, r, cfg.Ledger, &day)
+	if err != nil {
+		return err
 	}
-	return archive.Attach(ctx, t, cfg.Network, request)
+	defer memory.Release()
+	ctx, t := r.Context(), cfg.Topology.Snapshot()
+	if !t.Archive.IsOn() {
+		return errNoArchive
+	}
+	return export.AnswerJSON(w, r, func() (any, error) { return archive.Attach(ctx, t, cfg.Network, write.AttemptOf(ctx), day) })
 }

@@ -37,8 +37,9 @@ type Replica interface {
 	SetAudited(*store.Store, error)
 	// AskPeers yields the answers of the peers that give one.
 	AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
-	Leads() bool
-	Attach(context.Context, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
+	// Leads reports whether the replica leads a shard, and returns the last edit that it knows of.
+	Leads(shard int) (wire.Edit, bool)
+	Attach(context.Context, *wire.WriteRequest, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
 }
 
 // Config is what an Archiver and an Auditor need.

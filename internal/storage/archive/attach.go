@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,11 +17,12 @@ import (
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 const (
-	attachCall = "archive.attach" // catalog.Attachment → catalog.Attached, or null from a replica that does not lead
+	attachCall = "archive.attach.gated" // attachRequest → attachReply, or null from a replica that does not lead
 
 	// entryBytes of keys and fragments go into one entry of the log, which a live write may have to wait behind.
 	entryBytes = 512 << 10
@@ -29,15 +31,51 @@ const (
 
 	// A shard is asked attachRounds times, attachPause apart, which outlasts an election.
 	attachRounds, attachPause = 5, time.Second
+	// learnWithin is how soon a server must have learned each shard's last edit.
+	learnWithin = attachRounds * attachPause
 )
 
-// Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index. It may be repeated.
-func Attach(ctx context.Context, t *topology.Topology, network wire.Network, request catalog.Attachment) (total catalog.Attached, _ error) {
+// An attachment adds every series that has nothing in the day, so a late copy of it would undo a deletion.
+// It therefore passes a write's gate: its attempt must not be withdrawn, and no deletion may follow its LastEdit.
+type attachRequest struct {
+	catalog.Attachment
+	Shard, Modulus int
+	Attempt        withdrawal.Attempt
+	// LastEdit is the shard's when the server got the request. Without it, the leader only says which that is.
+	LastEdit *wire.Edit
+}
+
+// gate returns the write whose conditions the attachment has.
+func (r attachRequest) gate() *wire.WriteRequest {
+	return &wire.WriteRequest{
+		Shard: r.Shard, Modulus: r.Modulus, Kind: wire.Samples, LastEdit: *r.LastEdit, NamesAttempts: true, Attempts: []withdrawal.Attempt{r.Attempt},
+	}
+}
+
+type attachReply struct {
+	Counts   catalog.Attached
+	LastEdit wire.Edit
+}
+
+// A WithdrawnError refuses an attachment for its attempt. Epoch is the earliest that the shard has not ended.
+type WithdrawnError struct{ Epoch uint64 }
+
+func (*WithdrawnError) Error() string {
+	return "the client has withdrawn this request, or its epoch has ended"
+}
+
+// Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index.
+// It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
+func Attach(
+	ctx context.Context, t *topology.Topology, network wire.Network, attempt withdrawal.Attempt, day catalog.Attachment,
+) (total catalog.Attached, _ error) {
 	var mu sync.Mutex
+	learnBy := time.Now().Add(learnWithin)
 	shards, ctx := errgroup.WithContext(ctx)
 	for shard := range t.Shards {
 		shards.Go(func() error {
-			counts, err := attachShard(ctx, t.Replicas(shard), network, request)
+			request := attachRequest{Attachment: day, Shard: shard, Modulus: t.Modulus(shard), Attempt: attempt}
+			counts, err := attachShard(ctx, t.Replicas(shard), network, request, learnBy)
 			mu.Lock()
 			defer mu.Unlock()
 			total = total.Plus(counts)
@@ -45,55 +83,97 @@ func Attach(ctx context.Context, t *topology.Topology, network wire.Network, req
 		})
 	}
 	err := shards.Wait()
-	if found := total.Added + total.Present + total.Left; err == nil && found != request.Day.Samples {
-		err = fault.New(fault.Unavailable, "the shards have found %d of the day's %d samples, as when one is split meanwhile", found, request.Day.Samples)
+	if found := total.Added + total.Present + total.Left; err == nil && total.Epoch == 0 && found != day.Day.Samples {
+		err = fault.New(fault.Unavailable, "the shards have found %d of the day's %d samples, as when one is split meanwhile", found, day.Day.Samples)
 	}
 	return total, err
 }
 
 func attachShard(
-	ctx context.Context, replicas [topology.Replicas]*topology.Node, network wire.Network, request catalog.Attachment,
+	ctx context.Context, replicas [topology.Replicas]*topology.Node, network wire.Network, request attachRequest, learnBy time.Time,
 ) (catalog.Attached, error) {
-	failure := error(fault.New(fault.ShardUnavailable, "shard %d has no leader", replicas[0].Shard))
+	before, err := askLeader(ctx, replicas[:], network, request)
+	if err != nil {
+		return catalog.Attached{}, err
+	}
+	if time.Now().After(learnBy) { // the client may be gone, and the edit may be its next step
+		return catalog.Attached{}, fault.New(fault.Unavailable, "shard %d has not answered within %v", request.Shard, learnWithin)
+	}
+	request.LastEdit = &before.LastEdit
+	reply, err := askLeader(ctx, replicas[:], network, request)
+	return reply.Counts, err
+}
+
+// askLeader tries the replicas in turn, and moves the one that leads to the front.
+func askLeader(ctx context.Context, replicas []*topology.Node, network wire.Network, request attachRequest) (attachReply, error) {
+	failure := error(fault.New(fault.ShardUnavailable, "shard %d has no leader", request.Shard))
 	for range attachRounds {
-		for _, node := range replicas {
-			switch counts, err := wire.CallJSON[*catalog.Attached](ctx, network, node, attachCall, request); {
+		for i, node := range replicas {
+			switch reply, err := askReplica(ctx, network, node, request); {
+			case fault.ReasonOf(err) == fault.Unserved:
+				failure = fault.New(fault.Unavailable, "%s has no archive, or has yet to be upgraded", node.Name)
 			case err != nil:
 				failure = fmt.Errorf("%s: %w", node.Name, err)
-			case counts != nil:
-				return *counts, nil
+			case reply != nil:
+				replicas[0], replicas[i] = node, replicas[0]
+				return *reply, nil
+			}
+			if fault.Is(failure, fault.BadRequest) || catalog.IsUnusable(failure) || fault.ReasonOf(failure) == fault.DeletedSince {
+				return attachReply{}, failure
 			}
 		}
-		if fault.Is(failure, fault.BadRequest) || catalog.IsLost(failure) || !timing.Sleep(ctx, attachPause) {
+		if !timing.Sleep(ctx, attachPause) {
 			break
 		}
 	}
-	return catalog.Attached{}, failure
+	return attachReply{}, failure
+}
+
+func askReplica(ctx context.Context, network wire.Network, node *topology.Node, request attachRequest) (*attachReply, error) {
+	if request.LastEdit != nil {
+		return wire.CallJSON[*attachReply](ctx, network, node, attachCall, request)
+	}
+	brief, cancel := context.WithTimeout(ctx, attachPause) // or one frozen follower would use up learnWithin
+	defer cancel()
+	reply, err := wire.CallJSON[*attachReply](brief, network, node, attachCall, request)
+	if err != nil && brief.Err() != nil {
+		err = fault.New(fault.Unavailable, "no answer")
+	}
+	return reply, err
 }
 
 func (a *Archiver) answerAttach(ctx context.Context, _ *topology.Node, encoded []byte) ([]byte, error) {
-	var request catalog.Attachment
+	var request attachRequest
 	if err := json.Unmarshal(encoded, &request); err != nil {
 		return nil, fault.New(fault.BadRequest, "%s: %v", attachCall, err)
 	}
-	if !a.Replica.Leads() {
+	lastEdit, leads := a.Replica.Leads(request.Shard)
+	switch {
+	case !leads:
 		return json.Marshal(nil)
+	case request.LastEdit == nil:
+		return json.Marshal(attachReply{LastEdit: lastEdit})
 	}
 	counts, err := a.attach(ctx, request)
-	if err != nil {
+	switch withdrawn, is := errors.AsType[*WithdrawnError](err); {
+	case is && request.Attempt.IsBefore(withdrawn.Epoch):
+		counts = catalog.Attached{Epoch: withdrawn.Epoch}
+	case is:
+		return nil, fault.New(fault.BadRequest, "%v", err)
+	case err != nil:
 		return nil, catalog.MarkLost(err)
 	}
-	return json.Marshal(counts)
+	return json.Marshal(attachReply{Counts: counts})
 }
 
-func (a *Archiver) attach(ctx context.Context, request catalog.Attachment) (total catalog.Attached, _ error) {
+func (a *Archiver) attach(ctx context.Context, request attachRequest) (total catalog.Attached, _ error) {
 	defer a.underWay.hold(request.Day)()
 	defer a.hasAttached.Store(true)
 	s, err := a.Replica.ReadyStore()
 	if err != nil {
 		return total, err
 	}
-	list, err := a.heldList(ctx, request)
+	list, err := a.heldList(ctx, request.Attachment)
 	own := a.shareOf(s)
 	for parts := list.PartsOf(own.Residue, own.by); len(parts) > 0 && err == nil; {
 		n := 1 // a backup of many more shards has too many parts to read side by side
@@ -101,7 +181,7 @@ func (a *Archiver) attach(ctx context.Context, request catalog.Attachment) (tota
 			n++
 		}
 		var counts catalog.Attached
-		counts, err = a.attachIndex(ctx, inStore(request.Day), a.openIndex(ctx, list, parts[:n], own), indexBytes(parts[:n]))
+		counts, err = a.attachIndex(ctx, request, a.openIndex(ctx, list, parts[:n], own), indexBytes(parts[:n]))
 		total, parts = total.Plus(counts), parts[n:]
 	}
 	return total, err
@@ -120,7 +200,7 @@ func (a *Archiver) heldList(ctx context.Context, request catalog.Attachment) (ca
 	return a.Catalog.List(ctx, request.Day)
 }
 
-func (a *Archiver) attachIndex(ctx context.Context, day store.ArchivedDay, x *index, indexBytes int64) (total catalog.Attached, _ error) {
+func (a *Archiver) attachIndex(ctx context.Context, request attachRequest, x *index, indexBytes int64) (total catalog.Attached, _ error) {
 	memory, err := a.awaitMemory(ctx, indexBytes+store.ScanBytes+entryCopies*entryBytes)
 	if err != nil {
 		return total, err
@@ -131,7 +211,7 @@ func (a *Archiver) attachIndex(ctx context.Context, day store.ArchivedDay, x *in
 		if err != nil || len(offered) == 0 {
 			return total.Plus(catalog.Attached{Left: x.skipped}), err
 		}
-		counts, err := a.Replica.Attach(ctx, day, offered)
+		counts, err := a.Replica.Attach(ctx, request.gate(), inStore(request.Day), offered)
 		if err != nil {
 			return total, err
 		}

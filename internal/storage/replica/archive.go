@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -84,24 +85,43 @@ func (r *Replica) Archived() store.Archived { return r.session.Load().store.Load
 func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().StubScanBytes() }
 
 // Leads implements archive.Replica.
-func (r *Replica) Leads() bool { return r.session.Load().view.Load().leader == r.self }
+func (r *Replica) Leads(shard int) (wire.Edit, bool) {
+	s := r.session.Load()
+	v := s.view.Load()
+	return v.edit(s.store.Load().LastEdit()), v.leader == r.self && shard == r.cfg.Self.Shard
+}
 
-// Attach implements archive.Replica. It takes some series of an archived day through the log.
-func (r *Replica) Attach(ctx context.Context, day store.ArchivedDay, offered []*piece.RemoteSeries) (catalog.Attached, error) {
+// Attach implements archive.Replica. It takes some series of an archived day through the log, on a write's conditions.
+func (r *Replica) Attach(
+	ctx context.Context, gate *wire.WriteRequest, day store.ArchivedDay, offered []*piece.RemoteSeries,
+) (catalog.Attached, error) {
 	for s := r.session.Load(); ; {
 		v, counts, err := s.store.Load().JudgeAttachment(&s.queue.pending, day, offered)
 		if err != nil {
 			return counts, unavailable(err)
 		}
-		saved, err := s.propose(ctx, &proposal{verdict: v})
+		saved, err := s.propose(ctx, &proposal{verdict: v, request: gate})
 		s.queue.pending.Close(v, s.store.Load().Applied())
 		if err == nil && saved.isStale {
 			err = awaitPassing(ctx, s, saved.position)
-		} else if err == nil && saved.outcome != wire.Saved {
-			err = fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
+		} else if err == nil {
+			err = attachmentFailure(saved)
 		}
 		if err != nil || !saved.isStale {
 			return counts, err
 		}
+	}
+}
+
+func attachmentFailure(r result) error {
+	switch r.outcome {
+	case wire.Saved:
+		return nil
+	case wire.Withdrawn:
+		return &archive.WithdrawnError{Epoch: r.epoch}
+	case wire.EditSince:
+		return fault.New(fault.Unavailable, "samples have been deleted since the day was asked for").Because(fault.DeletedSince)
+	default:
+		return fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
 	}
 }

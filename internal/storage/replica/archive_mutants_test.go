@@ -16,6 +16,10 @@ func TestTheArchiveCatchesMutants(t *testing.T) {
 		"no peer is asked":          {"TestARestartNeedsNoBucket", "../archive/audit.go", " && !a.peersRead(ctx, unknown)", ""},
 		"the log keeps attachments": {"TestAnAttachmentSoonLeavesTheLog", "trim.go", ", source.LastAttachment()", ""},
 		"an heir replays any":       {"TestHeirsReplayNoOldAttachment", "heir/heir.go", "!h.hasCopied {", "false {"},
+
+		"an attachment passes no gate":   {"TestALateAttachmentUndoesNoDeletion", "archive.go", ", request: gate}", "}"},
+		"a server learns of any edit":    {"TestALateAttachmentUndoesNoDeletion", "../archive/attach.go", "time.Now().After(learnBy)", "learnBy.IsZero()"},
+		"an attachment names no attempt": {"TestAWithdrawnAttachmentAddsNothing", "../archive/attach.go", "{r.Attempt}", "{}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

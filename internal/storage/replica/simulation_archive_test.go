@@ -38,9 +38,11 @@ func (s *schedule) publishAny() {
 func (s *schedule) attach() {
 	for i := range raft.Size {
 		r := s.live(i)
-		if r == nil || !r.Leads() {
+		if r == nil {
 			continue
-		} else if _, err := r.ReadyStore(); err != nil {
+		}
+		lastEdit, leads := r.Leads(0)
+		if _, err := r.ReadyStore(); !leads || err != nil {
 			continue
 		}
 		value, rival := s.newValue(), s.newValue()
@@ -59,7 +61,8 @@ func (s *schedule) attach() {
 		s.clients.Go(func() {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
 			defer cancel()
-			counts, err := r.Attach(ctx, store.ArchivedDay{Start: p.time, Source: p.series}, []*piece.RemoteSeries{offered})
+			gate := &wire.WriteRequest{Kind: wire.Samples, LastEdit: lastEdit, NamesAttempts: true}
+			counts, err := r.Attach(ctx, gate, store.ArchivedDay{Start: p.time, Source: p.series}, []*piece.RemoteSeries{offered})
 			if err != nil || counts.Added == 0 || s.live(i) != r {
 				s.history.end(o, unknown)
 				return

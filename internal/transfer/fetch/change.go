@@ -28,14 +28,23 @@ const (
 // The body leaves only when the server asks for it, so one that is frozen already has nothing to carry out later.
 // An attempt whose body has left, and which no server has answered, is withdrawn before the next one is made.
 // If that cannot be confirmed, Change fails.
-func (c *Client) Change(ctx context.Context, request Request) (*http.Response, error) {
+func (c *Client) Change(ctx context.Context, request Request) (response *http.Response, _ error) {
+	err := c.change(ctx, func(server, name string, hasOthers bool) (unanswered bool, err error) {
+		response, unanswered, err = c.offer(ctx, server, request, name, hasOthers)
+		return unanswered, err
+	})
+	return response, err
+}
+
+// change makes named attempts until one succeeds, and withdraws each that try leaves unanswered.
+func (c *Client) change(ctx context.Context, try func(server, name string, hasOthers bool) (unanswered bool, _ error)) error {
 	for tries := c.newAttempts(0); ; {
 		server, epoch := tries.server(), max(c.epoch.Load(), withdrawal.FirstEpoch)
 		name := withdrawal.NewName(epoch)
-		response, unanswered, err := c.offer(ctx, server, request, name, tries.failures+1 < len(c.config.Servers))
+		unanswered, err := try(server, name, tries.failures+1 < len(c.config.Servers))
 		if err == nil {
 			tries.succeeded()
-			return response, nil
+			return nil
 		}
 		if next := nextEpoch(err); next > epoch && !unanswered {
 			c.epoch.Store(next)
@@ -46,11 +55,11 @@ func (c *Client) Change(ctx context.Context, request Request) (*http.Response, e
 			err = c.withdraw(ctx, &attempts{client: c, index: tries.index}, name)
 		}
 		if err != nil && unanswered {
-			return nil, fault.New(fault.From(err).Code,
+			return fault.New(fault.From(err).Code,
 				"%s took a request and gave no answer, so it may still carry it out; "+
 					"run this again once that server answers, or has been restarted (%v)", server, err)
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

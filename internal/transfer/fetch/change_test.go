@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -23,6 +24,10 @@ type scriptedCluster struct {
 }
 
 func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawalStatus int) error {
+	return c.run(t, first, withdrawalStatus, func(client *fetch.Client) error { return client.Write(t.Context(), []byte("samples")) })
+}
+
+func (c *scriptedCluster) run(t *testing.T, first http.HandlerFunc, withdrawalStatus int, change func(*fetch.Client) error) error {
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
 		c.firstID = r.Header.Get(writeproto.AttemptHeader)
@@ -39,6 +44,9 @@ func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawal
 		case r.URL.Path == writeproto.Path:
 			c.accepted = append(c.accepted, string(body))
 			w.WriteHeader(http.StatusNoContent)
+		case r.URL.Path == catalog.AttachPath:
+			c.accepted = append(c.accepted, "attachment")
+			_, _ = io.WriteString(w, " {}")
 		case json.Unmarshal(body, &withdrawal) == nil && withdrawal.Attempt == c.firstID:
 			c.accepted = append(c.accepted, "withdrawal")
 			w.WriteHeader(withdrawalStatus)
@@ -52,7 +60,7 @@ func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawal
 		t.Fatal(err)
 	}
 	defer client.Close()
-	return client.Write(t.Context(), []byte("samples"))
+	return change(client)
 }
 
 func takeAndAnswer(status int, header ...string) http.HandlerFunc {
@@ -87,6 +95,29 @@ func TestOnlyAnAttemptThatMayStillTakeEffectIsWithdrawn(t *testing.T) {
 		var cluster scriptedCluster
 		if err := cluster.write(t, c.first, http.StatusNoContent); err != nil || !slices.Equal(cluster.accepted, c.want) {
 			t.Errorf("%s: the second server got %q, want %q: %v", name, cluster.accepted, c.want, err)
+		}
+	}
+}
+
+func TestAnAttachmentWithoutAnAnswerIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	beatOnce := func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.WriteString(w, " ")
+		_ = http.NewResponseController(w).Flush()
+	}
+	for name, first := range map[string]http.HandlerFunc{
+		"a proxy's 504": takeAndAnswer(504),
+		"a cut answer":  beatOnce,
+		"a frozen root": func(w http.ResponseWriter, r *http.Request) { beatOnce(w, r); <-r.Context().Done() },
+	} {
+		var cluster scriptedCluster
+		err := cluster.run(t, first, http.StatusNoContent, func(client *fetch.Client) error {
+			_, err := client.Attach(t.Context(), catalog.Attachment{})
+			return err
+		})
+		if err != nil || !slices.Equal(cluster.accepted, []string{"withdrawal", "attachment"}) {
+			t.Errorf("%s: the second server got %q: %v", name, cluster.accepted, err)
 		}
 	}
 }
