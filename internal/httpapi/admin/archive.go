@@ -27,6 +27,9 @@ func (cfg Config) registerArchive(mux *http.ServeMux) {
 		lists, err := cfg.held(r.Context())
 		answer(w, lists, err)
 	})
+	mux.HandleFunc("GET "+catalog.MarksPath, func(w http.ResponseWriter, r *http.Request) {
+		answer(w, archive.Marks(r.Context(), cfg.Topology.Snapshot(), cfg.Network), nil)
+	})
 	mux.Handle("POST "+catalog.AttachPath, respond.OrError(cfg.attach))
 }
 

@@ -25,7 +25,8 @@ func drawArchiveHolder(t *topology.Topology) {
 	}
 }
 
-// holdArchive has the backups keep their present files for a copy, whose disks may have come with stubs.
+// holdArchive has the backups keep their present files for a copy, whose disks may have come with stubs,
+// also since its last start.
 // Its nodes cannot see to that, since they only read the bucket.
 func holdArchive(ctx context.Context, t *topology.Topology) error {
 	holder := t.ArchiveHolder()
@@ -38,7 +39,8 @@ func holdArchive(ctx context.Context, t *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	if head, _, err := backups.Head(ctx); err != nil || len(head.Backups) == 0 || head.Holds(holder, 0) {
+	head, _, err := backups.Head(ctx)
+	if latest, found := head.Latest(); err != nil || !found || head.Holds(holder, latest.Run) {
 		return err
 	}
 	_, err = backups.Update(ctx, func(head *catalog.Head) error {

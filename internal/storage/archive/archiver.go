@@ -86,6 +86,7 @@ func New(cfg Config) *Archiver {
 	a := &Archiver{Config: cfg}
 	a.seen.Store(new(sighting))
 	wire.HandleJSON(cfg.Network, heldCall, a.answerHeld)
+	cfg.Network.Handle(markCall, a.answerMark)
 	cfg.Network.Handle(attachCall, a.answerAttach)
 	return a
 }

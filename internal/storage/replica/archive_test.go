@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -40,6 +42,21 @@ func TestOnlyABackupThatWasReadBackAndIsHeldIsArchived(t *testing.T) {
 		s.publish(values)
 		s.awaitArchivedDays(3)
 		s.expect(values, A, B, C)
+	})
+}
+
+func TestADayWhoseBackupHasGoneBadStaysOnTheDisks(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		old, _, values := s.saveOldAndNew()
+		encoded := new(chunk.Encoder).Append(nil, old.with(1).Samples)
+		s.publish(map[point]float64{old: 1}, func(_ *catalog.Head, f *catalog.File) {
+			content, _ := s.bucket.objects.Load(f.Name)
+			content.([]byte)[bytes.Index(content.([]byte), encoded)] ^= 1
+		})
+		s.awaitArchivedDays(0)
+		s.expect(values, A, B, C)
+		s.publish(values)
+		s.awaitArchivedDays(3)
 	})
 }
 

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"path"
+	"slices"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
@@ -19,9 +21,24 @@ type archive struct {
 	heldLists func() ([]string, error)
 }
 
-func findArchive(ctx context.Context, client *fetch.Client, in *repository.Repository) (archive, error) {
-	holder, err := client.ArchiveHolder(ctx, in.String())
-	return archive{holder, in, sync.OnceValues(func() ([]string, error) { return client.HeldLists(ctx) })}, err
+// findArchive follows the run's claim, after which no other place has the same head.
+func (r *backupRun) findArchive(ctx context.Context) error {
+	holder, err := r.Client.ArchiveHolder(ctx, r.To)
+	r.archive = archive{holder, r.To, sync.OnceValues(func() ([]string, error) { return r.Client.HeldLists(ctx) })}
+	if err != nil || holder != "" {
+		return err
+	}
+	own, err := r.Client.Archive(ctx)
+	if own.HasName(r.To.String()) {
+		r.Notify(fmt.Sprintf("the storage nodes read another store under the name %v, so this backup is not their archive", r.To))
+	}
+	if err != nil || own.Holder == "" || !slices.Contains(r.Release, own.Holder) {
+		return err
+	}
+	if isElsewhere, err := r.Client.ReadsElsewhere(ctx, r.To); isElsewhere || err != nil {
+		return err
+	}
+	return fault.New(fault.BadRequest, "--release %s names this very cluster, and %v may be its archive %s by another name", own.Holder, r.To, own.URL)
 }
 
 // heldFiles returns the names of a day's lists and files that any replica reads. It is asked only after a backup has been published.

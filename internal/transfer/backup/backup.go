@@ -93,6 +93,9 @@ func (j Job) runOnce(ctx context.Context) (report Report, err error) {
 	if err := r.begin(ctx); err != nil {
 		return report, err
 	}
+	if err := r.findArchive(ctx); err != nil {
+		return report, err
+	}
 	if err := r.draft.keepSaved(ctx, r.backUpDays); err != nil {
 		return report, err
 	}
@@ -119,8 +122,7 @@ func (r *backupRun) look(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.archive, err = findArchive(ctx, r.Client, r.To)
-	return err
+	return nil
 }
 
 // meet learns the lineage and the shape of the cluster, once the lineage is good enough.

@@ -5,28 +5,58 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/native"
 )
 
-// ArchiveHolder returns the name under which the backups at a place must keep what the cluster reads.
-// It is empty unless those are the cluster's archive.
-func (c *Client) ArchiveHolder(ctx context.Context, place string) (string, error) {
-	archive, err := c.archive(ctx)
-	if archive.URL != place {
+// A Place holds backups.
+type Place interface {
+	String() string
+	Head(context.Context) (_ catalog.Head, tag string, _ error)
+}
+
+// ArchiveHolder returns the name under which the backups at a place must keep what the cluster reads. It is empty if
+// those are not the cluster's archive: if they have another name, or the storage nodes are known to read another store.
+func (c *Client) ArchiveHolder(ctx context.Context, place Place) (string, error) {
+	archive, err := c.Archive(ctx)
+	if !archive.HasName(place.String()) {
+		return "", err
+	}
+	if isElsewhere, err := c.ReadsElsewhere(ctx, place); isElsewhere || err != nil {
 		return "", err
 	}
 	return archive.Holder, nil
 }
 
+// ReadsElsewhere reports whether a place is known not to be the cluster's archive: two storage nodes have just read
+// another head than it has, and none the same. Nodes that are silent, or of release cbf88cf3, prove nothing.
+func (c *Client) ReadsElsewhere(ctx context.Context, place Place) (bool, error) {
+	before, _, err := place.Head(ctx)
+	if err != nil {
+		return false, err
+	}
+	var marks []catalog.Mark
+	err = c.doJSON(ctx, Request{Method: http.MethodGet, Path: catalog.MarksPath}, &marks)
+	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+		return false, nil
+	}
+	if err != nil || len(marks) < 2 || slices.ContainsFunc(marks, before.Mark().Equal) {
+		return false, err
+	}
+	after, _, err := place.Head(ctx) // another program may have changed it meanwhile
+	return err == nil && after.Mark().Equal(before.Mark()), err
+}
+
 // HasArchive reports whether the cluster keeps its old days in a bucket.
 func (c *Client) HasArchive(ctx context.Context) (bool, error) {
-	archive, err := c.archive(ctx)
+	archive, err := c.Archive(ctx)
 	return archive.URL != "", err
 }
 
-func (c *Client) archive(ctx context.Context) (archive catalog.Archive, _ error) {
+// Archive describes the cluster's archive. It is zero if there is none.
+func (c *Client) Archive(ctx context.Context) (archive catalog.Archive, _ error) {
 	err := c.doJSON(ctx, Request{Method: http.MethodGet, Path: catalog.ArchivePath}, &archive)
 	return archive, err
 }

@@ -29,6 +29,10 @@ func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawal
 
 func (c *scriptedCluster) run(t *testing.T, first http.HandlerFunc, withdrawalStatus int, change func(*fetch.Client) error) error {
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet { // for the operator's proof
+			http.NotFound(w, r)
+			return
+		}
 		c.mu.Lock()
 		c.firstID = r.Header.Get(writeproto.AttemptHeader)
 		c.mu.Unlock()
@@ -44,6 +48,8 @@ func (c *scriptedCluster) run(t *testing.T, first http.HandlerFunc, withdrawalSt
 		case r.URL.Path == writeproto.Path:
 			c.accepted = append(c.accepted, string(body))
 			w.WriteHeader(http.StatusNoContent)
+		case r.Method == http.MethodGet:
+			http.NotFound(w, r)
 		case r.URL.Path == catalog.AttachPath:
 			c.accepted = append(c.accepted, "attachment")
 			_, _ = io.WriteString(w, " {}")

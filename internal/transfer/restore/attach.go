@@ -30,7 +30,7 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 	if len(attachable) == 0 || r.cluster.Shards == 0 || r.lacksHead {
 		return nil, days, nil
 	}
-	holder, err := r.Client.ArchiveHolder(ctx, r.From.String())
+	holder, err := r.Client.ArchiveHolder(ctx, r.From)
 	if holder == "" {
 		return nil, days, err
 	}
@@ -43,6 +43,9 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("%v is the cluster's archive, and must record that the cluster reads its files: %w", r.From, err)
+	}
+	if isElsewhere, err := r.Client.ReadsElsewhere(ctx, r.From); isElsewhere || err != nil { // a mirror has differed only since then
+		return nil, days, err
 	}
 	return attachable, others, nil
 }

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -247,12 +248,48 @@ func TestACopyOfAFolderKeepsItsDaysFromItsFirstStart(t *testing.T) {
 	copied.RequireHolds(0, saved)
 }
 
+func TestACopyThatGetsNewerDisksKeepsTheirDays(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	copied.Up()
+	copied.Down()
+	older := meterDays(today()-20*oneDay, 1, 40, 48)
+	r.review(8)
+	r.save(older)
+	r.backUp().Succeeded()
+	r.review(9)
+	r.Down()
+	for i, n := range r.State().WithRole(topology.Storage) {
+		disk := copied.State().WithRole(topology.Storage)[i].DataDir
+		must(t, os.RemoveAll(disk))
+		must(t, os.CopyFS(disk, os.DirFS(n.DataDir)))
+	}
+	copied.Up()
+	r.abandonFiles().Succeeded()
+	copied.RequireHolds(0, saved.With(older))
+}
+
+func TestAClusterIsReleasedOnlyFromAPlaceThatItsNodesDoNotRead(t *testing.T) {
+	r := newRig(t)
+	r.Down()
+	r.archiving(e2e.New(t), "--shards", "1")
+	var own catalog.Archive
+	response, err := r.HTTP.Get(r.URL + catalog.ArchivePath)
+	must(t, err)
+	defer response.Body.Close()
+	must(t, json.NewDecoder(response.Body).Decode(&own))
+	release := []string{"backup", "--to", t.TempDir(), "--keep", "1d", "--release", own.Holder}
+	r.Save(e2e.Samples{{Name: "m1", Time: today()}: 1})
+	r.run(release...).Succeeded()
+	r.intercept(func(w http.ResponseWriter, _ *http.Request, _ func()) { w.WriteHeader(http.StatusForbidden) })
+	r.run(release...).Exited(1, "names this very cluster")
+}
+
 // Nothing can know of such a copy, and an erasure must not wait for it.
 func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
 	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
 		r, copied, saved := newCopy(t)
 		r.abandonFiles().Succeeded()
-		r.run("up", "--dir", copied.Dir, "--wait", "1s") // which leaves its nodes running, ready or not
+		copied.Up("--wait", "0s") // its nodes say what they lack, and are not ready
 		copied.RequireHolds(0, saved)
 	})
 }
