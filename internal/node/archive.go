@@ -23,7 +23,7 @@ func (n *node) openArchive() archive.Bucket {
 func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *replica.Replica) func() status.Archived {
 	n.gauge("archive_days", "Days whose chunks this replica reads from the archive.", func() int64 { return int64(len(r.Archived().Sources)) })
 	cfg := archive.Config{Bucket: bucket, Topology: n.Topology, Replica: r, Network: n.network, Ledger: n.ledger, Log: n.Log}
-	go (&archive.Auditor{Config: cfg}).Run(ctx)
+	go archive.NewAuditor(cfg).Run(ctx)
 	if !n.Topology.Archive.IsOn() {
 		return func() status.Archived { return describeArchived(r, 0, checkArchive(n.Topology, r)) }
 	}

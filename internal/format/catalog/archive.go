@@ -6,7 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/s3"
 )
 
-// The routes of a cluster's archive. A cluster without one answers ArchivePath with an empty Archive.
+// The routes of a cluster's archive. A cluster without one answers ArchivePath with an Archive that has no URL.
 const (
 	ArchivePath = "/api/v1/archive"              // GET an Archive
 	HeldPath    = "/api/v1/archive/held"         // GET the names of the lists whose files it reads

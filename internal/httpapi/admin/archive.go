@@ -17,9 +17,10 @@ var errNoArchive = fault.New(fault.BadRequest, "the cluster has no archive")
 
 func (cfg Config) registerArchive(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+catalog.ArchivePath, func(w http.ResponseWriter, _ *http.Request) {
-		var described catalog.Archive
-		if t := cfg.Topology.Snapshot(); t.Archive.IsOn() {
-			described = catalog.Archive{URL: t.Archive.Location().String(), Holder: t.ArchiveHolder()}
+		t := cfg.Topology.Snapshot()
+		described := catalog.Archive{Holder: t.ArchiveHolder()} // in any case, since this server's file may be stale
+		if t.Archive.IsOn() {
+			described.URL = t.Archive.Location().String()
 		}
 		answer(w, described, nil)
 	})

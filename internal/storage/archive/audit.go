@@ -28,7 +28,7 @@ const (
 //
 // A backup spares what the replicas say that they read. It cannot ask a copy of a disk, nor a replica that has yet to
 // replay an attachment. So each replica asks in turn whether the archive has its files, and mends the stubs that dangle.
-// It runs without an archive too, since a cluster may have left that. Every stub dangles then.
+// It runs without an archive too, since a cluster may have left that. Every stub dangles then, unless a peer has one.
 type Auditor struct {
 	Config
 
@@ -41,6 +41,12 @@ type Auditor struct {
 	// silence is why the archive has not answered since they last were.
 	silence error
 	latest  latestLists
+}
+
+// NewAuditor returns an Auditor, and registers its call.
+func NewAuditor(cfg Config) *Auditor {
+	cfg.Network.Handle(markCall, cfg.answerMark)
+	return &Auditor{Config: cfg}
 }
 
 // Run works until ctx ends.
@@ -75,6 +81,8 @@ func (a *Auditor) audit(ctx context.Context) error {
 	switch err := a.store.SetDangling(ctx, store.Dangling{Sources: dangling, OpenLatest: a.openLatest(a.store)}); {
 	case len(dangling) > 0:
 		return errors.Join(fmt.Errorf("cannot read %s, since the archive does not have its files", catalog.Date(sources[dangling[0]])), err)
+	case errors.Is(a.silence, errOnlyPeersHaveArchive) && len(sources) > 0:
+		return a.silence
 	case len(unknown) > 0 && !a.hasPassed && !a.peersRead(ctx, unknown):
 		return fmt.Errorf("cannot tell whether the archive has files that only this replica reads: %w", a.silence)
 	default:
@@ -106,10 +114,7 @@ func (a *Auditor) askArchive(ctx context.Context, sources map[string]int64) {
 
 func (a *Auditor) findAll(ctx context.Context, sources map[string]int64) error {
 	if !a.Topology.Archive.IsOn() {
-		for source := range sources {
-			a.isThere[source] = false
-		}
-		return nil
+		return a.findNone(ctx, sources)
 	}
 	if err := a.latest.update(ctx, a.Catalog); err != nil {
 		return err
@@ -125,6 +130,22 @@ func (a *Auditor) findAll(ctx context.Context, sources map[string]int64) error {
 			return err
 		}
 		a.isThere[source] = err == nil
+	}
+	return nil
+}
+
+var errOnlyPeersHaveArchive = errors.New(`its topology file lacks the "archive" that its peers have`)
+
+// findNone is findAll without an archive. If the node's file is merely stale, a mend would copy the whole archive to its disk.
+func (a *Auditor) findNone(ctx context.Context, sources map[string]int64) error {
+	ctx, cancel := context.WithTimeout(ctx, peersTimeout)
+	defer cancel()
+	clear(a.isThere)
+	for range a.Replica.AskPeers(ctx, heldCall, []byte("{}")) {
+		return errOnlyPeersHaveArchive
+	}
+	for source := range sources {
+		a.isThere[source] = false
 	}
 	return nil
 }

@@ -12,8 +12,11 @@ import (
 
 const markCall = "archive.mark" // nothing → catalog.Mark
 
-func (a *Archiver) answerMark(ctx context.Context, _ *topology.Node, _ []byte) ([]byte, error) {
-	head, err := readHead(ctx, a.Catalog)
+func (cfg Config) answerMark(ctx context.Context, _ *topology.Node, _ []byte) ([]byte, error) {
+	if !cfg.Topology.Archive.IsOn() {
+		return json.Marshal(catalog.Mark{})
+	}
+	head, err := readHead(ctx, cfg.Catalog)
 	if err != nil {
 		return nil, err
 	}

@@ -81,7 +81,7 @@ func (s *shard) openArchiving(cfg Config) (*Replica, error) {
 	a := archive.New(archive.Config{Bucket: access, Topology: &settings, Replica: r, Network: cfg.Network, Ledger: cfg.Ledger, Log: cfg.Log})
 	ctx, cancel := context.WithCancel(context.Background())
 	s.dying.Go(func() { a.Run(ctx) })
-	s.dying.Go(func() { (&archive.Auditor{Config: a.Config}).Run(ctx) })
+	s.dying.Go(func() { archive.NewAuditor(a.Config).Run(ctx) })
 	stop := r.stop
 	r.stop = func() { cancel(); stop() }
 	return r, nil
