@@ -23,8 +23,8 @@ import (
 
 // A bucket in memory has backups, which the replicas' own archivers follow.
 type bucket struct {
-	objects sync.Map
-	head    catalog.Head
+	objects, removed sync.Map
+	head             catalog.Head
 	// isHung has each request fail after eight seconds.
 	isHung atomic.Bool
 	// barred, if set, is the name of a node whose requests are refused.

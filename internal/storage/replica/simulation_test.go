@@ -172,12 +172,14 @@ func simulateWith(t *testing.T, archive *bucket, seed uint64, verbose bool) (see
 		s.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond))
 		moves := s.chooseMoves()
 		if archive != nil {
-			moves = append(moves, slices.Repeat([]func(){s.publishAny, s.publishAny, s.attach}, 4)...)
+			moves = append(moves, slices.Repeat([]func(){s.publishAny, s.publishAny, s.attach, s.sweep}, 4)...)
 		}
 		for step := 0; step < 80 && !s.t.Failed(); step++ {
 			pick(random, moves...)()
 			time.Sleep(s.pause())
-			s.check()
+			if s.check(); archive != nil {
+				s.checkStubs()
+			}
 		}
 		if !s.t.Failed() {
 			s.finish()
