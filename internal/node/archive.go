@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -56,12 +55,10 @@ func describeArchived(r *replica.Replica, daysDue int64, failure error) status.A
 	return described
 }
 
-var errNoArchive = errors.New(`it has archived days, and cannot read them, since its topology file has no "archive"`)
-
 // checkArchive fails if a replica needs an archive that its node does not know.
 func checkArchive(t *topology.Topology, r *replica.Replica) error {
 	if !t.Archive.IsOn() && len(r.Archived().Sources) > 0 {
-		return errNoArchive
+		return archive.ErrNoArchive
 	}
 	return nil
 }

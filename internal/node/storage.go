@@ -104,8 +104,6 @@ func (s *storageNode) health() (status.State, string) {
 		return status.CatchingUp, replica.Waiting
 	case replica.Blocked:
 		return status.Blocked, replica.Waiting
-	case checkArchive(s.placer.Topology.Snapshot(), s.replica) != nil:
-		return status.CatchingUp, errNoArchive.Error()
 	case s.placer.LacksMap():
 		return status.CatchingUp, "waits for its copy of the map, which needs a quorum of the placers"
 	default:

@@ -81,7 +81,7 @@ func (a *Auditor) audit(ctx context.Context) error {
 	switch err := a.store.SetDangling(ctx, store.Dangling{Sources: dangling, OpenLatest: a.openLatest(a.store)}); {
 	case len(dangling) > 0:
 		return errors.Join(fmt.Errorf("cannot read %s, since the archive does not have its files", catalog.Date(sources[dangling[0]])), err)
-	case errors.Is(a.silence, errOnlyPeersHaveArchive) && len(sources) > 0:
+	case errors.Is(a.silence, ErrNoArchive) && len(sources) > 0:
 		return a.silence
 	case len(unknown) > 0 && !a.hasPassed && !a.peersRead(ctx, unknown):
 		return fmt.Errorf("cannot tell whether the archive has files that only this replica reads: %w", a.silence)
@@ -134,7 +134,8 @@ func (a *Auditor) findAll(ctx context.Context, sources map[string]int64) error {
 	return nil
 }
 
-var errOnlyPeersHaveArchive = errors.New(`its topology file lacks the "archive" that its peers have`)
+// ErrNoArchive is the failure of a replica that has stubs, on a node without an archive.
+var ErrNoArchive = errors.New(`it has archived days, and cannot read them, since its topology file has no "archive"`)
 
 // findNone is findAll without an archive. If the node's file is merely stale, a mend would copy the whole archive to its disk.
 func (a *Auditor) findNone(ctx context.Context, sources map[string]int64) error {
@@ -142,7 +143,7 @@ func (a *Auditor) findNone(ctx context.Context, sources map[string]int64) error 
 	defer cancel()
 	clear(a.isThere)
 	for range a.Replica.AskPeers(ctx, heldCall, []byte("{}")) {
-		return errOnlyPeersHaveArchive
+		return ErrNoArchive
 	}
 	for source := range sources {
 		a.isThere[source] = false

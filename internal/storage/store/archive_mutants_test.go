@@ -30,11 +30,13 @@ func TestTheArchivesModelCatchesMutants(t *testing.T) {
 			}
 			t.Parallel()
 			test := "TestModelWithAnArchive"
-			if m[0] == "stub_merge.go" { // the model seldom gets there
+			switch { // the model seldom joins stubs, and its archive loses nothing
+			case m[0] == "stub_merge.go":
 				test = "TestADayThatIsAttachedInPartsBecomesOneStub"
-			}
-			if m[0] == "mend_stub.go" || strings.Contains(m[1], "isPresent") { // the model's archive loses nothing
-				test = "TestABackupWithOtherSamplesMendsNoStub|TestADayStaysIfAChunkOfItsBackupIsDamaged"
+			case m[0] == "mend_stub.go":
+				test = "TestABackupWithOtherSamplesMendsNoStub"
+			case strings.Contains(m[1], "isPresent"):
+				test = "TestADayStaysIfAChunkOfItsBackupIsDamaged"
 			}
 			t.Logf("%.300s", planted.Failures(t, test, "_test.go", "-failfast")[0])
 		})

@@ -30,7 +30,7 @@ const (
 // If that cannot be confirmed, Change fails.
 func (c *Client) Change(ctx context.Context, request Request) (response *http.Response, _ error) {
 	err := c.change(ctx, func(server, name string, hasOthers bool) (unanswered bool, err error) {
-		response, unanswered, err = c.offer(ctx, server, request, name, hasOthers)
+		response, unanswered, err = c.offer(ctx, server, request, name, hasOthers) //nolint:bodyclose // the caller closes it
 		return unanswered, err
 	})
 	return response, err
