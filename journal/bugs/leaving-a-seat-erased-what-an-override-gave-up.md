@@ -14,8 +14,10 @@
 
 **Cause.** Each path had its own test, of seats and foundings. None compared what the disk held with what the shard had.
 
-**Fix.** [One proof](../proof-before-erasing.md) for all. Looking for the same mistake found four more cases: a disk from before a rollback, one from before an override of damage, a parent's disk from before a split whose child was overridden, and an heir that copied its parent anew after an override of damage. A disowned map is set aside too.
+**Fix.** [One proof](../proof-before-erasing.md) for all. Looking for the same mistake found three more cases: a disk from before a rollback, one from before an override of damage, and a parent's disk from before a split whose child was overridden. A disowned map is set aside too.
 An heir has no log, so its store is flushed before it is moved.
+
+**A wrong guess.** Heirs first got a rule of their own for an override of damage. Its mutant survived: every override changes the parent's line, so the proof covers that. A retired replica differs, since it joins the new history. Only its store's count of losses then shows what it has.
 
 **Test.** `proof_test.go` in `internal/storage/replica`, with `TestKeptCopiesCatchMutants`, and `TestAMapThatALayoutDisownsIsSetAside` in `internal/storage/placer`.
 

@@ -127,7 +127,6 @@ func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
 func (b *bequest) news(req heir.Request, last uint64) heir.News {
 	v, follower := b.view.Load(), &b.followers[req.Seat.Replica]
 	news := heir.News{History: v.History.ID, Line: v.Line(), IsForeign: req.Applied > 0 && !v.Continues(req.Line), Base: b.entries.Base()}
-	news.Losses = b.store.Load().Losses().Count
 	if news.IsForeign || req.Applied < news.Base {
 		return news
 	}

@@ -10,6 +10,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		heirs      = "TestHeirsSetAsideWhatTheirParentGivesUp"
 		torn       = "./wal/TestAfterAPowerCutDamageDoesNotPassForATornWrite"
 		stale      = "TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange"
+		removed    = "TestFilesThatGoBadUnderRunningReplicasInTurnAreWrittenAgain"
 	)
 	catchMutants(t, map[string][]string{
 		"leave to go is leave to erase": {overridden, "../heal/seat.go", "Vacate(t.proof)", "Vacate(datadir.AllHeld)"},
@@ -22,7 +23,6 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a parent speaks for its child": {split, "proof.go", "ShardsOf(p.disk.Series)", "ShardsOf(p.disk.Series)[:1]"},
 		"an heir needs no proof":        {split, "heir/heir.go", "Dispose(proof)", "Dispose(max(proof, datadir.AllHeld))"},
 		"an heir keeps only its files":  {heirs, "proof.go", "s.store.Load().Flush(ctx)", "nil"},
-		"an heir copies a loss":         {heirs, "heir/heir.go", "Dir; h.hasMissedLoss() {", "Dir; false {"},
 		"an ended history serves on": {"TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere", "guests.go",
 			"req.ServesSince > v.History.LostAt", "false"},
 
@@ -30,6 +30,12 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a later append is torn too":  {torn, "wal/torn.go", " || offset > 0 && h.mark != unmarked", ""},
 		"any later record is damage":  {torn, "wal/torn.go", " && h.mark != unmarked", ""},
 		"a crash may flip a bit":      {torn, "wal/torn.go", "slices.Max(sector) == 0", "slices.Max(sector) >= 0"},
+
+		"the scrub reads only open files": {removed, "../store/scrub.go", "s.checkName(f), ", ""},
+		"a removed log takes writes":      {removed, "disk.go", "s.log.CheckNames()", "error(nil)"},
+		"the map is not scrubbed":         {removed, "../placer/placer.go", "p.workers.Go(p.scrubFiles)", ""},
+		"a disowned map is erased":        {"../placer/TestAMapThatALayoutDisownsIsSetAside", "../placer/fork.go", "p.keepCopy(m.Origin, v)", "error(nil)"},
+		"init erases any map":             {"../placer/TestFormattingRefusesACopyOfTheClustersOwnMap", "../placer/disk.go", "ok && s.Cluster == cluster", "ok && false"},
 
 		"a spare goes by its file":       {stale, "../heal/settings.go", "settingsOf(t).joining(told)", "settingsOf(t)"},
 		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},

@@ -171,7 +171,7 @@ func TestHeirsSetAsideWhatTheirParentGivesUp(t *testing.T) {
 			f.pass(3 * time.Minute)
 			f.mustOverride()
 			f.pass(time.Minute)
-			f.expectKept(f.heirs[0], "")
+			f.expectKept(f.heirs[0], datadir.StoreDir)
 		})
 	})
 }

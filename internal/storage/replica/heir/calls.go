@@ -40,8 +40,6 @@ type News struct {
 	History   raft.HistoryID
 	Line      raft.Line
 	IsForeign bool
-	// Losses is how often the replica's store has given up damaged samples.
-	Losses uint64
 	// Entries follow the last that the heir has applied, unless that is before Base.
 	Base    uint64
 	Entries []raft.Entry
@@ -67,10 +65,9 @@ type parents struct {
 	network wire.Network
 	nodes   *topology.Holder
 	seat    topology.Seat
-	// source is the one that the heir follows, and that keeps its log for it. line is what that has last shown, with losses.
+	// source is the one that the heir follows, and that keeps its log for it. line is what that has last shown.
 	source int
 	line   raft.Line
-	losses uint64
 }
 
 func (p *parents) shard() int { return p.nodes.Snapshot().Parent(p.seat.Shard) }

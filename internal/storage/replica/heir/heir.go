@@ -90,9 +90,9 @@ func New(ctx context.Context, cfg Config) *Heir {
 		Random:     cfg.Random,
 		Guard:      func(attempt func(context.Context) error) error { return attempt(h.ctx) },
 		IsUrgent:   func() bool { return false },
-		HasLost:    func() bool { return h.parents.losses > 0 || h.parents.line.History.LostAt > 0 },
-		Replicated: h.replicated,
-		OnCopied:   h.noteCopy,
+		HasLost:    func() bool { return h.parents.line.History.LostAt > 0 },
+		Replicated: func() uint64 { return h.parents.line.Last.Index },
+		OnCopied:   func(dir string) error { return h.folder(dir).SaveNote(lineNote, h.parents.line) },
 		OnReplaced: func(err error) {
 			h.hasCopied = err == nil && h.cfg.Store.Load().Applied() > 0 // a full disk may have emptied it
 			h.noteStore(err)
@@ -107,32 +107,6 @@ func (h *Heir) folder(path string) datadir.Dir {
 }
 
 func (h *Heir) storeFolder() datadir.Dir { return h.folder(h.cfg.Store.Dir.Path(datadir.StoreDir)) }
-
-// hasMissedLoss reports whether the parent has given up damaged samples that this store may still hold.
-func (h *Heir) hasMissedLoss() bool {
-	own := h.cfg.Store.Load()
-	return own.Applied() > 0 && own.Losses().Count < h.parents.losses
-}
-
-// replicated returns the index through which the parent holds all that this store does.
-func (h *Heir) replicated() uint64 {
-	if h.hasMissedLoss() {
-		return 0
-	}
-	return h.parents.line.Last.Index
-}
-
-// noteCopy comes before a complete copy replaces the store.
-func (h *Heir) noteCopy(copied string) error {
-	if own, dir := h.cfg.Store.Load(), h.cfg.Store.Dir; h.hasMissedLoss() {
-		aside := dir.FS.PathJoin(dir.Path(datadir.OverriddenDir), fmt.Sprintf("heir-%d-at-%d", h.cfg.Self.Shard, own.Applied()))
-		if err := own.KeepCopy(h.ctx, aside); err != nil {
-			return err
-		}
-		h.cfg.Log.Warn("the parent has given up samples that this copy may hold, so it is set aside", "folder", aside)
-	}
-	return h.folder(copied).SaveNote(lineNote, h.parents.line)
-}
 
 // noteStore takes the outcome of opening a store.
 func (h *Heir) noteStore(err error) {
@@ -199,12 +173,11 @@ func (h *Heir) askParent() (news News, _ error) {
 
 func (h *Heir) catchUp(news News) error {
 	own := h.cfg.Store.Load()
-	if h.parents.line, h.parents.losses = news.Line, news.Losses; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
+	if h.parents.line = news.Line; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
 		return h.refiller.Refill(max(news.Base, own.Applied()))
 	}
 	for _, e := range news.Entries {
 		if store.IsLoss(e.Command()) { // no entry says which samples the parent's stores have dropped
-			h.parents.losses = max(news.Losses, own.Losses().Count+1) // release cbf88cf3 sends no count
 			return h.refiller.Refill(e.Index)
 		}
 		if store.IsAttachment(e.Command()) && !h.hasCopied { // the parent may have let go of its files long ago
