@@ -2,10 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"iter"
 	"net/url"
 	"strings"
@@ -13,7 +9,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -32,7 +27,7 @@ type Search struct {
 
 // FindSeries lists the label sets of the series that search picks.
 func (c *Client) FindSeries(ctx context.Context, search Search) iter.Seq2[map[string]string, error] {
-	return list[map[string]string](ctx, c, "/api/v1/series", search)
+	return list[map[string]string](ctx, c, fetch.SeriesPath, search)
 }
 
 // LabelNames lists the label names of the series that search picks.
@@ -57,67 +52,10 @@ func list[T any](ctx context.Context, c *Client, path string, search Search) ite
 		}
 	}
 	return func(yield func(T, error) bool) {
-		response, err := c.conn.Do(ctx, fetch.Form(path, form))
-		if err == nil {
-			defer response.Body.Close()
-			err = readList(response.Body, func(item T) bool { return yield(item, nil) })
-		}
+		err := fetch.List(ctx, c.conn, fetch.Form(path, form), func(item T) bool { return yield(item, nil) })
 		if err != nil {
 			var none T
 			yield(none, publicError(err))
 		}
 	}
-}
-
-// readList passes on the items of Prometheus's JSON envelope as they come.
-// It returns nil if the envelope reports success, or if yield has had enough.
-func readList[T any](body io.Reader, yield func(T) bool) error {
-	var status string
-	var failure *fault.Error
-	decoder := json.NewDecoder(body)
-	err := expect(decoder, '{')
-	for err == nil && decoder.More() {
-		var field json.Token
-		if field, err = decoder.Token(); err != nil {
-			break
-		}
-		switch field {
-		case "data":
-			for err = expect(decoder, '['); err == nil && decoder.More(); {
-				var item T
-				if err = decoder.Decode(&item); err == nil && !yield(item) {
-					return nil
-				}
-			}
-			if err == nil {
-				err = expect(decoder, ']')
-			}
-		case "status":
-			err = decoder.Decode(&status)
-		case "fault":
-			err = decoder.Decode(&failure)
-		default:
-			err = decoder.Decode(new(json.RawMessage))
-		}
-	}
-	if err == nil {
-		err = expect(decoder, '}')
-	}
-	switch {
-	case failure != nil:
-		return failure
-	case err == nil && status == "success":
-		return nil
-	case err == nil:
-		err = errors.New("the server did not report success")
-	}
-	return fmt.Errorf("the list is incomplete: %w", err)
-}
-
-func expect(decoder *json.Decoder, want json.Delim) error {
-	token, err := decoder.Token()
-	if err == nil && token != want {
-		return fmt.Errorf("the response has %.32v in place of %v", token, want)
-	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -117,17 +118,7 @@ func (c *comparison) compare(ctx context.Context) error {
 		query.Start, query.End = min(query.Start, s.samples.Times[0]), max(query.End, s.samples.Times[s.samples.Len()-1])
 	}
 	index := newKinIndex(c.batch, c.selection.shared(c.strictness))
-	err := c.readSaved(ctx, query, func(key series.Key, saved chunk.Samples) error {
-		labels := key.Map()
-		for _, s := range index.find(labels) {
-			if bytes.Equal(key, s.key) || c.areKin(s.labels, labels) {
-				if err := c.match(s, key, saved); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
+	err := c.compareSamples(ctx, query, index)
 	if err == nil && c.roles.CountsColumns() && !c.NewSeries {
 		err = c.compareColumns(ctx, query, index)
 	}
@@ -143,6 +134,37 @@ func (c *comparison) compare(ctx context.Context) error {
 	}
 	c.batch, c.samples, c.selection = nil, 0, selection{}
 	return err
+}
+
+// compareSamples reads none for a replacement whose series have no kin. That may well be of samples which cannot be read.
+func (c *comparison) compareSamples(ctx context.Context, query fetch.Query, index *kinIndex) error {
+	if c.Replace && !c.mayHaveKin(ctx, query, index) {
+		return nil
+	}
+	return c.readSaved(ctx, query, func(key series.Key, saved chunk.Samples) error {
+		labels := key.Map()
+		for _, s := range index.find(labels) {
+			if bytes.Equal(key, s.key) || c.areKin(s.labels, labels) {
+				if err := c.match(s, key, saved); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// mayHaveKin is true also if the listing fails. Unlike that, a read goes on around a lost server.
+func (c *comparison) mayHaveKin(ctx context.Context, query fetch.Query, index *kinIndex) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.Cluster.RetryFor())
+	defer cancel()
+	err := c.Cluster.ListSeries(ctx, query, func(labels map[string]string) bool {
+		found = slices.ContainsFunc(index.find(labels), func(s *comparedSeries) bool {
+			return !maps.Equal(s.labels, labels) && c.areKin(s.labels, labels)
+		})
+		return !found
+	})
+	return found || err != nil
 }
 
 // match notes the times that s shares with saved samples of its own series, or of one of its kin.
