@@ -2,17 +2,16 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/prometheus/common/model"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
@@ -70,11 +69,9 @@ An interrupted backup goes on where it was when it is run again.`,
 
 func (f *backupFlags) resolve() error {
 	if f.keep != "" {
-		keep, err := model.ParseDuration(f.keep) // which takes no bare number for seconds
-		if f.job.Keep = new(time.Duration(keep)); err != nil {
-			return usagef("--keep: %q is not a duration such as 35d", f.keep)
-		} else if strings.Contains(f.keep, "m") {
-			return usagef("--keep: %q would count minutes, and not months; give days, such as 180d", f.keep)
+		keep, err := timing.ParseKeep(f.keep)
+		if f.job.Keep = &keep; err != nil {
+			return usagef("--keep: %v", err)
 		} else if f.job.TakeOver {
 			return usagef("--take-over does not go with --keep: in a job that recurs, it would let a loss replace the last good backup")
 		}

@@ -2,11 +2,11 @@ package cli
 
 import (
 	"strings"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/spf13/pflag"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 	"kestrelgrid.example/sluice/internal/transfer/lake"
 )
@@ -14,17 +14,16 @@ import (
 // derivedFlags say what is made from each day's export.
 type derivedFlags struct {
 	table, seriesOut string
-	keep             model.Duration
+	keep             string
 	lake             lake.Lake
 }
 
 func (f *derivedFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.table, "table", "",
 		"also commit each --day to the Iceberg table at this `path` or s3://BUCKET/PREFIX; timestamps are then in microseconds")
-	flags.Var(&f.keep, "table-keep",
-		"how long the table keeps a snapshot that a commit has replaced, and its files (default: as before, at first "+
+	flags.StringVar(&f.keep, "table-keep", "",
+		"the `duration` for which the table keeps a snapshot that a commit has replaced, and its files (default: as before, at first "+
 			model.Duration(lake.DefaultKeep).String()+")")
-	flags.Lookup("table-keep").DefValue = "0" // which the help leaves out
 	flags.StringVar(&f.seriesOut, "series-out", "",
 		"also write parquet with a row for each series to this `folder`, which takes {day}; with --table, a second table")
 }
@@ -51,7 +50,10 @@ func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 		}
 	}
 	if given("table-keep") {
-		f.lake.Keep = new(time.Duration(f.keep))
+		keep, err := timing.ParseKeep(f.keep)
+		if f.lake.Keep = &keep; err != nil {
+			return usagef("--table-keep: %v", err)
+		}
 	}
 	f.lake.Link.Patience = c.servers.config.RetryFor
 	c.job.Derived, c.job.Layout.Micros = f.of(c.day), f.table != ""

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,8 @@ Given the parts of a job that was split by key, it also proves that they are of 
 plan and join with no gap or overlap, and prints the one trailer of the whole. That
 must not be empty, nor below the --min-series or --min-samples of the job's plan.
 
+Of an Iceberg table, it checks each current file against its size and CRC.
+
 Given the place of backups, it reads and decodes every file that any of them needs.
 
 With --server, it also asks whether that cluster still agrees with each export,
@@ -50,7 +53,7 @@ or the parts' manifests cannot prove that they join,
 				}
 				return verifyBackups(cmd, from, &servers, minimum)
 			}
-			verified, err := verifyPaths(cmd, paths)
+			verified, nights, err := verifyPaths(cmd, paths)
 			if err != nil {
 				return err
 			}
@@ -75,7 +78,7 @@ or the parts' manifests cannot prove that they join,
 				}
 			}
 			if cmd.Flags().Changed("server") {
-				if err := checkFresh(cmd, &servers, verified); err != nil {
+				if err := checkFresh(cmd, &servers, slices.Concat(verified, nights)); err != nil {
 					return err
 				}
 			}
@@ -119,17 +122,29 @@ func checkFresh(cmd *cobra.Command, servers *serverFlags, verified []files.Verif
 	return outcome
 }
 
-func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
-	if !slices.Equal(paths, []string{"-"}) {
-		found, err := files.Find(cmd.Context(), paths)
-		if err != nil {
-			return nil, err
-		}
-		for _, note := range found.PassedOver {
+// verifyPaths returns the exports, and the nights of the tables.
+func verifyPaths(cmd *cobra.Command, paths []string) (exports, nights []files.Verified, err error) {
+	if slices.Equal(paths, []string{"-"}) {
+		exports, err = verifyInput(cmd)
+		return exports, nil, err
+	}
+	found, err := files.Find(cmd.Context(), paths)
+	if err != nil && (!errors.Is(err, files.ErrNothing) || len(found.Tables) == 0) {
+		return nil, nil, err
+	}
+	for _, note := range found.PassedOver {
+		if !slices.ContainsFunc(found.Tables, func(table string) bool { return strings.HasPrefix(note, table+":") }) {
 			cmd.PrintErrln("sluice:", note)
 		}
-		return found.Verify(cmd.Context())
 	}
+	if exports, err = found.Verify(cmd.Context()); err != nil {
+		return nil, nil, err
+	}
+	nights, err = verifyTables(cmd, found.Tables)
+	return exports, nights, err
+}
+
+func verifyInput(cmd *cobra.Command) ([]files.Verified, error) {
 	r, err := files.NewReader("standard input", cancelio.Reader(cmd.Context(), cmd.InOrStdin()))
 	if err != nil {
 		return nil, err

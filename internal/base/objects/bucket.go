@@ -97,11 +97,19 @@ func (b bucketFolder) Open(ctx context.Context, name string) (Reader, error) {
 }
 
 func (b bucketFolder) List(ctx context.Context, dir string) ([]string, error) {
-	names, err := b.bucket.List(ctx, b.at.Child(strings.TrimPrefix(dir+"/", "/")))
+	names, err := b.bucket.List(ctx, b.prefixOf(dir))
 	for i := range names {
 		names[i] = strings.TrimSuffix(names[i], "/")
 	}
 	return names, err
+}
+
+func (b bucketFolder) Sizes(ctx context.Context, dir string) (map[string]int64, error) {
+	return b.bucket.Sizes(ctx, b.prefixOf(dir))
+}
+
+func (b bucketFolder) prefixOf(dir string) string {
+	return b.at.Child(strings.TrimPrefix(dir+"/", "/"))
 }
 
 func (b bucketFolder) Remove(ctx context.Context, name string) error {

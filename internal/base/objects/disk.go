@@ -104,6 +104,19 @@ func (d diskFolder) List(_ context.Context, dir string) (names []string, _ error
 	return names, unlessMissing(err)
 }
 
+func (d diskFolder) Sizes(ctx context.Context, dir string) (map[string]int64, error) {
+	names, err := d.List(ctx, dir)
+	sizes := make(map[string]int64)
+	for _, name := range names {
+		if size, err := d.Size(ctx, filepath.Join(dir, name)); err == nil {
+			sizes[name] = size
+		} else if unlessMissing(err) != nil {
+			return nil, err
+		}
+	}
+	return sizes, err
+}
+
 func (d diskFolder) Remove(_ context.Context, name string) error {
 	return unlessMissing(os.Remove(d.path(name)))
 }

@@ -31,6 +31,8 @@ type Folder interface {
 	Open(ctx context.Context, name string) (Reader, error)
 	// List returns the names of a folder's entries, in no order.
 	List(ctx context.Context, dir string) ([]string, error)
+	// Sizes returns the sizes of a folder's files by their names. It may have entries for further folders too.
+	Sizes(ctx context.Context, dir string) (map[string]int64, error)
 	Remove(ctx context.Context, name string) error
 }
 

@@ -11,6 +11,8 @@ const (
 	SeriesList = "series" + parquet.Extension
 	// VersionHint lies in the folder metadata of an Iceberg table that has no catalog.
 	VersionHint = "version-hint.text"
+
+	anIcebergTable = "an Iceberg table, whose files only its own readers can choose"
 )
 
 // derivedIn describes a folder with these entries if it holds only what a job derives from exports. A table's files
@@ -26,7 +28,7 @@ func derivedIn(folder place, has map[string]bool) string {
 	}
 	switch {
 	case hasOnly("metadata", "data") && folder.child("metadata").child(VersionHint).exists():
-		return "an Iceberg table, whose files only its own readers can choose"
+		return anIcebergTable
 	case hasOnly(SeriesList) && isSeriesList(folder.child(SeriesList)):
 		return "a list of series"
 	}

@@ -39,7 +39,12 @@ type Found struct {
 	Inputs []Input
 	// PassedOver names each file or folder that is left out, and says why.
 	PassedOver []string
+	// Tables are the Iceberg tables among those.
+	Tables []string
 }
+
+// ErrNothing says that all was passed over. Find then still returns that.
+var ErrNothing = errors.New("there is nothing to read")
 
 // Find takes local paths and s3://BUCKET/KEY. A folder, a prefix or a pattern means what naming its contents
 // means, except that it leaves out hidden names, as other readers do. A manifest stands for its export, so
@@ -73,8 +78,7 @@ func FindVia(ctx context.Context, link s3.Link, paths []string) (Found, error) {
 		}
 	}
 	if len(f.Inputs) == 0 {
-		return Found{}, errors.New(strings.Join(
-			append(f.PassedOver, "there is nothing to read in "+strings.Join(paths, ", ")), "\n"))
+		return f.Found, fmt.Errorf("%s%w in %s", strings.Join(append(f.PassedOver, ""), "\n"), ErrNothing, strings.Join(paths, ", "))
 	}
 	return f.Found, nil
 }
@@ -253,7 +257,9 @@ func (f *finder) addFolder(folder Input) error {
 		has[entry.Name()] = true
 	}
 	if derived := derivedIn(folder.at, has); derived != "" {
-		f.passOver(folder, "it is "+derived)
+		if f.passOver(folder, "it is "+derived); derived == anIcebergTable {
+			f.Tables = append(f.Tables, folder.Name)
+		}
 		return nil
 	}
 	// An export that has lost its manifest must fail as one, and not go in as a table.

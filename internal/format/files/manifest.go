@@ -34,6 +34,8 @@ type Manifest struct {
 	Layout       table.Layout   `json:"layout,omitzero"`
 	Trailer      result.Trailer `json:"trailer"`
 	Files        []table.File   `json:"files"`
+	// NativeVersion is that of a native file.
+	NativeVersion int `json:"native_version,omitempty"`
 	// BeganMillis is Began to the millisecond, which orders backups that began in the same second.
 	BeganMillis int64 `json:"began_ms,omitempty"`
 	// WholeFrom is the query's start, or the retention cutoff if the export skipped expired time.

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"encoding/binary"
+	"reflect"
 	"strconv"
 )
 
@@ -66,6 +67,14 @@ func (m Manifest) Listed(path string, length int, date Date, by Snapshot) Listed
 	return l
 }
 
+// IsOf reports whether l is what Manifest.Listed returns for that date, as in 2027-01-03.
+func (l Listed) IsOf(date string) bool {
+	day, err := ParseDate(date)
+	own := Manifest{}.Listed(l.Path, int(l.Length), day, Snapshot{ID: l.SnapshotID, Sequence: l.Sequence})
+	own.Files, own.Rows = l.Files, l.Rows
+	return err == nil && reflect.DeepEqual(l, own)
+}
+
 // EncodeList returns the manifest list of a snapshot.
 func EncodeList(of Snapshot, manifests []Listed) ([]byte, error) {
 	return encodeAvro(listSchema, manifests, map[string][]byte{
@@ -75,8 +84,15 @@ func EncodeList(of Snapshot, manifests []Listed) ([]byte, error) {
 	})
 }
 
+// A List is a snapshot's manifests.
+type List struct {
+	Manifests []Listed
+	// IsChecked says that it was decoded from a file with a checksum.
+	IsChecked bool
+}
+
 // DecodeList reads what EncodeList has returned.
-func DecodeList(file []byte) ([]Listed, error) {
-	manifests, _, err := decodeAvro[Listed](file)
-	return manifests, err
+func DecodeList(file []byte) (List, error) {
+	manifests, header, err := decodeAvro[Listed](file)
+	return List{manifests, header[checksumKey] != nil}, err
 }

@@ -32,8 +32,8 @@ const manifestSchema = `{"type": "record", "name": "manifest_entry", "fields": [
    "items": {"type": "record", "name": "k129_v130", "fields": [
     {"field-id": 129, "name": "key", "type": "int"}, {"field-id": 130, "name": "value", "type": "bytes"}]}}]}]}}]}`
 
-// noteKey names a Manifest's Note in the header of its file.
-const noteKey = "sluice.note"
+// These name a Manifest's Note, and its files' CRCs, in the header of its file.
+const noteKey, crcKey = "sluice.note", "sluice.crc32c"
 
 // An entry leaves its snapshot and sequence numbers null, and so inherits them from the manifest list.
 // A manifest thus stays valid when its commit has to be tried again.
@@ -85,6 +85,8 @@ func (d Date) String() string {
 type DataFile struct {
 	Path        string
 	Rows, Bytes int64
+	// CRC32C is 0 if it is unknown.
+	CRC32C uint32
 }
 
 // A TimeRange bounds a column of timestamps, so that readers can skip files.
@@ -98,6 +100,8 @@ type Manifest struct {
 	Files []DataFile
 	// Note is the writer's own, and readers pass over it.
 	Note []byte
+	// IsChecked says that it was decoded from a file with a checksum.
+	IsChecked bool
 }
 
 // Encode returns the file of a manifest in that table. times may be nil.
@@ -113,18 +117,19 @@ func (m Manifest) Encode(table Metadata, date Date, times *TimeRange) ([]byte, e
 	if times != nil {
 		lower, upper = timeBound(times.Column, times.From), timeBound(times.Column, times.To)
 	}
-	entries := make([]entry, len(m.Files))
+	entries, crcs := make([]entry, len(m.Files)), make([]uint32, len(m.Files))
 	for i, file := range m.Files {
-		entries[i].Status = added
+		entries[i].Status, crcs[i] = added, file.CRC32C
 		f := &entries[i].File
 		f.Path, f.Format, f.Rows, f.Bytes = file.Path, "PARQUET", file.Rows, file.Bytes
 		f.Partition = map[string]*int32{spec[0].Name: new(int32(date))}
 		f.Nulls, f.Lower, f.Upper = &nulls, &lower, &upper
 	}
-	schemaText, _ := json.Marshal(table.Schemas[0]) // both always marshal
+	schemaText, _ := json.Marshal(table.Schemas[0]) // all three always marshal
+	crcText, _ := json.Marshal(crcs)
 	specText, _ := json.Marshal(spec)
 	return encodeAvro(fmt.Sprintf(manifestSchema, spec[0].Name), entries, map[string][]byte{
-		"format-version": []byte(strconv.Itoa(formatVersion)), "content": []byte("data"), noteKey: m.Note,
+		"format-version": []byte(strconv.Itoa(formatVersion)), "content": []byte("data"), noteKey: m.Note, crcKey: crcText,
 		"schema": schemaText, "schema-id": []byte("0"), "partition-spec": specText, "partition-spec-id": []byte("0"),
 	})
 }
@@ -136,9 +141,16 @@ func timeBound(column int, t time.Time) []bound {
 // DecodeManifest reads what Encode has returned.
 func DecodeManifest(file []byte) (m Manifest, _ error) {
 	entries, header, err := decodeAvro[entry](file)
-	for _, e := range entries {
-		m.Files = append(m.Files, DataFile{e.File.Path, e.File.Rows, e.File.Bytes})
+	var crcs []uint32
+	if text, has := header[crcKey]; has {
+		err = json.Unmarshal(text, &crcs)
 	}
-	m.Note = header[noteKey]
+	for i, e := range entries {
+		m.Files = append(m.Files, DataFile{Path: e.File.Path, Rows: e.File.Rows, Bytes: e.File.Bytes})
+		if i < len(crcs) {
+			m.Files[i].CRC32C = crcs[i]
+		}
+	}
+	m.Note, m.IsChecked = header[noteKey], header[checksumKey] != nil
 	return m, err
 }

@@ -4,6 +4,7 @@ package iceberg
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"time"
 
@@ -94,8 +95,7 @@ type Metadata struct {
 	References    map[string]reference `json:"refs"`
 }
 
-// NewMetadata describes a table without snapshots. It has the columns of its files, and then one for the date that
-// partitions it. The files lack that column: readers fill it in from the manifests.
+// NewMetadata describes a table without snapshots. It has the given columns, and then one for the date that partitions it.
 func NewMetadata(location string, columns []Field, date string) Metadata {
 	id := columns[len(columns)-1].ID + 1
 	return Metadata{
@@ -105,6 +105,16 @@ func NewMetadata(location string, columns []Field, date string) Metadata {
 		Specs:      []partitionSpec{{Fields: []partitionField{{id, partitionID, date, "identity"}}}},
 		SortOrders: []sortOrder{{Fields: []struct{}{}}},
 	}
+}
+
+// IsOwn reports whether m has the shape that NewMetadata and Encode give a table.
+func (m Metadata) IsOwn() bool {
+	if len(m.Snapshots) == 0 || len(m.Schemas) != 1 || len(m.Schemas[0].Fields) < 2 {
+		return false
+	}
+	own := NewMetadata(m.Location, m.Columns(), m.Schemas[0].Fields[len(m.Columns())].Name)
+	return m.FormatVersion == formatVersion && m.CurrentID == m.Current().ID &&
+		reflect.DeepEqual(m.Schemas, own.Schemas) && reflect.DeepEqual(m.Specs, own.Specs)
 }
 
 // Columns returns the columns that NewMetadata was given.

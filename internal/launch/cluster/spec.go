@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/pflag"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 )
@@ -130,6 +131,9 @@ func (s *Spec) Validate() error {
 }
 
 func (s *Spec) firstMistake() error {
+	if _, err := timing.ParseKeep(cmp.Or(s.KeepLocal, topology.DefaultKeepLocal)); err != nil {
+		return fmt.Errorf("--keep-local: %w", err)
+	}
 	tiers := s.tiers()
 	switch {
 	case s.Shards < 1 || s.Shards > topology.MaxShards:

@@ -112,7 +112,7 @@ func (j Job) spec() spec {
 }
 
 func specOf(m *files.Manifest) spec {
-	return spec{m.Format, m.Compression, m.Query, m.LabelColumns, m.PlainValues, m.Layout, 0}
+	return spec{m.Format, m.Compression, m.Query, m.LabelColumns, m.PlainValues, m.Layout, m.NativeVersion}
 }
 
 func (j Job) newCheckpoint() checkpoint {
@@ -228,7 +228,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Layout: c.Spec.Layout, BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
 		Planned: c.Planned, JobMinimum: c.JobMinimum, JobKeys: c.JobKeys, Cutoff: c.Cutoff, Ranges: c.ranges(len(content)), Input: c.Input,
-		DailyInput: c.DailyInput,
+		DailyInput: c.DailyInput, NativeVersion: c.Spec.NativeVersion,
 	}
 }
 

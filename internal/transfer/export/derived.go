@@ -71,7 +71,7 @@ func (j Job) night() lake.Night {
 	return lake.Night{
 		Out: j.Out, Date: j.Derived.Date, Table: j.Derived.Table, SeriesOut: j.Derived.SeriesOut,
 		Asked:     &files.Manifest{Query: describe(j.Query), DateZone: j.DateZone, LabelColumns: j.LabelColumns},
-		Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify, IsFresh: j.isFresh,
+		IfChanged: j.IfChanged, Overwrite: j.Overwrite, MayEmpty: !j.Minimum.IsZero(), Notify: j.Notify, IsFresh: j.isFresh,
 	}
 }
 

@@ -60,6 +60,8 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 		return nil, nil
 	}
 	switch err := r.compare(ctx, was); {
+	case errors.Is(err, ErrExpired) && !all(m.Files, was.has):
+		return nil, reject("%s has lost a file, and cannot be made again, since %v; restore it, or remove it", r.Out, ErrExpired)
 	case errors.Is(err, ErrExpired):
 		r.Notify(fmt.Sprintf("%s is left as it is, since %v", r.Out, ErrExpired))
 		return m, nil
@@ -85,11 +87,14 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 // isSameExport reports whether m describes what the job would write. The rules of a zone matter only if they change the result.
 func (r *exportRun) isSameExport(m *files.Manifest) bool {
 	was, wanted := specOf(m), r.spec()
-	was.NativeVersion, was.Query.ZoneRules = wanted.NativeVersion, wanted.Query.ZoneRules
+	was.Query.ZoneRules = wanted.Query.ZoneRules
+	if r.NativeVersion == 0 && m.NativeVersion == 0 { // which release cbf88cf3 did not record
+		was.NativeVersion = wanted.NativeVersion
+	}
 	if sameSet(was.Query.Match, wanted.Query.Match) {
 		was.Query.Match = wanted.Query.Match
 	}
-	return was.String() == wanted.String() && m.Planned.Equal(r.Planned)
+	return was.String() == wanted.String() && m.Planned.Equal(r.Planned) && (m.DateZone == r.DateZone || !r.Derived.isWanted())
 }
 
 // compare sets r.comparison, unless that is of was already.

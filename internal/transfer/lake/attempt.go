@@ -9,11 +9,9 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strconv"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/objects"
-	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
@@ -32,25 +30,6 @@ type attempt struct {
 	isUpgrade bool
 }
 
-// A heldNight is a night's manifest in a table. Its files are those of the export that have rows.
-type heldNight struct {
-	iceberg.Manifest
-	export *files.Manifest
-}
-
-func (t *table) readNight(ctx context.Context, listed iceberg.Listed) (*heldNight, error) {
-	return readNeeded(ctx, t.at, path.Base(listed.Path), func(file []byte) (held *heldNight, err error) {
-		held = new(heldNight)
-		if held.Manifest, err = iceberg.DecodeManifest(file); err == nil {
-			held.export, err = files.ParseManifest(held.Note)
-		}
-		if err == nil && len(held.Files) != int(listed.Files) {
-			err = fmt.Errorf("it is damaged: it lists %d of its %d files", len(held.Files), listed.Files)
-		}
-		return held, err
-	})
-}
-
 func (t *table) newAttempt(base *version, night Night, from source) *attempt {
 	return &attempt{
 		table: t, origin: origin{date: night.Date, base: base.number}, night: night, source: from, base: base,
@@ -67,16 +46,8 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err := a.checkTakes(a.base, a.night); err != nil {
 		return err
 	}
-	if listed, isHeld := a.base.nights[a.night.Date]; isHeld {
-		if a.replaced, err = a.readNight(ctx, listed); err != nil {
-			return err
-		}
-		if err := a.night.checkIsNotOlder(ctx, a.at, a.replaced.export, a.source.Manifest); err != nil {
-			return err
-		}
-		if err := a.night.checkKeepsData(a.at, a.replaced.export, a.source.Manifest); err != nil {
-			return err
-		}
+	if err := a.checkReplaces(ctx); err != nil {
+		return err
 	}
 	if err := a.begin(ctx); err != nil {
 		return err
@@ -93,6 +64,31 @@ func (a *attempt) run(ctx context.Context) (err error) {
 		return err
 	}
 	return a.commit(ctx, manifest)
+}
+
+// checkReplaces sets a.replaced, and fails if that is to stay.
+func (a *attempt) checkReplaces(ctx context.Context) error {
+	listed, isHeld := a.base.nights[a.night.Date]
+	if !isHeld {
+		return nil
+	}
+	isSame := a.base.originOf(a.night.Date).digest == a.source.digest
+	held, err := a.readNight(ctx, listed)
+	switch {
+	case isDamage(err) && (isSame || a.night.Overwrite):
+		return nil
+	case isDamage(err):
+		return fmt.Errorf("%w; add --overwrite to replace that night", err)
+	case err != nil:
+		return err
+	}
+	if a.replaced = held; isSame {
+		return nil
+	}
+	if err := a.night.checkIsNotOlder(ctx, a.at, held.export, a.source.Manifest); err != nil {
+		return err
+	}
+	return a.night.checkKeepsData(a.at, held.export, a.source.Manifest)
 }
 
 // begin leaves a mark, by which a later run finds the attempt's files if this one is killed.
@@ -175,12 +171,10 @@ func (a *attempt) newSnapshot(current, next *version) iceberg.Snapshot {
 // addSnapshot writes the list of next's nights, and makes s its current snapshot.
 func (a *attempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snapshot) error {
 	var list []iceberg.Listed
-	var rows, files int64
 	for _, date := range slices.Sorted(maps.Keys(next.nights)) {
-		manifest := next.nights[date]
-		list, rows, files = append(list, manifest), rows+manifest.Rows, files+int64(manifest.Files)
+		list = append(list, next.nights[date])
 	}
-	s.Summary["total-records"], s.Summary["total-data-files"] = strconv.FormatInt(rows, 10), strconv.FormatInt(files, 10)
+	s.Summary[rowsSummary], s.Summary[filesSummary] = totalsOf(list)
 	next.Snapshots = append(next.Snapshots, s)
 	next.expire(a.now())
 	content, err := iceberg.EncodeList(s, list)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -72,11 +70,10 @@ func (c *catalog) current(ctx context.Context) (*version, error) {
 
 // load sets c.latest, and makes the hint lead to it. It fails with objects.ErrChanged if another job has come between.
 func (c *catalog) load(ctx context.Context) error {
-	hint, hintTag, err := c.at.Get(ctx, inMetadata(hintName))
+	hinted, hintTag, err := c.readHint(ctx)
 	if err != nil {
 		return err
 	}
-	hinted, _ := strconv.ParseInt(strings.TrimSpace(string(hint)), 10, 64) // a listing stands in for a bad one
 	found := c.latest
 	if found == nil || found.number != hinted || hinted == 0 {
 		if found, err = c.find(ctx, hinted); err != nil {
@@ -101,6 +98,13 @@ func (c *catalog) load(ctx context.Context) error {
 		c.latest = found
 	}
 	return err
+}
+
+// readHint returns 0 for a hint that is missing or damaged.
+func (c *catalog) readHint(ctx context.Context) (number int64, tag string, _ error) {
+	hint, tag, err := c.at.Get(ctx, inMetadata(hintName))
+	number, _ = strconv.ParseInt(strings.TrimSpace(string(hint)), 10, 64)
+	return number, tag, err
 }
 
 // checkHint fails with objects.ErrChanged if the hint has moved, after which files that were found by it may be gone.
@@ -147,18 +151,15 @@ func (c *catalog) read(ctx context.Context, number int64) (*version, error) {
 	if err != nil || tag == "" {
 		return nil, err
 	}
-	v := &version{number: number, nights: map[string]iceberg.Listed{}}
+	v := &version{number: number}
 	switch err := json.Unmarshal(text, &v.Metadata); {
-	case err != nil || v.Properties[versionProperty] != strconv.FormatInt(number, 10) || len(v.Snapshots) == 0 || len(v.Schemas) != 1:
+	case err != nil || v.Properties[versionProperty] != strconv.FormatInt(number, 10) || !v.IsOwn():
 		return nil, c.errForeign()
 	case !ospath.Same(v.Location, c.at.String()):
 		return nil, fault.New(fault.BadRequest,
 			"the table at %v was made at %.400s, and names its files there; move it back, or begin a new one", c.at, v.Location)
 	}
-	list, err := readNeeded(ctx, c.at, path.Base(v.Current().ManifestList), iceberg.DecodeList)
-	for _, manifest := range list {
-		v.nights[originOf(path.Base(manifest.Path)).date] = manifest
-	}
+	v.nights, err = c.readNights(ctx, v)
 	return v, err
 }
 
@@ -173,10 +174,10 @@ func readNeeded[T any](ctx context.Context, at folder, name string, decode func(
 	case err != nil:
 		return decoded, err
 	case tag == "":
-		return decoded, fault.New(fault.BadRequest, "%v lacks %s", at, inMetadata(name))
+		return decoded, damage{fault.New(fault.BadRequest, "%v lacks %s", at, inMetadata(name))}
 	}
 	if decoded, err = decode(content); err != nil {
-		return decoded, fmt.Errorf("%v/%s: %w", at, inMetadata(name), err)
+		return decoded, damage{fault.New(fault.BadRequest, "%v/%s is damaged: %v", at, inMetadata(name), err)}
 	}
 	return decoded, nil
 }

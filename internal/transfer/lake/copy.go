@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/crc"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 	"kestrelgrid.example/sluice/internal/format/parquet"
@@ -19,6 +20,8 @@ import (
 
 // streamsAtOnce bounds the copies that pass through this process. Each holds some parts of an upload.
 const streamsAtOnce = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A copier makes an attempt's data files of files that lack the NightColumn. Each is its original, followed by that column.
 type copier struct {
@@ -38,7 +41,8 @@ func (a *attempt) copyFiles(
 		group.Go(func() (err error) {
 			if copied, isHeld := held[original]; isHeld {
 				data[i] = copied
-				if _, err := a.at.Size(ctx, a.base.nameOf(copied)); !errors.Is(err, fs.ErrNotExist) {
+				size, err := a.at.Size(ctx, a.base.nameOf(copied))
+				if err == nil && size == copied.Bytes || err != nil && !errors.Is(err, fs.ErrNotExist) {
 					return err
 				}
 			}
@@ -66,6 +70,9 @@ func (c copier) copy(ctx context.Context, original columns.File, name string) (c
 		return copied, err
 	}
 	copied = iceberg.DataFile{Path: c.base.path(name), Rows: original.Rows, Bytes: original.Bytes + int64(len(tail))}
+	if original.CRC32C != 0 {
+		copied.CRC32C = crc.Join(original.CRC32C, crc32.Checksum(tail, castagnoli), int64(len(tail)))
+	}
 	if done, err := c.at.Extend(ctx, name, c.from, original.Name, original.Bytes, tail); done || err != nil {
 		return copied, err
 	}
@@ -82,7 +89,7 @@ func (c copier) copy(ctx context.Context, original columns.File, name string) (c
 
 // copyChecked compares the file with its CRC, if one is known.
 func copyChecked(ctx context.Context, to io.Writer, from io.ReaderAt, file columns.File) error {
-	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	sum := crc32.New(castagnoli)
 	buffer := make([]byte, min(s3.PartBytes, file.Bytes))
 	for at := int64(0); at < file.Bytes; at += int64(len(buffer)) {
 		buffer = buffer[:min(int64(len(buffer)), file.Bytes-at)]

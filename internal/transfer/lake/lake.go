@@ -41,6 +41,8 @@ type Night struct {
 	// Draft may be nil.
 	Draft *Draft
 
+	// IfChanged keeps the files that a table has of the export already.
+	IfChanged bool
 	// Overwrite allows replacing what another query or cluster has made, and MayEmpty replacing samples by none.
 	Overwrite, MayEmpty bool
 	Notify              func(message string)
@@ -112,6 +114,14 @@ func (l *Lake) table(at folder, rows rows) *table {
 }
 
 func (l *Lake) open(ctx context.Context, path string) (folder, error) {
+	return l.openIf(ctx, path, (*s3.Bucket).CheckWritable)
+}
+
+func (l *Lake) openToRead(ctx context.Context, path string) (folder, error) {
+	return l.openIf(ctx, path, func(*s3.Bucket) error { return nil })
+}
+
+func (l *Lake) openIf(ctx context.Context, path string, isFit func(*s3.Bucket) error) (folder, error) {
 	if !s3.IsURL(path) {
 		return objects.OpenDisk(path)
 	}
@@ -131,5 +141,5 @@ func (l *Lake) open(ctx context.Context, path string) (folder, error) {
 		}
 		l.buckets[at.Bucket] = bucket
 	}
-	return objects.InBucket(l.buckets[at.Bucket], at), l.buckets[at.Bucket].CheckWritable()
+	return objects.InBucket(l.buckets[at.Bucket], at), isFit(l.buckets[at.Bucket])
 }

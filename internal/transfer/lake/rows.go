@@ -3,6 +3,7 @@ package lake
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"io"
 	"slices"
 	"time"
@@ -22,8 +23,6 @@ type rows interface {
 	times(*files.Manifest) *iceberg.TimeRange
 	// write makes the data files of an attempt.
 	write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error)
-	// originals returns the files of an export that the data files begin with, if they are copies.
-	originals(*files.Manifest) []columns.File
 }
 
 // fields returns the schema of data files with these columns. A column's id is its place, from 1.
@@ -49,21 +48,19 @@ func (r sampleRows) times(m *files.Manifest) *iceberg.TimeRange {
 	}
 }
 
-// write copies only the files that the table's night does not have yet, or has lost.
+// write copies all files, or in a refresh those that the table's night does not have.
 func (sampleRows) write(ctx context.Context, a *attempt) ([]iceberg.DataFile, error) {
 	if !a.source.Layout.Micros {
 		return nil, fault.New(fault.BadRequest, "another export, without --table, has replaced %v", a.source.folder)
 	}
 	held := make(map[columns.File]iceberg.DataFile)
-	if was := a.replaced; was != nil && a.base.originOf(a.night.Date).hasNightColumn {
+	if was := a.replaced; was != nil && a.night.IfChanged && a.base.originOf(a.night.Date).hasNightColumn {
 		for i, file := range withRows(was.export.Files) {
 			held[file] = was.Files[i]
 		}
 	}
 	return a.copyFiles(ctx, a.source.folder, withRows(a.source.Files), held)
 }
-
-func (sampleRows) originals(m *files.Manifest) []columns.File { return withRows(m.Files) }
 
 func withRows(all []columns.File) []columns.File {
 	return slices.DeleteFunc(slices.Clone(all), func(f columns.File) bool { return f.Rows == 0 })
@@ -76,14 +73,14 @@ func (seriesRows) columns(labels columns.Columns) []string { return parquet.Seri
 
 func (seriesRows) times(*files.Manifest) *iceberg.TimeRange { return nil }
 
-func (seriesRows) originals(*files.Manifest) []columns.File { return nil }
-
 func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFile, _ error) {
 	if a.source.Trailer.Series == 0 {
 		return nil, nil
 	}
 	name := a.dataName(0)
 	err := a.at.Create(ctx, name, func(w io.Writer) error {
+		sum := crc32.New(castagnoli)
+		w = io.MultiWriter(w, sum)
 		file, err := writeSeries(ctx, w, a.source, a.night.Draft)
 		if err != nil {
 			return err
@@ -96,8 +93,8 @@ func (seriesRows) write(ctx context.Context, a *attempt) (data []iceberg.DataFil
 		if err != nil {
 			return err
 		}
-		data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size() + int64(len(tail))}}
 		_, err = w.Write(tail)
+		data = []iceberg.DataFile{{Path: a.base.path(name), Rows: file.Rows(), Bytes: file.Size() + int64(len(tail)), CRC32C: sum.Sum32()}}
 		return err
 	})
 	return data, err

@@ -33,7 +33,14 @@ func (t *table) check(ctx context.Context, night Night) error {
 	if err != nil {
 		return err
 	}
-	return t.checkTakes(v, night)
+	if err := t.checkTakes(v, night); err != nil || v.number == 0 || night.Overwrite || night.Asked.Query.Step == 0 {
+		return err
+	}
+	last, err := t.readNight(ctx, v.nights[v.Current().Summary[nightSummary]])
+	if err == nil && last.export.Query.Lookback != night.Asked.Query.Lookback {
+		err = fault.New(fault.BadRequest, "%v was made with another look-back; give the same --lookback, choose another path, or add --overwrite", t.at)
+	}
+	return err
 }
 
 // checkTakes refuses other columns even with Overwrite. A new one would be null in the earlier nights,
@@ -75,10 +82,13 @@ func (t *table) update(ctx context.Context, night Night, from folder) error {
 			return err
 		}
 		s, err := night.loadSource(ctx, from)
-		switch {
+		if err != nil {
+			return err
+		}
+		switch isHeld, err := t.holdsWhole(ctx, v, night.Date, s.digest); {
 		case err != nil:
 			return err
-		case v.holds(night.Date, s.digest):
+		case isHeld:
 			return t.tidyUp(ctx, v, night, last)
 		case failure != nil && last.source.digest == s.digest && !v.hasOvertaken(last.origin):
 			return failure // which was no other job's doing
@@ -87,6 +97,18 @@ func (t *table) update(ctx context.Context, night Night, from folder) error {
 		failure = last.run(ctx)
 	}
 	return errRestless(t.at)
+}
+
+// holdsWhole reports whether the night is that of the export with the digest, and still has its files.
+func (t *table) holdsWhole(ctx context.Context, v *version, date, digest string) (bool, error) {
+	if !v.holds(date, digest) {
+		return false, nil
+	}
+	_, err := t.checkNight(ctx, v, date)
+	if isDamage(err) {
+		return false, nil
+	}
+	return true, err
 }
 
 // expire is the edit that commits only what version.next has done.

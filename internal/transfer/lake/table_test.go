@@ -139,6 +139,18 @@ func (f memoryFolder) List(_ context.Context, dir string) (names []string, err e
 	return slices.Compact(names), err
 }
 
+func (f memoryFolder) Sizes(_ context.Context, dir string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, f.do(func() error {
+		for name, content := range f.files {
+			if rest, ok := strings.CutPrefix(name, path.Join(f.root, dir)+"/"); ok {
+				sizes[rest] = int64(len(content))
+			}
+		}
+		return nil
+	})
+}
+
 func (f memoryFolder) Remove(_ context.Context, name string) error {
 	return f.do(func() error {
 		delete(f.files, f.root+"/"+name)
@@ -184,7 +196,7 @@ func (w *world) refresh(date string, from int) {
 func (w *world) run(night Night, keep *time.Duration, step func() error) error {
 	t := &table{rows: sampleRows{}, catalog: newCatalog(memoryFolder{&w.store, "/table", step}, keep)}
 	night.Asked, night.Notify = cmp.Or(night.Asked, &files.Manifest{}), func(string) {}
-	if night.IsFresh == nil {
+	if night.IfChanged = true; night.IsFresh == nil {
 		night.IsFresh = func(context.Context, *files.Manifest) (bool, error) { return false, nil }
 	}
 	return t.update(w.t.Context(), night, memoryFolder{&w.store, "/" + night.Date, step})
@@ -216,7 +228,7 @@ func (w *world) check() map[string]bool {
 	for _, snapshot := range m.Snapshots {
 		list, listErr := iceberg.DecodeList(read(snapshot.ManifestList))
 		clear(current)
-		for _, listed := range list {
+		for _, listed := range list.Manifests {
 			manifest, manifestErr := iceberg.DecodeManifest(read(listed.Path))
 			var content []int
 			for _, file := range manifest.Files {

@@ -3,12 +3,11 @@ package lake
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-
-	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
 // tidyUp is tidy, but only warns of a failure, since the next run does the same.
@@ -54,25 +53,29 @@ func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
 }
 
 func (t *table) tidyNight(ctx context.Context, v *version, date string, needed map[string]bool) error {
-	listed := make(map[string]bool)
+	dir := dataDir + "/" + date
+	sizes, err := t.at.Sizes(ctx, dir)
+	if err != nil {
+		return err
+	}
+	unlisted := maps.Clone(sizes)
 	for name := range needed {
 		if originOf(name).date != date {
 			continue
 		}
-		manifest, err := readNeeded(ctx, t.at, name, iceberg.DecodeManifest)
+		held, err := readNeeded(ctx, t.at, name, decodeHeldNight)
+		if err == nil && !held.IsChecked {
+			err = held.checkPresent(sizes)
+		}
 		if err != nil {
 			return err
 		}
-		for _, file := range manifest.Files {
-			listed[path.Base(file.Path)] = true
+		for _, file := range held.Files {
+			delete(unlisted, path.Base(file.Path))
 		}
 	}
-	dir := dataDir + "/" + date
-	names, err := t.at.List(ctx, dir)
-	if err != nil {
-		return err
-	}
-	return t.removeAll(ctx, dir, slices.DeleteFunc(names, func(name string) bool { return listed[name] || !v.hasOvertaken(originOf(name)) }))
+	maps.DeleteFunc(unlisted, func(name string, _ int64) bool { return !v.hasOvertaken(originOf(name)) })
+	return t.removeAll(ctx, dir, slices.Collect(maps.Keys(unlisted)))
 }
 
 func (t *table) removeAll(ctx context.Context, dir string, names []string) error {

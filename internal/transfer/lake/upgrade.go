@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/iceberg"
-	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
 // Upgrade adds the NightColumn to all nights of a job's tables that release cbf88cf3 wrote without it.
@@ -73,12 +72,7 @@ func (a *attempt) upgrade(ctx context.Context, held *heldNight) error {
 	if err := a.begin(ctx); err != nil {
 		return err
 	}
-	originals := make([]columns.File, len(held.Files))
-	copy(originals, a.rows.originals(held.export)) // for their CRCs
-	for i, file := range held.Files {
-		originals[i].Name, originals[i].Rows, originals[i].Bytes = a.base.nameOf(file), file.Rows, file.Bytes
-	}
-	copies, err := a.copyFiles(ctx, a.at, originals, nil)
+	copies, err := a.copyFiles(ctx, a.at, a.base.filesOf(held), nil)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ const (
 	versionProperty = "sluice.metadata-version"
 	keepProperty    = "history.expire.max-snapshot-age-ms"
 
+	rowsSummary, filesSummary = "total-records", "total-data-files"
+
 	nightSummary = "sluice.night"
 	// replacedSummary names the manifest that a snapshot has dropped, and that the ones before it need.
 	replacedSummary = "sluice.replaced-manifest"

@@ -3,9 +3,7 @@ package repository
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +17,7 @@ import (
 
 // Missing returns the names of a list's files that are gone, or have another size. It reads none of them.
 func (r *Repository) Missing(ctx context.Context, list catalog.List) (map[string]bool, error) {
-	sizes, err := r.sizes(ctx, catalog.FolderOf(list.Start))
+	sizes, err := r.Folder.Sizes(ctx, catalog.FolderOf(list.Start))
 	if err != nil {
 		return nil, err
 	}
@@ -30,22 +28,6 @@ func (r *Repository) Missing(ctx context.Context, list catalog.List) (map[string
 		}
 	}
 	return missing, nil
-}
-
-func (r *Repository) sizes(ctx context.Context, dir string) (map[string]int64, error) {
-	if r.IsInBucket() {
-		return r.bucket.Sizes(ctx, r.at.Child(dir+"/"))
-	}
-	names, err := r.Folder.List(ctx, dir)
-	sizes := make(map[string]int64)
-	for _, name := range names {
-		if size, err := r.Folder.Size(ctx, path.Join(dir, name)); err == nil {
-			sizes[name] = size
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	return sizes, err
 }
 
 // End ends an item with the result of its work, unless err concerns more than single objects. It then returns err.

@@ -1,6 +1,8 @@
 package retention_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +33,9 @@ func TestExpiredNightsAreLeftAlone(t *testing.T) {
 	if after := e2e.Run(t, "verify", "--server", c.URL, dir).Exited(0, "is not compared").Stdout; after != before {
 		t.Errorf("the nights were %s, and are %s", before, after)
 	}
+	oldest, _ := filepath.Glob(dir + "/raw/*/*.parquet")
+	must(t, os.Remove(oldest[0]))
+	c.Sluice("export", append(raw, "--match", "*", "--day", yesterday, "--last", "6", "--if-changed")...).Exited(1, "has lost a file")
 }
 
 func TestANightThatLooksFarBackGetsItsCorrections(t *testing.T) {

@@ -1,0 +1,69 @@
+package nightly_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+const thirdOfJanuary = 1798934400000
+
+// oneNight returns a cluster with one reading, and a way to export its day.
+func oneNight(t *testing.T) (_ *e2e.Cluster, export func(flags ...string) e2e.Outcome) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+	c.Save(e2e.Samples{{Name: "kw", Time: thirdOfJanuary}: 1})
+	return c, func(flags ...string) e2e.Outcome {
+		return c.Sluice("export", append(flags, "--match", "kw", "--day", "2027-01-03")...)
+	}
+}
+
+func TestVerifyFindsWhatIsWrongWithATable(t *testing.T) {
+	c, export := oneNight(t)
+	dir := t.TempDir()
+	job := []string{"--out", dir + "/night", "--table", dir + "/power", "--series-out", dir + "/series", "--table-keep", "0"}
+	export(job...).Succeeded()
+	for _, table := range []string{"power", "series"} {
+		paths, _ := filepath.Glob(filepath.Join(dir, table, "data/*/*"))
+		content, err := os.ReadFile(paths[0])
+		if content[30] ^= 1; err != nil || os.WriteFile(paths[0], content, 0o666) != nil || os.RemoveAll(dir+"/night") != nil {
+			t.Fatal("the file was not damaged")
+		}
+		e2e.Run(t, "verify", dir).Exited(1, paths[0], "has changed")
+		export(job...).Succeeded()
+		e2e.Run(t, "verify", dir).Exited(0, "power is sound", "series is sound")
+	}
+	c.Save(e2e.Samples{{Name: "kw", Time: thirdOfJanuary + 1}: 1})
+	e2e.Run(t, "verify", "--server", c.URL, dir+"/power").Exited(4, "2027-01-03 in")
+}
+
+func TestATableRefusesAnotherLookBack(t *testing.T) {
+	_, export := oneNight(t)
+	table := t.TempDir()
+	export("--out", t.TempDir(), "--table", table, "--step", "1m", "--lookback", "20m").Succeeded()
+	export("--out", t.TempDir(), "--table", table, "--step", "1m").Exited(1, "another look-back")
+	export("--out", t.TempDir(), "--table", table, "--step", "1m", "--overwrite").Succeeded()
+}
+
+func TestANightWithOtherFlagsIsNotFresh(t *testing.T) {
+	_, export := oneNight(t)
+	dir := t.TempDir()
+	for _, version := range []string{"2", "1"} {
+		export("--if-changed", "--out", dir+"/night.native", "--native-version", version).Succeeded()
+		if file, err := os.ReadFile(dir + "/night.native"); err != nil || file[7] != version[0]-'0' {
+			t.Errorf("the file is not in version %s: %.8q, %v", version, file, err)
+		}
+	}
+	for _, zone := range []string{"Europe/Oslo", "Europe/Berlin"} {
+		export("--if-changed", "--out", dir+"/night", "--table", dir+"/power", "--tz", zone, "--overwrite").Succeeded()
+	}
+}
+
+func TestNoTimeToKeepIsTakenForMinutes(t *testing.T) {
+	dir := t.TempDir()
+	e2e.Run(t, "export", "--match", "kw", "--day", "yesterday", "--out", dir+"/night", "--table", dir+"/power", "--table-keep", "6m").
+		Exited(2, "not months")
+	e2e.Run(t, "topology", "--archive", "s3://lake/grid", "--keep-local", "6m", "db1", "db2", "db3").Exited(2, "not months")
+}

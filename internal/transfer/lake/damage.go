@@ -1,0 +1,130 @@
+package lake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/iceberg"
+	columns "kestrelgrid.example/sluice/internal/format/table"
+)
+
+// Each of a table's files is compared with what the one above it says, since those of release cbf88cf3 have no checksum.
+
+// A damage says that a file of a table is missing or wrong. No further try helps.
+type damage struct{ error }
+
+func (d damage) Unwrap() error { return d.error }
+
+func isDamage(err error) bool {
+	_, is := errors.AsType[damage](err)
+	return is
+}
+
+func totalsOf(list []iceberg.Listed) (rows, files string) {
+	var rowCount, fileCount int64
+	for _, manifest := range list {
+		rowCount, fileCount = rowCount+manifest.Rows, fileCount+int64(manifest.Files)
+	}
+	return strconv.FormatInt(rowCount, 10), strconv.FormatInt(fileCount, 10)
+}
+
+// readNights returns the nights of v's current snapshot.
+func (c *catalog) readNights(ctx context.Context, v *version) (map[string]iceberg.Listed, error) {
+	var isChecked bool
+	nights, err := readNeeded(ctx, c.at, path.Base(v.Current().ManifestList), func(file []byte) (map[string]iceberg.Listed, error) {
+		list, err := iceberg.DecodeList(file)
+		if isChecked = list.IsChecked; err != nil {
+			return nil, err
+		}
+		return v.byDate(list.Manifests)
+	})
+	if err != nil || isChecked {
+		return nights, err
+	}
+	sizes, err := c.at.Sizes(ctx, metadataDir)
+	for _, manifest := range nights {
+		if err == nil && sizes[path.Base(manifest.Path)] != manifest.Length {
+			err = fault.New(fault.BadRequest, "%v is damaged: %.400s is missing, or has another size", c.at, manifest.Path)
+		}
+	}
+	return nights, err
+}
+
+func (v *version) byDate(list []iceberg.Listed) (map[string]iceberg.Listed, error) {
+	nights, summary := make(map[string]iceberg.Listed), v.Current().Summary
+	for _, manifest := range list {
+		name := path.Base(manifest.Path)
+		from := originOf(name)
+		if from.digest == "" || manifest.Path != v.path(inMetadata(name)) || manifest.Sequence <= from.base || manifest.Sequence > v.number ||
+			!manifest.IsOf(from.date) {
+			return nil, fmt.Errorf("its entry for %.400q is wrong", manifest.Path)
+		}
+		nights[from.date] = manifest
+	}
+	if rows, files := totalsOf(list); len(nights) != max(len(list), 1) || rows != summary[rowsSummary] || files != summary[filesSummary] {
+		return nil, errors.New("its nights do not add up to its snapshot")
+	}
+	return nights, nil
+}
+
+// A heldNight is a night's manifest in a table.
+type heldNight struct {
+	iceberg.Manifest
+	export *files.Manifest
+}
+
+func (c *catalog) readNight(ctx context.Context, listed iceberg.Listed) (*heldNight, error) {
+	return readNeeded(ctx, c.at, path.Base(listed.Path), decodeHeldNight)
+}
+
+func decodeHeldNight(file []byte) (held *heldNight, err error) {
+	held = new(heldNight)
+	if held.Manifest, err = iceberg.DecodeManifest(file); err != nil {
+		return nil, err
+	}
+	if held.export, err = files.ParseManifest(held.Note); err != nil {
+		return nil, err
+	}
+	if !held.hasSamples() && !held.hasSeries() {
+		return nil, errors.New("its files are not those of its export")
+	}
+	return held, nil
+}
+
+// hasSamples reports whether h has a file for each of the export's that has rows.
+func (h *heldNight) hasSamples() bool {
+	return slices.EqualFunc(h.Files, withRows(h.export.Files), func(a iceberg.DataFile, b columns.File) bool { return a.Rows == b.Rows })
+}
+
+func (h *heldNight) hasSeries() bool {
+	return len(h.Files) == 1 && h.Files[0].Rows == h.export.Trailer.Series
+}
+
+// checkPresent fails unless a listing of the night's folder has all of h's files, in their sizes.
+func (h *heldNight) checkPresent(sizes map[string]int64) error {
+	for _, file := range h.Files {
+		if sizes[path.Base(file.Path)] != file.Bytes {
+			return damage{fault.New(fault.BadRequest, "%s is missing, or has another size", file.Path)}
+		}
+	}
+	return nil
+}
+
+// checkNight finds the damage to a night that shows without reading its data.
+func (c *catalog) checkNight(ctx context.Context, v *version, date string) (*heldNight, error) {
+	held, err := c.readNight(ctx, v.nights[date])
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := c.at.Sizes(ctx, dataDir+"/"+date)
+	if err != nil {
+		return nil, err
+	}
+	return held, held.checkPresent(sizes)
+}
