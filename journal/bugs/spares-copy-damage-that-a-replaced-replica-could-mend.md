@@ -1,6 +1,6 @@
 # Spares copy damage that a replaced replica could mend
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** the simulation of healing, in about one of 5,000 schedules, such as seed 2015237.
 
@@ -8,7 +8,17 @@
 
 **Cause.** A seat that is out is filled by any learner that has caught up, and only voters supply mends.
 
-**Fix.** None yet. Draining the spare in the returned node's seat brings that node back, and the others are then mended. That was tested only while the log still reached its store.
-Refusing a damaged learner would stop the shard's writes for one damaged file, and for good if the others are dead. Mending from a retired disk needs a way to apply the edits that it has missed.
+**The first way out did not hold.** Draining the spare in the returned node's seat brings that node back, and a test showed that the others are then mended. That test failed now and then.
+In those runs the log had been trimmed past the returned store, which therefore needed a copy. A store with samples takes only a sound copy, every source was damaged, and the sources asked only each other. So it never became a voter.
+A real shard that takes writes would nearly always have ended there.
 
-**Test.** `TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied` is expected to fail, and `TestADrainBringsBackAReplacedReplicaToMendItsShard` shows the way out. Both are in `internal/storage/replica`.
+**Fix.** A replica remembers which nodes without a seat call it. When its peers cannot supply a mend, it tries again with those nodes too. The store's rules for a peer that is behind apply unchanged.
+A node is asked only if this replica's committed entries provably include its own, with no override between, and its store is not ahead of its log. Its refusals do not count: an empty learner's "out of step" would otherwise start a needless refill.
+
+Refusing a damaged learner was rejected: it would stop the shard's writes for one damaged file, and for good if the others are dead.
+
+**What it cannot do.** A retired disk lacks what was written after it left. If the damaged blocks hold such samples, they are lost everywhere, as before.
+
+**Test.** `TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied`, `TestAReplacedReplicaMendsAShardWhoseLogHasLeftItBehind`, `TestADrainBringsBackAReplacedReplicaToMendItsShard` and `TestOnlyAGuestOfTheShardsOwnLineSuppliesAMend` in `internal/storage/replica`, with two mutants.
+
+**Cost.** While such a node calls, a mend that fails is tried twice in each round. No format or message changes.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -31,6 +32,10 @@ type guestList struct {
 	heard time.Time
 	// isSound says that it then had room, a store that works, and no damage.
 	isSound bool
+	// visits holds the last request of each guest that still calls.
+	visits []visit
+	// fetched counts the bytes that they supply.
+	fetched *atomic.Int64
 }
 
 // learnerOf returns the node that the layout has for a seat, or nil.
@@ -69,9 +74,10 @@ func (g *guestList) hear(e *envelope) {
 }
 
 // answer replies to a guest. A voter makes way only for a learner that is sound, since it may hold the one good copy
-// of what the learner has copied damaged, and only voters supply mends.
+// of what the learner has copied damaged, and a retired disk falls behind.
 func (g *guestList) answer(e *envelope) raft.Message {
 	g.hear(e)
+	g.noteVisit(&e.Message)
 	reply := g.node.AnswerGuest(e.Message)
 	if g.isSound {
 		g.node.MakeWay()

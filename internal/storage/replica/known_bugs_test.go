@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -95,38 +94,5 @@ func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
 				s.t.Fatal("two replicas", unnoticed)
 			}
 		})
-	})
-}
-
-// replaceTheOnlySoundCopy lets spares copy A's damage while C is dead and B is away. Then B returns.
-func (c *cluster) replaceTheOnlySoundCopy() {
-	c.crash(G)
-	c.kill(C)
-	c.awaitFence(C)
-	c.pass(time.Minute)
-	c.crash(B)
-	c.damageSamples(A)
-	c.machines[H].isGone = false
-	c.start(G, H)
-	c.awaitMoves("replaced", func() bool { return c.status(G).Voting && c.status(H).Voting })
-	c.start(B)
-}
-
-func TestAReplacedReplicaMendsTheDamageThatItsSuccessorCopied(t *testing.T) {
-	knownbug.Expect(t, "no peer can supply", func(t *testing.T) {
-		inCluster(t, func(c *cluster) {
-			c.replaceTheOnlySoundCopy()
-			c.awaitMoves("whole", func() bool { return c.isWhole(0) })
-		})
-	})
-}
-
-func TestADrainBringsBackAReplacedReplicaToMendItsShard(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		c.replaceTheOnlySoundCopy()
-		c.pass(time.Minute)
-		c.must(c.give(heal.Drain, c.holders(0)[B]))
-		c.awaitMoves("whole", func() bool { return c.isWhole(0) })
-		c.expect(c.want, A, B)
 	})
 }

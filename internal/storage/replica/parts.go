@@ -96,6 +96,7 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 			}
 			return sources
 		},
+		Guests: func(ctx context.Context) []store.Peer { return s.guests.mendSources(ctx, s.peers, s.countLosses()) },
 	})
 	return mender, &mend.Supplier{
 		Ledger: s.cfg.Ledger, PageBytes: s.cfg.limits.batchBytes, StoreAt: s.storeAt,

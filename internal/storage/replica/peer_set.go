@@ -77,6 +77,15 @@ func (p *peerSet) Check(slot int) error {
 	return cmp.Or(v.away[slot], errUnknownStore)
 }
 
+// seating returns a set whose only source is a guest, as if that had its seat.
+func (p *peerSet) seating(guest raft.NodeID, seat int) *peerSet {
+	v, seated := *p.view.Load(), *p
+	v.occupants[seat], v.sources = guest, [...]int{seat, raft.None}
+	seated.view = new(atomic.Pointer[view])
+	seated.view.Store(&v)
+	return &seated
+}
+
 // storePeers is the peer.Set of the parts that read the peers' stores. From version 5 on, their calls have inHistory
 // after their names, and begin with the caller's shard and history, since a peer may restart on any disk between two of them.
 type storePeers struct{ *peerSet }

@@ -92,7 +92,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		wantsNews:     func() bool { return s.mayUpgrade() || s.guests.isUnseated(s.self) },
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 	}
-	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard}
+	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
 	s.standIn = &standIn{
 		loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, peers: s.peers, liaison: s.liaison, random: s.cfg.random,
 	}

@@ -29,6 +29,8 @@ type Config struct {
 
 	// Sources returns the stores that one attempt asks.
 	Sources func() []store.Peer
+	// Guests returns the stores of nodes without a seat, which are asked for what the Sources lack.
+	Guests func(context.Context) []store.Peer
 	// Guard runs an attempt, and may cancel it.
 	Guard func(attempt func(context.Context) error) error
 	// HasLost is that of store.MendOptions.
@@ -145,7 +147,15 @@ func (m *Mender) mendAll(ctx context.Context) error {
 		return err
 	}
 	defer memory.Release()
-	return damaged.Mend(ctx, store.MendOptions{
-		Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, HasLost: m.cfg.HasLost,
-	})
+	opts := store.MendOptions{Peers: m.cfg.Sources(), PageBytes: m.cfg.PageBytes, HasLost: m.cfg.HasLost}
+	err = damaged.Mend(ctx, opts)
+	if _, isLacking := errors.AsType[*store.LossError](err); !isLacking {
+		return err
+	}
+	// Only the peers' answers say what a failure means: a guest that is out of step has no store to copy.
+	guests := m.cfg.Guests(ctx)
+	if opts.Peers = append(opts.Peers, guests...); len(guests) > 0 && damaged.Mend(ctx, opts) == nil {
+		return nil
+	}
+	return err
 }
