@@ -287,3 +287,17 @@ func TestAMapThatALayoutDisownsIsSetAside(t *testing.T) {
 		}
 	})
 }
+
+// A round between a placer's calls and its choice may take longer than moveAfter.
+func TestOneFailedCallLongAgoReplacesNoPlacer(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		tender := &f.placers["root-0"].tender // which makes no calls of its own
+		f.refusing.Store(f.former[1], true)
+		tender.call(f.t.Context(), f.former, noValue)
+		f.refusing.Clear()
+		time.Sleep(2 * moveAfter)
+		if chosen := tender.findSuccessors(f.t.Context(), f.former, moveAfter); !slices.Equal(chosen, f.former) {
+			f.t.Errorf("the map would move to %v", chosen)
+		}
+	})
+}

@@ -59,7 +59,11 @@ type tender struct {
 	keepsMap, lacksQuorum bool
 }
 
-type silence struct{ since, called time.Time }
+type silence struct {
+	since, called time.Time
+	// lasted ends with the last call that failed. Nothing is known of the time after that.
+	lasted time.Duration
+}
 
 func newTender(p *Placer) tender {
 	return tender{
@@ -119,7 +123,7 @@ func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
 	t.keepsMap, t.lacksQuorum = keepsMap, !hasQuorum
 	if !hasQuorum { // it may be this node that is cut off, so the others' time begins anew
 		for name, s := range t.silent {
-			t.silent[name] = silence{time.Now(), s.called}
+			t.silent[name] = silence{since: time.Now(), called: s.called}
 		}
 	}
 }
@@ -242,9 +246,9 @@ func (t *tender) call(ctx context.Context, names []string, have register.Ballot)
 			promises[name] = p
 			delete(t.silent, name)
 		case wasSilent:
-			t.silent[name] = silence{s.since, began}
+			t.silent[name] = silence{s.since, began, time.Since(s.since)}
 		default:
-			t.silent[name] = silence{began, began}
+			t.silent[name] = silence{began, began, time.Since(began)}
 		}
 	})
 	return promises
@@ -315,7 +319,7 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 			defer t.mu.Unlock()
 			s, isSilent := t.silent[name]
 			if slices.Contains(current, name) {
-				return !isSilent || time.Since(s.since) < patience
+				return !isSilent || s.lasted < patience
 			}
 			return !isSilent || search == 0 && time.Since(s.called) > retryAfter
 		})
