@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/netip"
 	"os"
@@ -86,7 +87,10 @@ func (s *Server) configureSeaweed() error {
 		"-s3.port.iceberg=0", "-volume.max=64", "-master.volumeSizeLimitMB=1024", "-volume.minFreeSpace=0",
 		"-master.electionTimeout=100ms", "-master.heartbeatInterval=50ms")
 	parts := []string{"s3", "master", "volume", "filer"}
-	addresses, err := s.guard.Claim(2 * len(parts))
+	addresses, err := s.claimWithSockets(parts)
+	for errors.Is(err, fs.ErrExist) {
+		addresses, err = s.claimWithSockets(parts)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,11 +98,29 @@ func (s *Server) configureSeaweed() error {
 	for i, part := range parts {
 		port, grpcPort := netip.MustParseAddrPort(addresses[2*i]).Port(), netip.MustParseAddrPort(addresses[2*i+1]).Port()
 		s.args = append(s.args, fmt.Sprintf("-%s.port=%d", part, port), fmt.Sprintf("-%s.port.grpc=%d", part, grpcPort))
-		s.sockets = append(s.sockets, fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, grpcPort))
 	}
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, accessKey, secretKey)
 	return os.WriteFile(filepath.Join(s.dir, "s3.json"), []byte(identities), 0o600)
+}
+
+// claimWithSockets claims two addresses for each part of SeaweedFS. The parts call each other through sockets in /tmp
+// that are named after the second. Another network namespace may use the same ports, so those names are claimed too.
+func (s *Server) claimWithSockets(parts []string) ([]string, error) {
+	addresses, err := s.guard.Claim(2 * len(parts))
+	if err != nil {
+		return nil, err
+	}
+	for i, part := range parts {
+		path := fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, netip.MustParseAddrPort(addresses[2*i+1]).Port())
+		placeholder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		placeholder.Close()
+		s.sockets = append(s.sockets, path)
+	}
+	return addresses, nil
 }
 
 func (s *Server) configureMinIO() error {

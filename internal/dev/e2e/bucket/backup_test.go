@@ -72,34 +72,6 @@ func (r *rig) requireRestores(want e2e.Samples, shards int, flags ...string) {
 	into.Down()
 }
 
-// uploads counts the bytes that reach the store during work.
-func (r *rig) uploads(work func()) int64 {
-	var bytes atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if request.Method == http.MethodPut && (isPart(request) || !request.URL.Query().Has("partNumber")) {
-			bytes.Add(request.ContentLength)
-		}
-		pass()
-	})
-	defer r.stopIntercepting()
-	work()
-	return bytes.Load()
-}
-
-// smallFiles counts the day files of one part that are uploaded during work.
-func (r *rig) smallFiles(work func()) int64 {
-	var files atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if isPart(request) {
-			files.Add(1)
-		}
-		pass()
-	})
-	defer r.stopIntercepting()
-	work()
-	return files.Load()
-}
-
 func now() string { return time.Now().UTC().Format(time.RFC3339Nano) }
 
 func readsDayFile(r *http.Request) bool {

@@ -218,17 +218,8 @@ func TestAnOperatorSeesTheJobAndCancelsIt(t *testing.T) {
 		t.Fatalf("the driver exits with %d:\n%s", status, said)
 	}
 	r.AwaitIdle()
-	r.stopIntercepting()
-	var parts atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if isPart(request) {
-			parts.Add(1)
-		}
-		pass()
-	})
-	r.exports(r.reference("200"), flags...).Exited(0, "going on after")
-	if parts.Load() != 2 {
-		t.Errorf("the second run sent %d files, and two were missing", parts.Load())
+	if files := r.smallFiles(func() { r.exports(r.reference("200"), flags...).Exited(0, "going on after") }); files != 2 {
+		t.Errorf("the second run sent %d files, and two were missing", files)
 	}
 }
 
