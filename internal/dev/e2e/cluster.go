@@ -133,7 +133,12 @@ func (c *Cluster) Signal(name string, sig syscall.Signal) {
 	if sig != syscall.SIGSTOP && sig != syscall.SIGCONT {
 		c.beforeStop()
 	}
-	c.check(cluster.Signal(c.Dir, name, sig))
+	c.check(c.TrySignal(name, sig))
+}
+
+// TrySignal sends a signal at once, from any goroutine. It fails unless the node runs.
+func (c *Cluster) TrySignal(name string, sig syscall.Signal) error {
+	return cluster.Signal(c.Dir, name, sig)
 }
 
 // Kill crashes a node, and waits until it is gone.

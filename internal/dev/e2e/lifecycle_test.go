@@ -154,7 +154,7 @@ func TestStartsAtOnceAreAllRecorded(t *testing.T) {
 		t.Errorf("%d starts succeeded, want one for each of %d nodes", succeeded, len(before.Nodes))
 	}
 	for _, old := range before.Nodes {
-		if n := c.Node(old.Name); n.PID == old.PID || syscall.Kill(n.PID, 0) != nil || n.URL != old.URL {
+		if n := c.Node(old.Name); n.PID == old.PID || c.TrySignal(n.Name, 0) != nil || n.URL != old.URL {
 			t.Errorf("%s was %+v, and is now %+v", n.Name, old, n)
 		}
 	}

@@ -70,12 +70,18 @@ func (p pidFile) signal(signals ...syscall.Signal) error {
 	if pid == 0 {
 		return err
 	}
+	// On Linux this is a pidfd, which cannot come to mean another process. So it is taken before the check.
+	process, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = process.Release() }() // it only closes the descriptor
 	if !p.isHeldBy(pid) {
 		return fmt.Errorf("%s runs, but pid %d here is not that process; run this command as the user, "+
 			"and in the container or PID namespace, that started it", p.node(), pid)
 	}
 	for _, sig := range signals {
-		if err := syscall.Kill(pid, sig); err != nil && !errors.Is(err, syscall.ESRCH) {
+		if err := process.Signal(sig); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			return fmt.Errorf("signalling %s (pid %d): %w", p.node(), pid, err)
 		}
 	}

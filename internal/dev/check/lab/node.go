@@ -3,11 +3,13 @@ package lab
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -81,11 +83,24 @@ func (n *node) attach() error {
 	for _, started := range cluster.Nodes {
 		if started.Name == n.Name && started.PID > 0 {
 			n.cgroup = started.Cgroup
-			n.process, err = os.FindProcess(started.PID)
-			return err
+			return n.attachTo(started.PID)
 		}
 	}
 	return fmt.Errorf("cluster.json has no process for %s", n.Name)
+}
+
+// attachTo checks the process once it has the handle, since the node may have died and left its pid to a stranger.
+func (n *node) attachTo(pid int) error {
+	process, err := os.FindProcess(pid)
+	if err != nil {
+		return err
+	}
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // empty if it has ended
+	if runtime.GOOS == "linux" && !bytes.Contains(command, []byte(n.runDir())) {
+		return errors.Join(fmt.Errorf("%s has ended right after its start", n.Name), process.Release())
+	}
+	n.process = process
+	return nil
 }
 
 // signal ignores a process that has died by itself, which inspect reports.

@@ -171,7 +171,7 @@ func TestRootFailover(t *testing.T) {
 				j.Resume("root-0")
 			} else {
 				e2e.Eventually(t, func() error {
-					if syscall.Kill(j.Node("root-0").PID, 0) == nil {
+					if cluster.Running(j.Dir, "root-0") {
 						return errors.New("the root still runs")
 					}
 					return nil
@@ -198,7 +198,7 @@ func (j job) exportThrough(t *testing.T, signal syscall.Signal) (longest time.Du
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	pid, total := j.Node("root-0").PID, trailerOf(t, j.want).Series
+	total := trailerOf(t, j.want).Series
 	var last time.Time
 	trailer, err := export.Run(t.Context(), export.Job{
 		Client: conn, Format: "none",
@@ -207,7 +207,7 @@ func (j job) exportThrough(t *testing.T, signal syscall.Signal) (longest time.Du
 			switch {
 			case !last.IsZero():
 				longest, last = max(longest, time.Since(last)), time.Now()
-			case p.Series > total/10 && syscall.Kill(pid, signal) == nil:
+			case p.Series > total/10 && j.TrySignal("root-0", signal) == nil:
 				last = time.Now()
 			}
 		},

@@ -69,7 +69,7 @@ func saveLate(t *testing.T, c *e2e.Cluster, delay time.Duration) {
 			c.Pause(node.Name)
 			resuming.Go(func() {
 				time.Sleep(delay)
-				if err := syscall.Kill(node.PID, syscall.SIGCONT); err != nil {
+				if err := c.TrySignal(node.Name, syscall.SIGCONT); err != nil {
 					t.Error(err)
 				}
 			})

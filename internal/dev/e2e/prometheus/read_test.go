@@ -172,12 +172,11 @@ func TestPrometheusSeesABrokenRead(t *testing.T) {
 		_, _ = io.Copy(w, response.Body)
 	}))
 	defer proxy.Close()
-	a, b := cluster.Node("storage-0-a").PID, cluster.Node("storage-0-b").PID
 	go func() {
 		defer close(resume)
 		select {
 		case <-begun:
-			if err := errors.Join(syscall.Kill(a, syscall.SIGKILL), syscall.Kill(b, syscall.SIGKILL)); err != nil {
+			if err := errors.Join(cluster.TrySignal("storage-0-a", syscall.SIGKILL), cluster.TrySignal("storage-0-b", syscall.SIGKILL)); err != nil {
 				t.Error(err)
 			}
 		case <-t.Context().Done():
