@@ -29,6 +29,11 @@ func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	return lineage
 }
 
+// tellsMore reports whether one replica's log is further than another's, or as far and has more of its leaps.
+func tellsMore(a, b result.Log) bool {
+	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.End(), b.End()), cmp.Compare(len(a.Entries), len(b.Entries))) > 0
+}
+
 func lineageOf(c *Cluster) (lineage result.Lineage) {
 	answers := make([]int, c.Shards)
 	lineage.Logs = make([]result.Log, c.Shards)
@@ -40,7 +45,7 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 			}
 			log := &lineage.Logs[*n.Shard]
 			lastEdit, overridden := max(log.LastEdit, n.Disk.Log.LastEdit), max(log.Overridden, n.Disk.Log.Overridden)
-			if cmp.Or(cmp.Compare(n.Disk.Log.Era, log.Era), cmp.Compare(n.Disk.Log.End(), log.End())) > 0 {
+			if tellsMore(n.Disk.Log, *log) {
 				*log = n.Disk.Log
 			}
 			log.LastEdit, log.Overridden = lastEdit, overridden
