@@ -32,13 +32,14 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
+	writer := write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log})
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{
 			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
-			SelectorBytes: selectorQuota(n.Topology),
+			SelectorBytes: selectorQuota(n.Topology), Confirmed: writer.Confirmed,
 		}),
-		writer: write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
+		writer: writer,
 	}
 	spreader := heal.Spreader{Placers: p.Client, Self: n.Self}
 	spreader.Register()

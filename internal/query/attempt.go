@@ -33,6 +33,8 @@ type attempt struct {
 	standing *stream.Standing
 	// isToOldNode says that the node runs release fd531f7c, which refuses a request with Streams or Place.
 	isToOldNode bool
+	// statesConfirmed says that its request has Confirmed, and cannotConfirm that the node runs release cbf88cf3, which refuses that.
+	statesConfirmed, cannotConfirm bool
 }
 
 // open asks node for the rest of the input.
@@ -62,6 +64,8 @@ func (a *attempt) send(grant flow.Grant) {
 	if a.tier > 0 {
 		req.ShardCount = r.req.topology.GrownTo()
 	}
+	req.Confirmed = a.confirmed()
+	a.statesConfirmed = req.Confirmed != nil
 	if a.statesAdmission() {
 		req.Streams = max(r.req.Streams, streamsOf(r.req.plan))
 		if !r.pump.Started() && !in.late { // a query that runs stands in no queue
@@ -70,6 +74,23 @@ func (a *attempt) send(grant flow.Grant) {
 	}
 	a.stream = r.cfg.Network.Open(a.node, req.Encode(), grant)
 	a.seen, a.window.Grant = a.stream.Liveness(), a.stream.Grant
+}
+
+// confirmed returns the part of the query's Confirmed that is about the attempt's shards, or nil.
+func (a *attempt) confirmed() (part map[int]stream.Entry) {
+	shards := a.shards
+	if a.tier == 0 {
+		shards = []int{a.input.hedge.Route.Shard}
+	}
+	for _, shard := range shards {
+		if entry, ok := a.run.req.Confirmed[shard]; ok && !a.cannotConfirm {
+			if part == nil {
+				part = make(map[int]stream.Entry, len(shards))
+			}
+			part[shard] = entry
+		}
+	}
+	return part
 }
 
 func (a *attempt) statesAdmission() bool { return a.tier > 0 && !a.isToOldNode }
@@ -111,8 +132,8 @@ func (a *attempt) poll() (transport.Frame, error) {
 	if ok && a.takeLoneEdit(frame) {
 		frame, ok, err = a.stream.Poll()
 	}
-	if err != nil && a.statesAdmission() && fault.ReasonOf(err) == fault.TooNew {
-		a.isToOldNode = true
+	if err != nil && (a.statesConfirmed || a.statesAdmission()) && fault.ReasonOf(err) == fault.TooNew {
+		a.cannotConfirm, a.isToOldNode = true, !a.statesConfirmed
 		a.stream.Close()
 		a.send(a.window.Restart(a.input.heldBytes()))
 		return transport.Frame{}, nil

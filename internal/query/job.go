@@ -32,6 +32,8 @@ const (
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10
+	// confirmedBytes covers one shard of a request's Confirmed, in its map and in a child's request.
+	confirmedBytes = 80
 )
 
 // A streamJob is what a run is to do, which settles the memory that it needs.
@@ -126,7 +128,7 @@ func (e *Engine) overhead(j streamJob) int {
 	if j.Tally != nil {
 		each += len(j.Tally.After.Key) + len(j.Tally.Through)
 	}
-	once := runBytes
+	once := runBytes + len(j.Confirmed)*confirmedBytes
 	if j.Tier == 1 {
 		each, once = 2*each, once+unionBytes
 	}

@@ -75,6 +75,9 @@ func (q *quorum) findStale(a, b member) (stale *topology.Node, reason string) {
 			return other.node, m.node.Name + " " + how + " " + other.node.Name
 		}
 	}
+	if a.IsBehind && b.IsBehind { // of any two, one knows of each confirmed write
+		return b.node, a.node.Name + " and " + b.node.Name + " lack writes that the query server has confirmed"
+	}
 	return nil, ""
 }
 

@@ -40,6 +40,9 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 
 // jobFor returns what this server does for a client's query.
 func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) streamJob {
+	if e.cfg.Confirmed != nil {
+		req.Confirmed = e.cfg.Confirmed(req.Shards)
+	}
 	j := streamJob{OpenRequest: feed.OpenRequest{Request: req, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
 	if who.TaskID != "" {
 		j.Ancestors[0] = streamOfTask(who.TaskID)

@@ -179,7 +179,14 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		c.passOn(c.queue.archived, archived, deferred < carried)
 		return true, nil
 	case wire.KeysNeeded:
-		return c.includeKeys(message, sent, reply.Unknown), nil
+		changed, refused := c.includeKeys(message, sent, reply.Unknown)
+		if len(refused) == 0 || reply.Term != to.term || !c.confirmTerm(ctx, to, header) {
+			return changed, nil
+		}
+		for s, ids := range refused {
+			s.refuseNew(ids)
+		}
+		return true, nil
 	case wire.EditSince:
 		if c.pinned && c.queue.kind != wire.Delete {
 			return false, c.overtaken()

@@ -88,7 +88,7 @@ func New(cfg Config) *Coordinator {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.table.Store(new(table)) // most mids and leaves never need another
 	wire.HandleJSON(cfg.Network, wire.LastSaved, c.answerLastSaved)
-	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
+	wire.HandleJSON(cfg.Network, wire.Confirmed, c.answerConfirmed)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c
 }

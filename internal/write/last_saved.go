@@ -41,17 +41,6 @@ func (c *Coordinator) answerLastSaved(from *topology.Node, req wire.LastSavedReq
 	return last, nil
 }
 
-// confirmed answers wire.Confirmed.
-func (c *Coordinator) confirmed(*topology.Node, struct{}) (map[int]wire.Position, error) {
-	saved := make(map[int]wire.Position)
-	for i, queues := range c.table.Load().shards {
-		if last := queues.shard.lastSaved(); last != (wire.Position{}) {
-			saved[i] = last
-		}
-	}
-	return saved, nil
-}
-
 func (s *shard) lastSaved() wire.Position {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -127,7 +127,8 @@ func (f *itemFinder) find(index int) *sentSpan {
 }
 
 // includeKeys makes the next attempt carry the keys of some items, and reports whether it will differ from the last.
-func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (changed bool) {
+// It leaves out the series that their senders may not begin.
+func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (changed bool, refused overLimit) {
 	items := c.newItemFinder(message, sent)
 	for _, index := range unknown {
 		if s := items.find(index); s != nil && !s.needsKeys {
@@ -145,7 +146,7 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 		c.unknown = make(map[series.ID]int, len(unknown))
 	}
 	items = c.newItemFinder(message, sent)
-	refused := overLimit{}
+	refused = overLimit{}
 	for _, index := range unknown {
 		s := items.find(index)
 		if _, isNoted := c.unknown[items.item.ID]; s == nil || isNoted {
@@ -155,10 +156,7 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 			c.unknown[items.item.ID], c.keyBytes, changed = 0, c.keyBytes+len(key)+keyLengthBytes, true
 		}
 	}
-	for s, ids := range refused {
-		s.refuseNew(ids)
-	}
-	return changed || len(refused) > 0
+	return changed, refused
 }
 
 // noteRefusals gives each request its own.

@@ -1,6 +1,9 @@
 package write
 
 import (
+	"context"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -38,6 +41,14 @@ func (c *call) allowNew(s *sentSpan, id series.ID, refused overLimit) bool {
 	}
 	refused[s][id] = true
 	return false
+}
+
+// confirmTerm reports whether a route's leader can still commit in its term, by an empty write. One that was paused
+// may not know that it has a successor, and would call the series new that have begun there.
+func (c *call) confirmTerm(ctx context.Context, to route, header wire.WriteRequest) bool {
+	header.Kind, header.Comparison, header.Linger = wire.Samples, wire.InMemory, 0
+	reply, err := c.send(ctx, to, header.Append(nil))
+	return err == nil && reply.Outcome == wire.Saved && termOf(reply) == to.term
 }
 
 // refuseNew refuses the items of some series, and moves the others to the span's end.

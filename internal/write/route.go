@@ -48,7 +48,9 @@ type shard struct {
 	route route
 	// saved is the last entry that it has confirmed to this server.
 	saved wire.Position
-	edits editHistory
+	// checked is the last that a replica has shown.
+	checked succession
+	edits   editHistory
 }
 
 // A route is the way to a shard's leader, and what was last heard from there.
@@ -152,7 +154,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 
 	c.server.calls.Inc()
 	began := time.Now()
-	reply, err := c.ask(ctx, to.replica, request)
+	reply, err := c.askIfHolds(ctx, to, request)
 	if err == nil && reply.Outcome == wire.Saved && c.comparison() == wire.InMemory {
 		c.server.noteCallTime(time.Since(began))
 	}

@@ -178,6 +178,7 @@ func (c *cluster) start(name string) {
 					c.addMembership(node.Shard, &standing)
 					c.data.knows(node.Replica, &standing)
 				}
+				_, standing.IsBehind = req.Confirmed[node.Shard]
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)
@@ -200,7 +201,8 @@ func (c *cluster) start(name string) {
 	} else {
 		p.engine = query.NewEngine(query.Config{
 			Topology: holder, Self: node, Network: p.network, Ledger: p.ledger, Log: log,
-			Seed: c.seed<<16 + uint64(len(c.processes)) + 1,
+			Seed:      c.seed<<16 + uint64(len(c.processes)) + 1,
+			Confirmed: func([]int) map[int]stream.Entry { return c.data.confirmed },
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)

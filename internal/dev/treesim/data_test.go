@@ -40,6 +40,8 @@ type dataset struct {
 	joined [3][3]uint64
 	// knows, if set, puts the shard at version 5. It may change what a replica says, from the true voters and incarnations.
 	knows func(replica int, s *stream.Standing)
+	// confirmed is what each query server has confirmed. No replica has reached that.
+	confirmed map[int]stream.Entry
 	// overridden has the time of some shards' last override.
 	overridden map[int]int64
 	// applied, if set, says how far a replica has come in its log. Otherwise all three are level.

@@ -111,6 +111,13 @@ func TestNodesThatHoldAnotherShardAreNotBelieved(t *testing.T) {
 	scenario(t, "", s, func(_ *testing.T, c *cluster) { c.requireNoQuorum(nil) })
 }
 
+func TestTwoReplicasThatLackAConfirmedWriteAreNoQuorum(t *testing.T) {
+	for name, s := range map[string]setup{"from the root": plain(20, 1, 1), "through mids and leaves": plain(20, 1, 1, 1, 1)} {
+		s.data.confirmed = map[int]stream.Entry{0: {Term: 1, Index: 9}}
+		scenario(t, name, s, func(_ *testing.T, c *cluster) { c.requireNoQuorum(nil) })
+	}
+}
+
 func longRead() setup {
 	s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
 	s.rate = 10e6

@@ -22,6 +22,9 @@ const (
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
+	// A query server makes this call to a leader in a new term, before it writes there.
+	HoldsSaved = "shard.holdssaved" // HoldsRequest → nothing, or else fault.ShardUnavailable
+
 	// A replica makes this call to its peers.
 	ShareLineage = "shard.sharelineage" // a placer.Lineage → this disk's, once it has taken the later times
 
@@ -34,6 +37,12 @@ const (
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
 	Supply   = "shard.supply"   // what a damaged file has lost → a page of its records
 )
+
+// A HoldsRequest names the last entry of a shard that a query server was told is saved.
+type HoldsRequest struct {
+	Shard int
+	Saved Position
+}
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.
 type Network interface {

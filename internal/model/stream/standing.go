@@ -17,6 +17,8 @@ type Standing struct {
 	Joined [topology.Replicas]uint64
 	// Applied is the index of the last entry that the stream is sure to show.
 	Applied uint64
+	// IsBehind says that it has yet to commit the entry in Request.Confirmed.
+	IsBehind bool
 
 	// The fields below are zero while the shard's replicas are at version 4. The sender is the node at the end of the link.
 
@@ -48,6 +50,9 @@ func (s Standing) Token() uint64 {
 			token = series.Mix(series.Mix(token) + field)
 		}
 	}
+	if s.IsBehind {
+		token = series.Mix(series.Mix(token) + 1)
+	}
 	return token
 }
 
@@ -67,8 +72,11 @@ func (s Standing) IsReplaced(replica int, peer Standing) bool {
 // AppendStanding appends an Edit record to dst. A reader of fd531f7c ignores what follows Applied.
 func AppendStanding(dst []byte, s Standing) Record {
 	body, _ := binary.Append(nil, le, s.Joined) // integers always encode
-	if body = le.AppendUint64(body, s.Applied); s.HasVoters() {
+	if body = le.AppendUint64(body, s.Applied); s.HasVoters() || s.IsBehind {
 		body, _ = binary.Append(body, le, s.membership())
+	}
+	if s.IsBehind {
+		body = le.AppendUint64(body, 1)
 	}
 	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: s.Edit}, body)
 }
@@ -85,6 +93,6 @@ func (r Record) Standing() *Standing {
 	seats := func() [topology.Replicas]uint64 { return [...]uint64{next(), next(), next()} }
 	return &Standing{
 		Edit: r.EditIndex(), Joined: seats(), Applied: next(),
-		Shard: int(next()), History: next(), Voters: seats(), Incarnations: seats(),
+		Shard: int(next()), History: next(), Voters: seats(), Incarnations: seats(), IsBehind: next() != 0,
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -74,7 +73,7 @@ func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
 	for seed := range uint64(8) {
 		restarts, later := seed&1 > 0, []int{1, 20}[seed>>1&1]
 		inShard(t, options{seed: seed, limits: []limits{{}, tinyLimits}[seed>>2]}, func(s *shard) {
-			s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
+			s.forgetLastSaved()
 			s.save(x.with(1))
 			time.Sleep(time.Minute)
 			var copies [raft.Size]*vfs.MemFS

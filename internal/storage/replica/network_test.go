@@ -8,12 +8,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -28,6 +30,9 @@ type fabric struct {
 
 	// addresses has the node by which each name is known here. Every layout has Node values of its own.
 	addresses *topology.Topology
+
+	// hasForgetfulWriters says that writers act as if they had restarted, and so ask no replica for what they have confirmed.
+	hasForgetfulWriters atomic.Bool
 
 	mu        sync.Mutex
 	endpoints map[*topology.Node]*endpoint
@@ -195,6 +200,9 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 	type outcome struct {
 		reply []byte
 		err   error
+	}
+	if method == wire.HoldsSaved && e.hasForgetfulWriters.Load() {
+		return []byte("{}"), nil
 	}
 	to = e.addresses.Node(to.Name)
 	name := strings.TrimSuffix(method, inHistory) // a test means both forms of a call

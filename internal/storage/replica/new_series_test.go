@@ -59,3 +59,26 @@ func TestANewLeaderTakesNoSavedSeriesForNew(t *testing.T) {
 		save(1)
 	})
 }
+
+func TestADeposedLeaderTakesNoSavedSeriesForNew(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		tokens := token.NewRegistry()
+		tokens.Unite(token.Set{{Hash: "1", Limits: token.Limits{MaxNewSeries: 1}}})
+		save := func(p point) {
+			source := limitedSource{p.with(1), tokens.Account("1").Series()}
+			if result, err := s.writers[1].Save(s.t.Context(), wire.Samples, source, 0); err != nil || result.Saved != 1 {
+				s.t.Errorf("the write of %v gets %v, %v", p, result, err)
+			}
+		}
+		time.Sleep(time.Minute)
+		save(x)
+		leader, second, third := s.leader()
+		paused, sender := s.machines[leader].node, s.topology.Tier(1)[1]
+		s.impose(true, func(r route) bool { return r.from == paused && r.to != sender || r.to == paused && r.from != sender })
+		s.save(y.with(1))
+		if s.status(leader).Leader != paused.Name || s.status(second).Leader != s.status(third).Leader {
+			s.t.Fatalf("the leader knows of its successor:\n%s", s.describe())
+		}
+		save(y)
+	})
+}

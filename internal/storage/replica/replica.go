@@ -158,6 +158,7 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.Network.Handle(wire.Raft, r.answerRaft)
 	wire.HandleJSON(cfg.Network, releaseCall, r.answerRelease)
 	wire.HandleJSON(cfg.Network, holdsCall, r.answerHolds)
+	wire.HandleJSON(cfg.Network, wire.HoldsSaved, r.answerHoldsSaved)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return s.pinger.answer(request)

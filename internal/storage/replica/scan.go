@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -32,6 +33,10 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
+	confirmed := v.holdsConfirmed(raft.Position(req.Confirmed[r.cfg.Self.Shard]))
+	if confirmed.MayBeLost() {
+		return nil, errLacksConfirmed
+	}
 	if req.MinEdit > v.Commit.Index {
 		if err := s.fetchThrough(ctx, req.MinEdit); err != nil {
 			return nil, err
@@ -55,7 +60,8 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	}
 	result := &scan{Source: opened, lender: s.lender, machineNodes: r.machineNodes}
 	result.checkCut = func() error { return t.CheckModulus(held.Modulus, source.Residue()) }
-	if standing := s.standing(v, lastEdit, applied); standing.Token() != req.KnownEdit {
+	standing := s.standing(v, lastEdit, applied)
+	if standing.IsBehind = confirmed != continuity.Held; standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
 	return result, nil

@@ -277,6 +277,7 @@ func (s *shard) mustOverride() {
 
 // forgetLastSaved has the roots tell of no saved write, as if they had restarted.
 func (s *shard) forgetLastSaved() {
+	s.hasForgetfulWriters.Store(true)
 	s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
 }
 

@@ -171,6 +171,7 @@ func (s *schedule) fork() {
 		s.overrideUntilReady([]int{A, B, C})
 		return
 	}
+	s.hasForgetfulWriters.Store(true)
 	s.forgive(lostSince)
 	s.start(A, B, C)
 	s.awaitReady(A, B, C)
