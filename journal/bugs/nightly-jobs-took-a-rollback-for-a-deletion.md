@@ -19,6 +19,7 @@
 Two more holes turned up on the way. An export without `--if-changed` replaced the same night with no check at all. And one that ran across a rollback recorded only the later log, so the next refresh passed.
 
 A first version left a shard that was split off to its parent's word alone. An existing test wanted a contradiction in the new shard refused too, and it still is.
+But that shard is compared only with its parent's leaps: a server that has yet to hear of a split records entries that the parent alone has.
 
 The cost: a job waits up to `--retry-for` for a shard that shows a shorter log, or none. An export with steps makes two more small requests. After a loss, a plain export over the same time needs `--overwrite` once.
 

@@ -25,6 +25,17 @@ func TestANewShardMustContinueItsParentsLog(t *testing.T) {
 	}
 }
 
+func TestASplitThatTheServerHadMissedIsNoRollback(t *testing.T) {
+	endingAt := func(index, term uint64) result.Log {
+		return result.Log{Entries: []result.Entry{{Term: term, Index: index}}}
+	}
+	m := Manifest{History: &History{Shards: []ShardHistory{{Log: endingAt(9, 7)}}}}
+	grown := result.Lineage{Now: 1, FirstShards: 1, Logs: []result.Log{endingAt(9, 7), endingAt(8, 8)}}
+	if err := m.CheckContinuity("", grown); err != nil {
+		t.Error(err)
+	}
+}
+
 // The cluster records when its lineage began, but not why.
 func TestALaterLineageNamesEachOfItsCauses(t *testing.T) {
 	m := Manifest{BeganMillis: 1}

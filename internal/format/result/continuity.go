@@ -15,7 +15,7 @@ func (l Lineage) CheckContinues(earlier Lineage) error {
 	}
 	var unknown error
 	for shard, log := range l.Logs {
-		switch was := earlier.LogOf(shard); log.Holds(was) {
+		switch was := earlier.LogOf(shard); l.ShardHolds(shard, earlier) {
 		case continuity.Diverged:
 			return fmt.Errorf("shard %d has gone on from an older state since", shard)
 		case continuity.Forgotten:
@@ -34,6 +34,15 @@ func (l Lineage) CheckContinues(earlier Lineage) error {
 		return fault.New(fault.Unavailable, "the cluster had %d shards then, and this server knows of %d", len(earlier.Logs), len(l.Logs))
 	}
 	return unknown
+}
+
+// ShardHolds tells whether one of l's shards has the entries that it had at an earlier lineage, or that its parent had.
+func (l Lineage) ShardHolds(shard int, earlier Lineage) continuity.Verdict {
+	was := earlier.LogOf(shard)
+	if shard >= len(earlier.Logs) && was.IsKnown() {
+		was.Entries = was.Entries[:len(was.Entries)-1] // the parent may have been past the split, before its server knew of that
+	}
+	return l.Logs[shard].Holds(was)
 }
 
 // IsWhole reports whether two replicas of each shard have answered.

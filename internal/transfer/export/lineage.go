@@ -71,7 +71,7 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 	}
 	for i, log := range after.Logs {
 		shard, before := files.ShardHistory{Log: log}, c.Before.LogOf(i)
-		switch verdict := log.Holds(before); {
+		switch verdict := after.ShardHolds(i, c.Before); {
 		case before.End() == 0:
 			h.Forked = h.Forked || c.unchecked || log.End() > 0 // anything may have happened since the first sample was read
 		case verdict.MayBeLost():
