@@ -59,7 +59,8 @@ func (r *backupRun) admit(head catalog.Head) error {
 		return fault.New(fault.BadRequest, "%v holds the backups of another copy of this cluster, since its folder was copied or moved; "+
 			"choose another place, or if this one takes that one's place for good, add --take-over once", r.To)
 	}
-	if err := r.began.CheckContinues(r.latest.Lineage); fault.Is(err, fault.Unavailable) {
+	hasEveryLog := len(r.began.Logs) >= len(r.latest.Lineage.Logs) // one that is still too short has been waited for
+	if err := r.began.CheckContinues(r.latest.Lineage); fault.Is(err, fault.Unavailable) && !hasEveryLog {
 		return err
 	} else if err != nil {
 		return fault.New(fault.BadRequest, "the last backup in %v may be the better copy: %v; "+
