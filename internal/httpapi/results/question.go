@@ -39,7 +39,7 @@ type key struct {
 }
 
 // knowsItsRange finds whatever makes a step's value depend on the query's other steps, and some harmless words too.
-var knowsItsRange = regexp.MustCompile(`(?i)@|\b(start|end|range)\b`)
+var knowsItsRange = regexp.MustCompile(`(?i)@|\b(start|end|range|step)\b`)
 
 // settled returns the steps that read nothing of today, if they are worth remembering.
 func (q question) settled() (_ key, _ steps, isWorthIt bool) {

@@ -42,6 +42,9 @@ type comparison struct {
 	tallied  result.TallyAnswer
 	// lineage is the cluster's before findStale, if the caller has asked for that.
 	lineage result.Lineage
+	// needsRanges says that some files are to be written again in any case. The others can stay only if each holds just its
+	// range, and a sample that came late for a resumed run may lie in the next.
+	needsRanges bool
 	// daily is the input of steps, as it was before any range was compared.
 	daily result.DailyInput
 	// hasLost says that samples which the export has looked back at may have expired.
@@ -89,7 +92,7 @@ func bordersOf(ranges []files.Range) (borders []series.Key) {
 // findStale takes the other steps, if they are needed.
 func (c *comparison) findStale(ctx context.Context) (err error) {
 	ranges, query := rangesOf(c.manifest), c.query
-	if c.stale = make([]bool, len(ranges)); c.isUntouched() {
+	if c.stale = make([]bool, len(ranges)); c.isUntouched() && !c.needsRanges {
 		return nil
 	}
 	if query.Cutoff, _, err = c.client.Cutoff(ctx, query); err != nil {

@@ -141,7 +141,7 @@ func interrupt(t *testing.T, options apitest.Options, name string, parallel int)
 	return interruptThrough(t, options, name, parallel, series.MaxTime)
 }
 
-func interruptThrough(t *testing.T, options apitest.Options, name string, parallel int, end int64) Job {
+func interruptThrough(t *testing.T, options apitest.Options, name string, parallel int, end int64, edits ...func(*Job)) Job {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -163,6 +163,9 @@ func interruptThrough(t *testing.T, options apitest.Options, name string, parall
 	job := newJob(t, apitest.Serve(t, options), name)
 	job.Out, job.Parallel, job.Query.AllowPartial, job.partInterval = out, parallel, options.Gaps != nil, checkpointInterval
 	job.Query.End = end
+	for _, edit := range edits {
+		edit(&job)
+	}
 	if _, err := Run(ctx, job); !fault.Is(err, fault.Cancelled) || exists(job.Out) {
 		t.Fatalf("the first run ended with %v; its output exists: %v", err, exists(job.Out))
 	}

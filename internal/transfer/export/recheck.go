@@ -57,6 +57,7 @@ func (r *exportRun) keepUnchecked(ctx context.Context, reason string) error {
 	if len(r.checkpoint.unfinished()) > 0 {
 		return nil
 	}
+	r.Client.Heed(r.checkpoint.Warnings) // since nothing will show that they no longer hold
 	// Nothing is left to fetch, so nothing else would show that this is the cluster that the checkpoint names.
 	_, err := r.Client.Survey(ctx, r.query(), 1)
 	return err
@@ -64,7 +65,7 @@ func (r *exportRun) keepUnchecked(ctx context.Context, reason string) error {
 
 // changedLanes compares each lane's totals with those that the cluster has now, up to the lane's position.
 func (r *exportRun) changedLanes(ctx context.Context) ([]bool, error) {
-	changed := make([]bool, len(r.checkpoint.Lanes))
+	changed, warnings := make([]bool, len(r.checkpoint.Lanes)), make([][]string, len(r.checkpoint.Lanes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	for i, lane := range r.checkpoint.Lanes {
@@ -79,10 +80,15 @@ func (r *exportRun) changedLanes(ctx context.Context) ([]bool, error) {
 		group.Go(func() error {
 			now, err := r.Client.Trailer(ctx, query, last, lane.State.MissingShards(), i)
 			changed[i] = now.Totals != lane.State.Trailer().Totals || now.NaNSum != lane.State.NaNSum
+			warnings[i] = now.Warnings
 			return err
 		})
 	}
-	return changed, group.Wait()
+	err := group.Wait()
+	said := result.WithWarnings(nil, slices.Concat(warnings...)...)
+	r.Client.Heed(said)
+	r.checkpoint.Warnings = result.WithWarnings(r.checkpoint.Warnings, said...)
+	return changed, err
 }
 
 // startOf returns the position of a lane that has not begun.

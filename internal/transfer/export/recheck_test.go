@@ -1,6 +1,8 @@
 package export
 
 import (
+	"bytes"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -146,4 +148,30 @@ func TestResumeRedoesAnExportThatWasSealed(t *testing.T) {
 		now := corrected(data, 10, 0)
 		requireResumed(t, job, apitest.Options{Data: now}, now)
 	}
+}
+
+func TestAFileIsMadeAgainBesideAMisfiledSample(t *testing.T) {
+	t.Parallel()
+	whole := pastData(1200)
+	early := slices.Clone(whole)
+	for i := range early {
+		early[i].Samples = early[i].Slice(0, 4999)
+	}
+	job := interruptThrough(t, apitest.Options{Data: early}, "out.parquet", 1, overBy, func(j *Job) { j.Query.Start = 1 })
+	lane := savedBy(t, job).Lanes[0]
+	last, cutAfter := lane.State.Position.Key, len(lane.Stored.Parts)
+	border := slices.IndexFunc(early, func(s apitest.Series) bool { return bytes.Equal(s.Key, last) })
+	now := slices.Concat(early[:border], whole[border:])
+	requireResumed(t, job, apitest.Options{Data: now}, now)
+	job = refreshing(t, job, now)
+	m, err := files.LoadManifest(files.ManifestPath(job.Out))
+	if err != nil {
+		t.Fatal(err)
+	}
+	tallied, err := job.Client.Tally(t.Context(), job.Query, 0)
+	m.Input = tallied.Input // as on a cluster that can tell its lineage
+	if err := errors.Join(err, m.Save(files.ManifestPath(job.Out)), os.Remove(filepath.Join(job.Out, m.Files[cutAfter-1].Name))); err != nil {
+		t.Fatal(err)
+	}
+	requireRun(t, job, now)
 }

@@ -106,7 +106,8 @@ func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.Overwrite || !c.isUntouched() || !all(was.manifest.Files, was.has) { // so that a quiet night costs one request
+	c.needsRanges = !all(was.manifest.Files, was.has) || r.Overwrite && len(was.manifest.Ranges) > 1
+	if r.Overwrite || !c.isUntouched() || c.needsRanges { // so that a quiet night costs one request
 		if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
 			return err
 		}

@@ -1,0 +1,21 @@
+package results
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
+)
+
+func TestAQueryThatKnowsItsStepIsNotComputedInParts(t *testing.T) {
+	today := chunk.WindowStart(time.Now().UnixMilli())
+	for text, isSplit := range map[string]bool{"avg_over_time(kw[1d]) * 86400": true, "avg_over_time(kw[1d]) * step()": false} {
+		q := question{req: stream.Request{Query: text, Start: today - 5*day, End: today + day, Step: day}}
+		q.who.Plan = must(promql.Compile(q.req))
+		if _, _, isWorthIt := q.settled(); isWorthIt != isSplit {
+			t.Errorf("%s is remembered in part: %t", text, isWorthIt)
+		}
+	}
+}
