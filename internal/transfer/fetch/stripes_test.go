@@ -104,7 +104,10 @@ func TestStripes(t *testing.T) {
 		joined.Add(3)
 		left.Add(3)
 		server := apitest.Serve(t, apitest.Options{Data: data[:1000], OnFrame: func(_ context.Context, n int) error {
-			if n == 1 {
+			switch n {
+			case 0:
+				time.Sleep(2 * native.HeartbeatInterval) // so that the headers come first, as on a busy machine
+			case 1:
 				joined.Wait()
 			}
 			return nil
@@ -115,6 +118,10 @@ func TestStripes(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer r.close()
+		frame, err := r.next() // an export can be joined from then on
+		if err != nil {
+			t.Fatal(err)
+		}
 		var stripes []io.Reader
 		for range 3 {
 			answer, err := client.send(r.ctx, server.URL, Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}}))
@@ -141,7 +148,6 @@ func TestStripes(t *testing.T) {
 			joined.Done()
 		}
 		var state result.State
-		frame, err := r.next()
 		for ; err == nil && frame.Kind == native.Records; frame, err = r.next() {
 			if err := state.Add(frame.Records.Bytes); err != nil {
 				t.Fatal(err)
