@@ -80,6 +80,15 @@ func TestAChangeSinceTheBackupOutlivesArchiving(t *testing.T) {
 	}
 }
 
+func TestAPurgeKeepsNoRowWhoseEndWasDeleted(t *testing.T) {
+	a := newArchivedStore(t, 20, 1, 1<<30)
+	a.delete(`{id="meter-0000000"}`, epoch+60*minute, epoch+day)
+	if flush(t, a.Store); len(a.view.Load().Tombstones) > 0 {
+		t.Fatal("the deletion is not purged")
+	}
+	holds(t, a.Store, a.model)
+}
+
 func TestANewBackupTakesLateSamplesWithoutAFetch(t *testing.T) {
 	a := newArchivedStore(t, 20, 1, 1<<30)
 	saveOne(a.model, epoch+1, 5, false, a.Store)

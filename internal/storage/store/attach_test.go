@@ -25,3 +25,14 @@ func TestAWriteInItsDayMakesAnAttachmentStale(t *testing.T) {
 		}
 	}
 }
+
+func TestASeriesWithASampleInTheDayIsNotAttached(t *testing.T) {
+	archive, archived := newTestArchive(1<<30), model{}
+	archived.add(numbered(0), evenly(epoch, minute, 10, 1))
+	archived.add(numbered(1), evenly(epoch, minute, 3, 1))
+	published, s := archive.backUp(archived, epoch, 1), newStore(t, Options{Archive: archive.Client})
+	save(t, s, numbered(0), evenly(epoch+day-1, minute, 1, 2))
+	if _, counts, err := s.JudgeAttachment(new(verdict.Pending), published.ArchivedDay, published.series); err != nil || counts.Left != 10 {
+		t.Errorf("got %+v, %v", counts, err)
+	}
+}
