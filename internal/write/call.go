@@ -56,6 +56,8 @@ type call struct {
 	// These belong to the shard's lock.
 	answers [topology.Replicas]answer
 	ledAt   time.Time // when one last named a leader
+	// leaderlessAt is when one first said since then that it knows none.
+	leaderlessAt time.Time
 	// refusals say why replicas would not append the call, which their answers to probes do not.
 	refusals [topology.Replicas]string
 }

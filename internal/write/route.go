@@ -285,7 +285,7 @@ func (c *call) isSilent(replica int) bool {
 // isLeaderless reports whether the replicas have shown that the shard has no leader. One that has not
 // been probed yet, as happens in an overload, shows nothing. It needs the shard's lock.
 func (c *call) isLeaderless() bool {
-	if time.Since(c.ledAt) < electionTime {
+	if time.Since(c.ledAt) < electionTime || time.Since(c.leaderlessAt) < electionTime {
 		return false
 	}
 	for replica, a := range c.answers {
@@ -326,7 +326,9 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 		c.refusals[replica] = fault.From(err).Message
 	}
 	if err == nil && reply.Leader != wire.NoLeader {
-		c.ledAt = time.Now()
+		c.ledAt, c.leaderlessAt = time.Now(), time.Time{}
+	} else if err == nil && c.leaderlessAt.IsZero() { // the server may not have asked for long, so the election may be new
+		c.leaderlessAt = time.Now()
 	}
 	switch a := &c.answers[replica]; {
 	case ctx.Err() != nil:
