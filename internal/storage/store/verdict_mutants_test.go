@@ -12,7 +12,14 @@ import (
 //	go test ./internal/storage/store -run ModelCatchesMutants -v -mutants
 func TestModelCatchesMutants(t *testing.T) {
 	// The model seldom gets to these.
-	tests := map[string]string{"an item overtakes a deferred one": "TestAnItemNeverOvertakesADeferredOne"}
+	tests := map[string]string{
+		"an item overtakes a deferred one":  "TestAnItemNeverOvertakesADeferredOne",
+		"an edited sample is still pending": "TestADeletedSampleIsNoLongerPending",
+		"a verdict outlasts its leader":     "TestWhatMakesAVerdictStale",
+		"a verdict outlasts a cutoff":       "TestWhatMakesAVerdictStale",
+		"a refusal outlasts a retreat":      "TestWhatMakesAVerdictStale",
+		"a verdict outlasts a drop":         "TestWhatMakesAVerdictStale",
+	}
 	// Each is a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
 		"a verdict outlasts its leader":             {"verdict/pending.go", "clear(p.open)", ""},
