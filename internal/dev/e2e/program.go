@@ -76,7 +76,7 @@ func runTests(m *testing.M) error {
 // It leaves the tests most of their timeout, which go test counts from the start of the process.
 func letMidnightPass() {
 	const day = 24 * time.Hour
-	near := 10 * time.Minute
+	near := 20 * time.Minute // what a package can take on a busy machine
 	flag.Parse()
 	if timeout, _ := time.ParseDuration(flag.Lookup("test.timeout").Value.String()); timeout > 0 {
 		near = min(near, timeout*2/5)

@@ -105,6 +105,13 @@ func (c *Cluster) IdleWithin(limit time.Duration) error {
 	}
 }
 
+// AwaitSettled waits until IdleWithin passes without any query. A cluster that has just started is ready while it still
+// founds and moves its map, and those calls hold memory for as long as the disks take.
+func (c *Cluster) AwaitSettled() {
+	c.t.Helper()
+	Eventually(c.t, func() error { return c.IdleWithin(time.Second) })
+}
+
 // awaitIdleFor gives a node so long by a Stopwatch to end work of its own.
 func (c *Cluster) awaitIdleFor(limit time.Duration, n cluster.Node) error {
 	ctx, cancel := c.withTimeout(limit)

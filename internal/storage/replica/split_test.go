@@ -42,6 +42,7 @@ func inFamily(t *testing.T, test func(*family)) {
 	inShard(t, o, func(s *shard) {
 		f := &family{shard: s, saved: map[point]float64{}}
 		f.saveMore()
+		time.Sleep(time.Second) // until the third replica has it too
 		f.flush(A, B, C)
 		test(f)
 	})

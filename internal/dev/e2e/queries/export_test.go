@@ -84,6 +84,7 @@ func TestAnAggregateSurvivesDeaths(t *testing.T) {
 
 func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
 	c := e2e.Up(t, "--synthetic-series", "1000000000")
+	c.AwaitSettled()
 	for _, query := range []string{
 		`sum by (feeder) (avg_over_time({source="synthetic"}[1h]))`,
 		`sum by (feeder) (last_over_time({source="synthetic"}[1h]))`,

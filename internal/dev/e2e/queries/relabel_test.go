@@ -41,6 +41,7 @@ func TestCostlyRelabelsKeepToTheBudgetAndCanBeCancelled(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := e2e.Up(t, "--synthetic-series", "2000000", "--shards", "2", "--leaves", "2", "--mids", "0",
 				"--memory", "64MiB", "--storage-memory", "64MiB")
+			c.AwaitSettled()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
 			var clients sync.WaitGroup
