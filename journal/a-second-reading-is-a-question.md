@@ -32,7 +32,7 @@ The spool is sorted by series, so import takes up to 16,384 series or a million 
 
 Two series are *kin* if they differ only in what may be a status, in whether they have `column`, or, under `--replace`, in labels that one of them lacks. Import stops if a sample is new to its own series, and a kin has its time. A rerun therefore never asks again. `--new-series` is the answer for series that really are different.
 
-A table's only label counts as a status only if it looks like one, or under `--replace`. Otherwise a file for each store, as `time,store,kw`, would stop.
+A table's only label, places aside, counts as a status only if it looks like one, follows the readings, or under `--replace`. Otherwise a file for each store, as `time,store,kw`, would stop.
 
 ## What it costs
 
@@ -56,10 +56,17 @@ A table now needs every shard to be readable, where it needed only its own. File
 - Ranges were first looked for after a `T` as after a space. That made a range of New York's daily `T04:00-05:00`. Likewise the title `Time zone,UTC` became the header above `time,kW`. No test showed either; 45 more tables did, run through the old program and the new side by side.
 - The seeded tables found three faults in the new rules: data taken for a header, `040000` taken for a day's number, and a register taken for an id.
 
+## What a second tester found
+
+Ten scripts broke the first version, six of them by faults that it had brought. Most had one shape: a rule took its evidence from many rows or columns, and fell back on a guess where there were few. A correction is just such a file, and the seeded tables had at least five hours each. They now have one or two as well, and a second test cuts columns from a row for each day.
+
+The repairs prefer a column's place to its name: before the readings or after them, next to the hour, or beside a column with a like name. A daily `T04:00-05:00` is now a question after all, since one corrected row of ranges looks the same.
+
 ## What no file shows
 
 - Hourly rows that were sorted the other way are, time by time, a download in that order.
 - A device's number as one float throughout a file, or a status under a known name as one unknown word, look like a steady reading and a name.
+- Some numbered periods of a day do not show whether the whole day counted from 0. They are counted from 1.
 - A meter that only a title names is compared with the titles of the same run. The cluster keeps no titles.
 - A joined file whose status has neither a known name nor known words looks like one of imports and exports, unless `--duplicates` is given.
 

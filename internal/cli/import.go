@@ -88,6 +88,8 @@ func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")
 	flags.BoolVar(&mapping.IntervalEnd, "interval-end", false,
 		"local times mark the end of an interval, which matters where the clocks change")
+	flags.StringVar(&mapping.AfterDash, "after-dash", "",
+		"for times like 04:00-08:00, if the rows don't tell: `end` of a range, or offset from UTC")
 	flags.DurationVar(&mapping.Period, "period", 0,
 		"`length` of the periods that a column counts from 1 each day, such as 30m")
 	flags.StringVar(&f.dayStart, "day-start", "",

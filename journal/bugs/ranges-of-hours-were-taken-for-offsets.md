@@ -12,4 +12,4 @@
 
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/clocks`.
 
-**Cost.** Cells that may all be either, such as `06-09` on every day, are refused.
+**Cost.** Cells that may all be either, such as `06-09` on every day, need `--after-dash`.

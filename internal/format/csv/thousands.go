@@ -19,7 +19,7 @@ type cutNumbers struct {
 
 func (n *cutNumbers) add(h header, cells []string, line int64) {
 	if len(cells) <= len(h.names) || h.delimiter != ',' || !blank(cells[len(h.names):]) {
-		n.isSuspect = n.isSuspect || len(cells) == len(h.names) && cells[len(cells)-1] == ""
+		n.isSuspect = n.isSuspect || len(cells) == len(h.names)
 		return
 	}
 	for i := 1; i < len(h.names); i++ {

@@ -19,11 +19,12 @@ type Roles struct {
 	unknown map[string]namedLayout
 	// named has, by the lower case of a name in a flag, nil if some table has the column, and otherwise the error.
 	named map[string]error
-	// unlabelled is the last table without labels whose title names a thing.
-	unlabelled namedLayout
+	// titled has the tables whose titles name a thing, by the series of their first rows.
+	titled map[string]titledTable
 	// alone and several are the last tables whose named series come from one column of readings, and from more.
 	alone, several string
-	loneColumn     string
+	// loneColumns has the names of the columns that are alone, and "" if some table has no such column.
+	loneColumns map[string]bool
 	// loose has the labels that may be a status, and whether they look like one.
 	loose map[string]bool
 	// makesKeys says that some table does not spell its series out, as an export does.
@@ -35,11 +36,14 @@ type namedLayout struct {
 	table string
 }
 
+type titledTable struct{ table, subject string }
+
 // NewRoles returns Roles that know no table.
 func NewRoles() *Roles {
 	return &Roles{
 		labels: make(map[string]string), values: make(map[string]string), unreadable: make(map[string]string),
 		unknown: make(map[string]namedLayout), named: make(map[string]error), loose: make(map[string]bool),
+		titled: make(map[string]titledTable), loneColumns: make(map[string]bool),
 	}
 }
 
@@ -48,15 +52,8 @@ func (roles *Roles) Add(table string, r *Reader) error {
 	l := r.layout
 	for _, c := range l.unknown {
 		roles.unknown[c.name] = namedLayout{l, table}
-		if len(l.labels) > 1 || c.mayBeStatus() { // a table's only label says whose the rows are
-			roles.loose[c.name] = roles.loose[c.name] || c.mayBeStatus()
-		}
 	}
-	for _, c := range l.labels {
-		if !c.given && c.holdsStatuses() && c.distinct() == 1 { // whatever its name
-			roles.loose[c.name] = true
-		}
-	}
+	roles.noteLoose(l)
 	roles.makesKeys = roles.makesKeys || l.allLabels == nil
 	roles.noteNamed(table, l)
 	if err := cmp.Or(roles.checkSubject(table, l), roles.checkColumnLabel(table, l)); err != nil {
@@ -76,6 +73,17 @@ func (roles *Roles) Add(table string, r *Reader) error {
 	}
 	unread := slices.DeleteFunc(slices.Clone(l.unread), func(c *column) bool { return c.content != unreadable })
 	return cmp.Or(note(roles.labels, l.labels), note(roles.values, l.values), note(roles.unreadable, unread))
+}
+
+// noteLoose finds the columns that may be a status. One that is empty here may have been a label in an earlier file.
+func (roles *Roles) noteLoose(l *layout) {
+	for _, c := range l.columns {
+		looksSo := slices.Contains(l.labels, c) && c.mayBeStatus()
+		isUnknown := slices.Contains(l.unknown, c) && !l.saysWhose(c)
+		if !c.given && (looksSo || isUnknown || c.content == empty && !c.namesID() && !c.namesThing()) {
+			roles.loose[c.name] = roles.loose[c.name] || looksSo
+		}
+	}
 }
 
 func (roles *Roles) noteNamed(table string, l *layout) {
@@ -102,27 +110,35 @@ func (roles *Roles) CheckNamed() (err error) {
 
 // checkSubject fails if only their titles tell the series of two tables apart.
 func (roles *Roles) checkSubject(table string, l *layout) error {
-	if l.subject == "" || l.labels != nil {
+	if l.subject == "" || slices.ContainsFunc(l.labels, (*column).namesDevice) || len(l.columns[0].cells) == 0 {
 		return nil
 	}
-	other := roles.unlabelled
-	if other.layout != nil && other.subject != l.subject && len(withoutNames(l.values, other.values)) < len(l.values) {
-		return fmt.Errorf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-			"import each with its own --label", l.subject, other.table, other.subject)
+	labels := make(map[string]string)
+	for _, c := range l.labels {
+		labels[c.name] = c.cells[l.firstTimedRow()]
 	}
-	roles.unlabelled = namedLayout{l, table}
+	for _, c := range l.values {
+		key := fmt.Sprintf("%q%q", c.name, labels)
+		if other, ok := roles.titled[key]; ok && other.subject != l.subject {
+			return fmt.Errorf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
+				"import each with its own --label", l.subject, other.table, other.subject)
+		}
+		roles.titled[key] = titledTable{table, l.subject}
+	}
 	return nil
 }
 
 // checkColumnLabel fails if the series of one table would get the label ColumnLabel, and those of another would not.
 func (roles *Roles) checkColumnLabel(table string, l *layout) error {
+	lone := ""
 	switch hasName := l.Labels[metricName] != "" || slices.ContainsFunc(l.labels, called(metricName)); {
 	case !hasName || l.slots != nil:
 	case len(l.values) > 1:
 		roles.several = table
 	case l.values[0].word != "value":
-		roles.alone, roles.loneColumn = table, l.values[0].name
+		roles.alone, lone = table, l.values[0].name
 	}
+	roles.loneColumns[lone] = true
 	if roles.alone == "" || roles.several == "" {
 		return nil
 	}
@@ -136,13 +152,23 @@ func (roles *Roles) MakesKeys() bool { return roles.makesKeys }
 // CountsColumns reports whether the number of columns of readings has decided if series have the ColumnLabel.
 func (roles *Roles) CountsColumns() bool { return roles.alone != "" || roles.several != "" }
 
-// LoneColumn returns what the ColumnLabel would be if the only column of readings had others beside it, or "".
-func (roles *Roles) LoneColumn() string { return roles.loneColumn }
+// MayLackColumn reports whether some series without the ColumnLabel may be of the column with this name.
+func (roles *Roles) MayLackColumn(name string) bool {
+	return roles.loneColumns[name] || roles.loneColumns[""]
+}
+
+// MixesColumns reports whether no one value of the ColumnLabel would fit all the tables.
+func (roles *Roles) MixesColumns() bool { return len(roles.loneColumns) > 1 }
 
 // MayBeStatus reports whether a label may say how good readings are, so that their correction would have another.
 func (roles *Roles) MayBeStatus(label string) bool {
+	return roles.HasStatusColumn(label) || roles.labels[label] == "" && nameOf(label).isStatus()
+}
+
+// HasStatusColumn is MayBeStatus for the columns of the tables.
+func (roles *Roles) HasStatusColumn(label string) bool {
 	_, ok := roles.loose[label]
-	return ok || roles.labels[label] == "" && nameOf(label).has(statusNames)
+	return ok
 }
 
 // LooksLikeStatus reports whether the name or the cells of an unknown label are those of a status.

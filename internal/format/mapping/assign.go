@@ -20,6 +20,8 @@ type assigner struct {
 	free []*column
 	// unsureClocks are the free columns of numbers that may be parts of the time. The question waits for the others' roles.
 	unsureClocks []*column
+	// unsureValues are the columns of readings that may as well be labels.
+	unsureValues []*column
 	// hasUnnamed says that a column is left out only because the flags name others.
 	hasUnnamed bool
 }
@@ -34,11 +36,12 @@ func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, er
 			a.absentNumbers = append(a.absentNumbers, number)
 		}
 	}
+	namingRows := a.countNamingRows()
 	for i, header := range schema.Names {
 		if !utf8.ValidString(header) {
 			return nil, errors.New("the header is not UTF-8; " + encodingAdvice)
 		}
-		c := newColumn(i, header, head, o)
+		c := newColumn(i, header, head, namingRows, o)
 		c.partition = i >= len(schema.Names)-schema.Partitions
 		a.columns = append(a.columns, c)
 	}
@@ -136,35 +139,11 @@ func (a *assigner) takeNamed() (err error) {
 
 // checkMissing fails if the table lacks a column that a flag names, and may have it under another name.
 func (a *assigner) checkMissing() error {
-	if a.missing != nil && (a.values == nil || a.hasUnnamed) {
+	if a.missing != nil && (a.values == nil || a.hasUnnamed || a.unsureValues != nil && len(a.values) > 1) {
 		return a.missing[0].err
 	}
 	return nil
 }
-
-// checkEmptyLabels asks about a label that only some rows of a series may have, as merged cells leave it.
-func (a *assigner) checkEmptyLabels() error {
-	if a.allLabels != nil || slices.ContainsFunc(a.columns, called(metricName)) {
-		return nil
-	}
-	for _, c := range without(a.labels, a.unknown...) {
-		if c.given || !slices.Contains(c.cells, "") || c.cells[0] == "" || !c.changesWithin(without(a.labels, c)) {
-			continue
-		}
-		for row, text := range c.cells {
-			if text == "" && slices.ContainsFunc(a.values, func(v *column) bool { return !a.isAbsent(v.cells[row]) }) && a.hasTime(row) {
-				return &Question{
-					Reason:  fmt.Sprintf("the column %s is empty in some rows; if they belong to the row above, as merged cells do, fill them in", list(c)),
-					Choices: []Choice{{"those rows as series without that label", flagWords(labelFlag, a.labels...)}},
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// hasTime tells one of the first rows from a row of units or totals.
-func (l *layout) hasTime(row int) bool { return hasDigit(l.times.all()[0].cells[row]) }
 
 func (a *assigner) check() error {
 	if t := a.times; t.month != nil && t.day == nil && (a.slots != nil || t.clock != nil && !t.clock.given) {

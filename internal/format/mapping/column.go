@@ -43,6 +43,8 @@ type column struct {
 	partition bool
 	// given says that a flag names the column.
 	given bool
+	// leads says that it is a label which stands before the readings, in a table where none names a device.
+	leads bool
 
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
@@ -61,7 +63,7 @@ const (
 	floatDigits = 15
 )
 
-func newColumn(index int, header string, head []*table.Batch, o Options) *column {
+func newColumn(index int, header string, head []*table.Batch, namingRows int, o Options) *column {
 	c := &column{index: index, name: header, word: nameOf(header), unnamed: header == ""}
 	if c.unnamed {
 		c.name = "column" + strconv.Itoa(index+1)
@@ -79,12 +81,12 @@ func newColumn(index int, header string, head []*table.Batch, o Options) *column
 			}
 		}
 	}
-	present := slices.DeleteFunc(slices.Clone(c.cells), o.isAbsent)
+	present := slices.DeleteFunc(slices.Clone(c.cells[namingRows:]), o.isAbsent)
 	// The stride is prime, so that it does not meet the same hour of every day.
 	for i := range min(len(present), sampleCells) {
 		c.sample = append(c.sample, present[i*1_000_003%len(present)])
 	}
-	c.ranges = c.holdsRanges(o.namesAsTime(c) || c.word.isClock())
+	c.ranges = c.holdsRanges(o.namesAsTime(c) || c.word.isClock(), o.AfterDash)
 	c.content = c.classify(kind)
 	if (c.content == date || c.content == clock) && (c.namesID() || c.namesThing()) && !c.saysWhen() && !o.namesAsTime(c) {
 		c.content = text // ids like 2104-01
@@ -120,7 +122,7 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-type patterns struct{ offset, quantity, dayTime, timeRange, markedNumber *regexp.Regexp }
+type patterns struct{ offset, quantity, dayTime, timeRange, isoBreak, numberedWord, markedNumber *regexp.Regexp }
 
 var spellings = sync.OnceValue(func() (s patterns) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
@@ -128,6 +130,8 @@ var spellings = sync.OnceValue(func() (s patterns) {
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
 	const clock = `(\d\d?:\d\d(?::\d\d)?|\d{4}|\d\d?)`
 	s.timeRange = regexp.MustCompile(`(?:^|[ T_])` + clock + `-` + clock + `(?: ?\(?[A-Za-z]{1,5}\)?)?$`)
+	s.isoBreak = regexp.MustCompile(`\d[Tt_]\d`)
+	s.numberedWord = regexp.MustCompile(`^\pL{3,}\d$`) // such as TOA5, with which loggers begin a file
 	s.markedNumber = regexp.MustCompile(`^\([\d.,]+\)$|^[<>~] ?[\d.,]+$|^[\d.,]+ ?[-*]$|^-?\d+[.,]\d+ ?\D{0,5}$`)
 	return s
 })
@@ -165,6 +169,13 @@ func (c *column) namesID() bool {
 
 func (c *column) namesThing() bool { return c.word.endsIn(things + " " + measuredThings) }
 
+func (c *column) namesPlace() bool { return c.word.endsIn(places) || c.word.isIDOf(places) }
+
+// namesDevice recognises a thing that is neither a place, nor only one side of a device.
+func (c *column) namesDevice() bool {
+	return (c.namesID() || c.namesThing()) && !c.namesPlace() && !c.word.is("unit phase channel register obis")
+}
+
 // saysWhen reports whether the name is that of some time.
 func (c *column) saysWhen() bool {
 	return c.word.has(plainTimeWords) || c.word.isClock() || c.word.is(timeWords+" "+calendarNames+" "+periodNames) ||
@@ -176,7 +187,11 @@ func (c *column) holdsStatuses() bool {
 	return c.content == text && c.all(func(text string) bool { return nameOf(text).is(statusWords) })
 }
 
-func (c *column) mayBeStatus() bool { return c.word.has(statusNames) || c.holdsStatuses() }
+// mayBeStatus takes a state that leads for a place.
+func (c *column) mayBeStatus() bool {
+	isNamed := c.word.isStatus() && !c.namesID() && !c.namesThing()
+	return isNamed && (!c.leads || c.word != "state") || c.holdsStatuses()
+}
 
 func isNaN(text string) bool { return strings.EqualFold(text, "nan") }
 
@@ -217,6 +232,16 @@ func (c *column) bounds() (least, greatest int) {
 		}
 	}
 	return least, greatest
+}
+
+// sharesGapsWith reports whether other is empty wherever c is.
+func (c *column) sharesGapsWith(other *column) bool {
+	for row, text := range c.cells {
+		if text == "" && other.cells[row] != "" {
+			return false
+		}
+	}
+	return true
 }
 
 // lookalikes returns two cells that differ only in case, accents' encoding or a final point, or nil.

@@ -136,3 +136,11 @@ func TestPeriodsAreComparedWithTheZonesOfTheirRows(t *testing.T) {
 	const autumn = "date,period,offset,kw\n2027-10-31,1,+01:00,1\n2027-10-31,25,+00:00,1"
 	expectLast(t, autumn, in("Europe/London"), "2027-10-31T23:00 1")
 }
+
+func TestLabelsAreWatchedAfterTheFirstRows(t *testing.T) {
+	text := crowded("site,time,kw", "north,2027-05-14 06:00,1.5")
+	expectLast(t, text+"m,south,2027-05-14 07:00,2.5", settings{}, "14T07:00 2.5")
+	expectLast(t, text+"m,,2027-05-14 07:00,2.5", settings{}, "14T07:00 2.5")
+	expectLast(t, text+"m,fault,2027-05-14 07:00,2.5", settings{}, "!may belong to another series")
+	expectLast(t, text+",north,2027-05-14 07:00,2.5", settings{}, "!may belong to another series")
+}

@@ -67,9 +67,10 @@ func families(columns []*column) (all []*family) {
 	return all
 }
 
-// These stems say that a number is an hour, and that it is an hour or a period.
+// These stems say that a number is an hour of the day, that it is some hour, and that it is an hour or a period.
 const (
-	hourStems   = "he hr hour hourending hourbeginning stunde uhr heure hora uur"
+	clockStems  = "he hourending hourbeginning"
+	hourStems   = clockStems + " hr hour stunde uhr heure hora uur"
 	periodStems = hourStems + " h hh p period"
 )
 
@@ -77,12 +78,14 @@ const (
 func (f *family) mayHoldTimesOfDay(toldPeriod bool) bool {
 	const fewestHours = 23
 	switch n := len(f.columns); {
-	case n < 2 || f.stem.has(things+" "+measuredThings+" "+parts):
+	case f.stem.has(things + " " + measuredThings + " " + parts):
 		return false
 	case !slices.ContainsFunc(f.columns, func(c *column) bool { return c.content != text }): // a flag for each reading
 		return false
 	case f.clocks != nil:
 		return f.stem == "" || n >= fewestHours
+	case n < 2:
+		return f.holdsHours()
 	case !f.hasFractions() && len(slices.Compact(slices.Sorted(slices.Values(f.numbers)))) < n: // as in 1-1 and 1-2
 		return false
 	case toldPeriod || f.timesOfDay() != nil || f.holdsHours():
@@ -93,13 +96,29 @@ func (f *family) mayHoldTimesOfDay(toldPeriod bool) bool {
 	return !f.stem.has(gauges) && f.countsPeriods() // temp1 and V1 are sensors
 }
 
+// mayBePartOfDay reports whether the names would be times of day if the rest of the day stood beside them.
+func (f *family) mayBePartOfDay() bool {
+	if f.clocks != nil {
+		return !f.stem.has(things + " " + measuredThings + " " + parts)
+	}
+	for i, n := range f.numbers {
+		minute, err := strconv.Atoi(f.fractions[i])
+		isHour := n <= 24 && (err != nil || len(f.fractions[i]) == 2 && minute%5 == 0)
+		isPacked := n <= 2400 && n%100 < 60 && n%5 == 0 && (n >= 1000 || f.padded)
+		if !isHour && !isPacked {
+			return false
+		}
+	}
+	return f.stem == "" || f.stem.is(hourStems)
+}
+
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }
 
 // holdsHours reports whether the numbers are plainly the hours of a day.
 func (f *family) holdsHours() bool {
 	n := len(f.numbers)
 	return !f.hasFractions() && slices.Max(f.numbers) <= 24 &&
-		(n == 24 && (f.stem == "" || f.stem.is(periodStems)) || n > 12 && n < 24 && f.stem.is(hourStems))
+		(n == 24 && (f.stem == "" || f.stem.is(periodStems)) || n > 12 && n < 24 && f.stem.is(hourStems) || n < 24 && f.stem.is(clockStems))
 }
 
 // countsPeriods reports whether a day has as many usual periods as there are numbers. An hour's worth may be

@@ -49,7 +49,7 @@ func (a *assigner) findTimes() error {
 	if t.millisecond == nil && (t.clock != nil || t.hasTimeOfDay) {
 		t.millisecond = a.take(func(c *column) bool { return c.isWhole() && c.word.is(milliNames) })
 	}
-	return cmp.Or(checkRanges(t.main, t.clock), a.checkClock(), a.findZone(), a.checkAgainstUTC())
+	return cmp.Or(a.checkRanges(t.main, t.clock), a.checkClock(), a.findZone(), a.checkAgainstUTC())
 }
 
 // checkAgainstUTC asks if local times would be read as UTC, although a column like time_utc has other times.
@@ -324,10 +324,10 @@ func (a *assigner) checkClock() error {
 	}
 	if t.clock.isWhole() && t.packedDigits == 0 {
 		if t.minute == nil {
-			t.minute = a.takeSixtieths("minute", minuteNames)
+			t.minute = a.takeSixtieths(t.clock, "minute", minuteNames)
 		}
 		if t.minute != nil && t.second == nil {
-			t.second = a.takeSixtieths("second", secondNames)
+			t.second = a.takeSixtieths(t.minute, "second", secondNames)
 		}
 	}
 	if t.clock.content == fraction && t.clock.holdsDecimalHours() {
@@ -337,9 +337,9 @@ func (a *assigner) checkClock() error {
 	return nil
 }
 
-// takeSixtieths takes the column of minutes or of seconds. Under any but the plain name, they may be
+// takeSixtieths takes the column of minutes or of seconds that divide whole. Under any but the plain name, they may be
 // readings, such as a minimum or a duration.
-func (a *assigner) takeSixtieths(plain, names string) *column {
+func (a *assigner) takeSixtieths(whole *column, plain, names string) *column {
 	if c := a.take(named(plain)); c != nil {
 		return c
 	}
@@ -347,7 +347,7 @@ func (a *assigner) takeSixtieths(plain, names string) *column {
 		least, greatest := c.bounds()
 		switch {
 		case !c.isWhole() && !c.holdsWholeFloats(0) || least < 0 || greatest > 59:
-		case c.dividesSixty() && !slices.ContainsFunc(without(a.columns, c), named(statistics)):
+		case (c.dividesSixty() || c.continues(whole)) && !slices.ContainsFunc(without(a.columns, c), named(statistics)):
 			a.free = without(a.free, c)
 			return c
 		default:

@@ -20,6 +20,7 @@ type layout struct {
 	unknown []*column
 	unread  []*column
 	guards  []guard
+	watched []watchedLabel
 	// missing are the columns that a flag names, and that only other tables may have.
 	missing []missingColumn
 	// subject is the thing that the title names, such as "Meter 12".

@@ -39,7 +39,7 @@ const (
 	statusWords = "ok good bad fault faulty error alarm valid invalid validated estimate estimated actual measured " +
 		"corrected revised substituted provisional preliminary final suspect online offline"
 	// outageWords stand in place of readings.
-	outageWords = "nodata noreading novalue err error offline"
+	outageWords = "nodata noreading novalue err error offline bad badinput commfail iotimeout"
 	// indexNames are those of row numbers. pandas writes the first two.
 	indexNames = "unnamed0 indexlevel0 index idx row"
 
@@ -108,6 +108,24 @@ func (n name) isIDOf(list string) bool {
 	}
 	thing, ok := strings.CutSuffix(string(n), "id")
 	return ok && name(thing).endsIn(list)
+}
+
+// isStatus recognises names like quality and Estimated.
+func (n name) isStatus() bool { return n.has(statusNames) || n.is(statusWords) }
+
+// isLike reports whether two names differ only in their first word, or in a final number or letter,
+// as north_feeder and south_feeder do, or t1 and t2. Beside kw_in, fuel_in is something else.
+func (n name) isLike(other name) bool {
+	stem := func(n name) string {
+		if at := strings.LastIndexByte(string(n), '_'); at > 0 && at == len(n)-2 {
+			return string(n[:at])
+		}
+		return strings.TrimRight(string(n), "_0123456789")
+	}
+	_, rest, _ := strings.Cut(string(n), "_")
+	otherFirst, otherRest, _ := strings.Cut(string(other), "_")
+	return rest != "" && rest == otherRest && !isAmong(units, otherFirst) ||
+		stem(n) == stem(other) && stem(n) != string(n) && stem(other) != string(other)
 }
 
 // isClock reports whether the name is that of a row's time of day, as start_time is and run_time is not.

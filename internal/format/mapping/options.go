@@ -18,6 +18,8 @@ const (
 	metricName = "__name__"
 	// ColumnLabel tells apart the columns of readings, if a series has a name already.
 	ColumnLabel = "column"
+
+	dashFlag, dashEnd, dashOffset = "--after-dash", "end", "offset"
 )
 
 // Options are what the user says about a table. All may be empty.
@@ -35,6 +37,8 @@ type Options struct {
 	DayStart *time.Duration
 	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
 	IntervalEnd bool
+	// AfterDash, if set, says whether 05:00 in 04:00-05:00 is the "end" of a range, or an "offset" from UTC.
+	AfterDash string
 	// Absent are more texts that stand for no reading.
 	Absent []string
 	// SkipUntimed skips and counts the rows that have no time, such as units and totals.
@@ -52,6 +56,8 @@ func (o Options) Validate() error {
 		return errTimeColumns
 	case o.Period < 0 || o.Period > 24*time.Hour || o.Period%time.Second != 0:
 		return errors.New("--period must be whole seconds, and a day at most")
+	case o.AfterDash != "" && o.AfterDash != dashEnd && o.AfterDash != dashOffset:
+		return errors.New(dashFlag + " must be end or offset")
 	case o.Period != 0 && o.DayStart != nil:
 		return errors.New("--day-start goes with times of day, and --period counts from midnight")
 	}

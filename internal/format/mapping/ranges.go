@@ -2,6 +2,8 @@ package mapping
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -21,7 +23,7 @@ func cutRange(text string) (from, to int64, ok bool) {
 // holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. An offset has up to
 // 12 hours, whereas the end of a range follows its start, and is the start of the next.
 // With neither a date nor a colon, the cells are ranges only in a column that isTime.
-func (c *column) holdsRanges(isTime bool) bool {
+func (c *column) holdsRanges(isTime bool, afterDash string) bool {
 	starts, ends, lengths := make(map[int64]bool), make(map[int64]bool), make(map[int64]bool)
 	var length, latest int64
 	count, forward := 0, true
@@ -42,28 +44,63 @@ func (c *column) holdsRanges(isTime bool) bool {
 	if count > 0 && (isISO(c.sample[0]) || !strings.Contains(c.sample[0], ":")) {
 		regular = regular && (len(ends) > 2 || len(ends) == 2 && !isISO(c.sample[0])) // summer time makes two offsets
 	}
-	return 2*count > len(c.sample) && (regular || forward && links > 1 || latest > 12*hourMillis)
+	switch {
+	case 2*count <= len(c.sample):
+		return false
+	case afterDash != "":
+		return afterDash == dashEnd
+	}
+	hasNoOffsets := c.all(func(text string) bool { return !cell.IsTime(text) && !cell.IsClock(text) })
+	return regular || forward && (links > 1 || hasNoOffsets) || latest > 12*hourMillis
 }
 
 // isISO reports whether a T stands between the date and the time, as programs write it.
-func isISO(text string) bool {
-	at := strings.IndexAny(text, "T_")
-	return at > 0 && hasDigit(text[at:])
-}
+func isISO(text string) bool { return spellings().isoBreak.MatchString(text) }
 
-// checkRanges fails for cells like 06-09 that may all be ranges, although they are not plainly so.
-func checkRanges(columns ...*column) error {
-	mayBeRange := func(text string) bool {
-		from, to, ok := cutRange(text)
-		return ok && from < to && !isISO(text) && !strings.Contains(text, ":")
-	}
+// checkRanges asks about cells that are not plainly ranges, unless they are plainly none.
+func (a *assigner) checkRanges(columns ...*column) error {
 	for _, c := range without(columns, nil) {
-		if !c.ranges && len(c.sample) > 0 && c.all(mayBeRange) && (!cell.IsTime(c.sample[0]) || cell.IsTime(rangeStart(c.sample[0]))) {
-			return fmt.Errorf("the column %s has cells like %.40q, which may end in an offset or be ranges; "+
-				"write an offset as in 06:00:00-09:00, or a range as in 06:00 - 09:00", list(c), c.sample[0])
+		if a.AfterDash == "" && !c.ranges && c.mayHoldRanges() {
+			return &Question{
+				Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges", list(c), c.sample[0]),
+				Choices: []Choice{
+					{"ranges, each read as its start", []string{dashFlag, dashEnd}},
+					{"times with an offset from UTC", []string{dashFlag, dashOffset}},
+				},
+			}
 		}
 	}
 	return nil
+}
+
+// mayHoldRanges reports whether the cells may be parts of a day. Those have up to 12 hours, and do not overlap.
+func (c *column) mayHoldRanges() bool {
+	lengths := make(map[int64]int64)
+	for _, text := range c.sample {
+		from, to, ok := cutRange(text)
+		if !ok && !cell.IsTime(text) && !cell.IsClock(text) { // units, or a total
+			continue
+		}
+		length := sinceMidnight(to - from)
+		if !ok || length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length ||
+			cell.IsTime(text) && !cell.IsTime(rangeStart(text)) || isISO(text) && !rivalsISO(from, length) {
+			return false
+		}
+		lengths[from] = length
+	}
+	starts := slices.Sorted(maps.Keys(lengths))
+	for i, from := range starts {
+		if next := starts[(i+1)%len(starts)]; next != from && sinceMidnight(next-from) < lengths[from] {
+			return false
+		}
+	}
+	return len(starts) > 0
+}
+
+// rivalsISO reports whether a range is likely enough to doubt ISO 8601, by which it ends in an offset.
+// It must be one of a day's equal parts, and not the midnight by which programs in America write a date.
+func rivalsISO(from, length int64) bool {
+	return cell.DayMillis%length == 0 && from%length == 0 && (from > 0 || length < 3*hourMillis)
 }
 
 func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }
@@ -87,7 +124,7 @@ func (c *column) timeText(text string) string {
 // with other starts, it was an offset.
 func (a *assigner) guardRanges(columns ...*column) {
 	for _, c := range columns {
-		if c == nil || !c.ranges {
+		if c == nil || !c.ranges || a.AfterDash != "" {
 			continue
 		}
 		start, end, _ := cutRange(c.sample[0])
@@ -98,7 +135,6 @@ func (a *assigner) guardRanges(columns ...*column) {
 		a.guards = append(a.guards, guard{c, func(text string) bool {
 			from, _, _ := cutRange(text)
 			return !strings.HasSuffix(text, suffix) || from == start
-		}, fmt.Sprintf("unlike in the first rows, so -%s may be an offset or the end of a range; write an offset after the seconds, "+
-			"as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00", suffix)})
+		}, fmt.Sprintf("unlike in the first rows, so -%s may be an offset or the end of a range; say which with %s", suffix, dashFlag)})
 	}
 }

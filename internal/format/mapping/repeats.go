@@ -13,7 +13,8 @@ import (
 // repeatsTime reports whether c says nothing in the first rows that their times do not.
 func (a *assigner) repeatsTime(c *column) bool {
 	if c.content == text { // the name of a day or a month, in any language, or Q1
-		isNumbered := c.all(hasDigit)
+		hasClock := a.times.hasTimeOfDay || a.times.clock != nil
+		isNumbered := c.all(hasDigit) && (hasClock || !c.word.is("hour minute second"))
 		return (isNumbered || c.word.is("day weekday dayofweek month")) && !c.changesWithin(a.times.all())
 	}
 	return slices.ContainsFunc([]string{cell.DayFirst, cell.MonthFirst}, func(order string) bool {

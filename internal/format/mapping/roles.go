@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -44,6 +45,9 @@ func (a *assigner) assignOthers() error {
 			a.labels, a.unknown = append(a.labels, c), append(a.unknown, c)
 		case roles[0] == asValue:
 			a.values = append(a.values, c)
+			if slices.Contains(r.rolesByItself(c), asLabel) {
+				a.unsureValues = append(a.unsureValues, c)
+			}
 		case roles[0] == unread:
 			a.leaveOut(c, !slices.Equal(r.rolesByItself(c), roles))
 		default:
@@ -56,6 +60,7 @@ func (a *assigner) assignOthers() error {
 		a.values, doubts = []*column{doubts[0].column}, nil
 	}
 	if doubts == nil {
+		a.markLeadingLabels()
 		a.unknown = without(a.unknown, a.seriesColumns()...)
 		return nil
 	}
@@ -116,10 +121,15 @@ func (r rules) rolesOf(c *column) []role {
 	switch {
 	case len(roles) == 0:
 		return []role{unread}
-	case namesLabels && r.wide && roles[0] == asValue:
+	case namesLabels && r.wide && roles[0] == asValue && !r.mayBeSpareID(c):
 		return roles[:1]
 	}
 	return roles
+}
+
+// mayBeSpareID recognises numbers that are spelt or named like an id, and never change within a series.
+func (r rules) mayBeSpareID(c *column) bool {
+	return (c.content == code || c.isWhole() && c.word.endsIn(things)) && !c.changesWithin(r.identifying(c))
 }
 
 func (r rules) rolesByItself(c *column) []role {
@@ -148,6 +158,8 @@ func (r rules) rolesByItself(c *column) []role {
 		return []role{unread, asLabel}
 	case c.isNumeric():
 		return r.rolesOfNumbers(c)
+	case r.wide && !r.spellsOutSeries && !c.word.endsIn(units) && r.mayBeDead(c):
+		return []role{asLabel, asValue, unread}
 	case (isID || isThing) && !r.spellsOutSeries && r.mayHoldStatus(c):
 		return []role{asLabel, unread}
 	case isID, isThing && c.content != boolean && (c.content != empty || c.word.endsIn(things)):
@@ -169,12 +181,20 @@ func (r rules) rolesOfOtherTime(c *column) []role {
 	isPlainTime := c.content == dateTime || c.placeholder != 0 || c.holdsTimes() && c.word.has(endWords) ||
 		(c.content == date || c.content == clock || c.all(cell.IsPackedDate)) && (c.saysWhen() || c.word.is(events))
 	switch {
-	case c.partition, c.content == empty, isPlainTime, r.repeatsTime(c):
+	case c.partition, c.content == empty, isPlainTime && !r.mayBeDashedID(c), r.repeatsTime(c):
 		return []role{unread}
 	case c.isNumeric():
 		return []role{unread, asValue, asLabel}
 	}
 	return []role{unread, asLabel}
+}
+
+// mayBeDashedID recognises 2104-01 and 12-03-14 in a table that spells its own dates otherwise,
+// under a name that need not say when, as line_from does.
+func (r rules) mayBeDashedID(c *column) bool {
+	isShort := func(text string) bool { return len(text) <= len("12-03-14") && strings.Contains(text, "-") }
+	return c.content == date && c.all(isShort) && !c.word.has(plainTimeWords+" "+calendarNames+" "+periodNames+" "+events) &&
+		(r.times.main == nil || !r.times.main.all(isShort))
 }
 
 // mayHoldStatus reports whether text under the name of a thing may be a status, which would cut series up.
@@ -188,10 +208,22 @@ func (r rules) mayHoldStatus(c *column) bool {
 		slices.ContainsFunc(others, isDevice) && c.changesWithin(others) && !r.tellsRowsApart(c)
 }
 
+// mayBeDead recognises a column of readings that has none in these rows. It has a spreadsheet's errors or words
+// for an outage, or else any one word under a name like that of other readings.
+func (r rules) mayBeDead(c *column) bool {
+	if c.content != text || c.word.has(statusNames) {
+		return false
+	}
+	isOutage := func(text string) bool {
+		return nameOf(text).is(outageWords) || text[0] == '#' && strings.ContainsAny(text, "!?")
+	}
+	isSibling := func(other *column) bool { return other.content == fraction && c.word.isLike(other.word) }
+	return c.all(isOutage) || len(c.words()) == 1 && !hasDigit(c.words()[0]) && slices.ContainsFunc(r.columns, isSibling)
+}
+
 // mayHideReadings recognises text that is readings with a mark, as (1.5) is, or mostly a word in place of them.
 func (c *column) mayHideReadings() bool {
-	isOutage := func(text string) bool { return nameOf(text).is(outageWords) }
-	return slices.ContainsFunc(c.sample, spellings().markedNumber.MatchString) || !c.word.has(statusNames) && c.all(isOutage) ||
+	return slices.ContainsFunc(c.sample, spellings().markedNumber.MatchString) ||
 		slices.ContainsFunc(c.sample, func(text string) bool { return hasDigit(text) && cell.IsNumber(text) }) && len(c.words()) == 1 && !hasDigit(c.words()[0])
 }
 

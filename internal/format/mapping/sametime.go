@@ -31,6 +31,22 @@ func (a *assigner) seriesColumns() (found []*column) {
 	return found
 }
 
+// markLeadingLabels uses the order of columns: a table says whose a reading is before it, and how good it is after.
+func (a *assigner) markLeadingLabels() {
+	if slices.ContainsFunc(a.labels, (*column).namesDevice) {
+		return
+	}
+	for _, c := range a.labels {
+		c.leads = !slices.ContainsFunc(a.values, func(value *column) bool { return value.index < c.index })
+	}
+}
+
+// saysWhose reports whether an unknown label is all that can name the table's device, as pump does beside site.
+func (l *layout) saysWhose(c *column) bool {
+	isRival := func(other *column) bool { return other != c && !other.namesPlace() }
+	return !slices.ContainsFunc(l.labels, isRival) && (c.leads || c.all(hasDigit)) && !c.word.has("read reading")
+}
+
 // recurs reports whether the cells come twice on average, as the ids of rows do not.
 func (c *column) recurs() bool { return 2*c.distinct() <= len(c.cells) }
 

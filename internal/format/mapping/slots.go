@@ -32,9 +32,9 @@ func (a *assigner) findSlots() error {
 		return nil
 	}
 	all := families(a.find(func(c *column) bool { return !c.renamed && !c.partition }))
-	found := slices.DeleteFunc(all, func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
+	found := slices.DeleteFunc(slices.Clone(all), func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
 	if len(found) == 0 {
-		return nil
+		return a.checkPartOfDay(all)
 	}
 	// A few others, such as tariff1 and tariff2, are no second set.
 	slices.SortStableFunc(found, func(f, g *family) int { return len(g.columns) - len(f.columns) })
@@ -52,6 +52,25 @@ func (a *assigner) findSlots() error {
 		return err
 	}
 	a.takeSecondPass()
+	return nil
+}
+
+// checkPartOfDay asks if all the readings beside plain dates may be a few times of day, as in a correction.
+func (a *assigner) checkPartOfDay(all []*family) error {
+	readings := a.find(func(c *column) bool {
+		return c.isNumeric() && !c.namesID() && !c.namesThing() && !c.word.has(statistics)
+	})
+	for _, f := range all {
+		// Columns 1, 2, 3 with nothing beside them number the things.
+		numbersThings := f.stem == "" && slices.Contains(f.numbers, 1) && len(f.columns) == len(a.free)
+		if a.holdsPlainDates() && f.mayBePartOfDay() && !numbersThings && len(readings) > 0 && len(without(readings, f.columns...)) == 0 {
+			return &Question{
+				Reason: fmt.Sprintf("the columns %s may be some times of day of one series; "+
+					"if so, keep the day's other columns too, and leave their cells empty", list(f.columns...)),
+				Choices: []Choice{{"a series each", flagWords(valueFlag, readings...)}},
+			}
+		}
+	}
 	return nil
 }
 

@@ -166,3 +166,13 @@ func (c *column) dividesSixty() bool {
 		return err == nil && n%step == 0
 	})
 }
+
+// continues reports whether c has round minutes or seconds, right after the column whole. A plural, such as mins,
+// may be a duration, unless several rows have one time by it.
+func (c *column) continues(whole *column) bool {
+	isRound := func(text string) bool {
+		n, err := strconv.Atoi(strings.TrimSuffix(text, ".0"))
+		return err == nil && n%5 == 0
+	}
+	return c.index == whole.index+1 && c.all(isRound) && (!strings.HasSuffix(string(c.word), "s") || c.recurs() && whole.distinct() == 1)
+}

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 // startsTable reports whether a row without a time is a header. The source has dropped the repeats of the first.
@@ -25,7 +27,9 @@ func (m *mapper) checkSkipped(row int, timeErr error) error {
 	}
 	line := strings.Join(cells, " ")
 	parts := without(m.times.all(), m.times.half, m.times.zone)
-	isDated := !slices.ContainsFunc(parts, func(c *column) bool { return !hasDigit(m.text(c, row)) })
+	isDated := !slices.ContainsFunc(parts, func(c *column) bool {
+		return !hasDigit(m.text(c, row)) || spellings().numberedWord.MatchString(m.text(c, row))
+	})
 	hasReading := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
 	switch subject := subjectOf(line); {
 	case nameOf(line).has(statistics):
@@ -46,7 +50,60 @@ func subjectOf(lines ...string) string {
 		isNamed := len(words) > 1 && len(words) < mostWords || len(words) == mostWords && hasDigit(line)
 		if isNamed && isAmong(things+" "+measuredThings, words[0]) && words[0] != "unit" {
 			found = append(found, strings.Join(strings.Fields(line), " "))
+		} else {
+			found = append(found, numberedThings(line)...)
 		}
 	}
 	return strings.Join(found, "; ")
+}
+
+// numberedThings returns the likes of "meter number: 12-345", wherever they stand in a line.
+func numberedThings(line string) (found []string) {
+	fields := strings.Fields(line)
+	for i, field := range fields {
+		const all = things + " " + measuredThings
+		if word := nameOf(field); !word.is(all) && !word.isIDOf(all) || word.is("unit zone phase job user") { // those describe the report
+			continue
+		}
+		end := i + 1
+		for end < len(fields) && (nameOf(fields[end]) == "" || nameOf(fields[end]).is(idWords)) {
+			end++
+		}
+		if end < len(fields) && hasDigit(fields[end]) {
+			found = append(found, strings.TrimRight(strings.Join(fields[i:end+1], " "), ",;"))
+		}
+	}
+	return found
+}
+
+// hasTime tells one of the first rows from a row of units or totals.
+func (l *layout) hasTime(row int) bool { return hasDigit(l.times.all()[0].cells[row]) }
+
+// firstTimedRow returns 0 if there is none.
+func (l *layout) firstTimedRow() int {
+	c := l.times.all()[0]
+	return max(0, slices.IndexFunc(c.cells, func(text string) bool { return hasDigit(text) && !describesTimes(c.timeText(text)) }))
+}
+
+// describesTimes tells what stands under the name of a column of times, such as its zone or its format, from a time.
+func describesTimes(text string) bool {
+	text = strings.Trim(text, "([])")
+	return strings.IndexFunc(text, unicode.IsLetter) == 0 && !cell.IsTime(text) || spellings().offset.MatchString(text)
+}
+
+// countNamingRows counts the lines of names that --header has replaced. In a short file they outnumber the rows.
+func (a *assigner) countNamingRows() (count int) {
+	const most = 8
+	if a.hasHeader || !a.isCSV || !a.SkipUntimed || len(a.head) == 0 {
+		return 0
+	}
+	batch := a.head[0]
+	for row := range min(len(batch.Lines), most) {
+		if slices.ContainsFunc(batch.Columns, func(v table.Vector) bool { return cell.IsTime(v.Text(row)) }) {
+			return count
+		} else if batch.Faults[row] == nil {
+			count++
+		}
+	}
+	return 0
 }

@@ -97,16 +97,27 @@ func parseZone(text string) (_ cell.Time, ok bool) {
 	return zone, err == nil && text != "" && isZoneOffset(zone.Millis)
 }
 
-// findZone looks for the times' zone in the names of their columns, and in other columns.
+// takeZone notes the zone in the name of a column of times.
+func (a *assigner) takeZone(c *column) {
+	switch offset, unclear := c.offsetInName(); {
+	case unclear:
+		a.times.namesZone = c
+	case offset != nil && (*offset == 0 || a.Zone == nil):
+		// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
+		a.times.namedOffset = offset
+	}
+}
+
+// findZone looks for the times' zone in the names of their columns, in a row of units under those, and in other columns.
 func (a *assigner) findZone() error {
 	t := &a.times
 	for _, c := range t.all() {
-		switch offset, unclear := c.offsetInName(); {
-		case unclear:
-			t.namesZone = c
-		case offset != nil && (*offset == 0 || a.Zone == nil):
-			// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
-			t.namedOffset = offset
+		a.takeZone(c)
+		for _, unit := range c.cells[:a.firstTimedRow()] {
+			if strings.IndexAny(unit, "+-") == 0 && hasDigit(unit) {
+				unit = "UTC" + unit
+			}
+			a.takeZone(&column{name: c.name + " " + unit})
 		}
 	}
 	isZone := func(text string) bool { _, ok := parseZone(text); return ok }

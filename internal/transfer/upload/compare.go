@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/cell"
-	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -32,9 +30,7 @@ type comparison struct {
 	batch     []*comparedSeries
 	samples   int
 	selection selection
-	// doubled is the first series that has a kin in its place, and isUniform says that all such differ from theirs alike.
-	doubled   *comparedSeries
-	isUniform bool
+	doubled   doubling
 	// overlaps says that some kin has a sample at one of the input's times.
 	overlaps bool
 }
@@ -49,6 +45,8 @@ type comparedSeries struct {
 	kin   series.Key
 	// hasOtherKin says that kin is only the last of several.
 	hasOtherKin bool
+	// isSaved says that the cluster has the series itself, around these times.
+	isSaved bool
 }
 
 // holders says which saved series have a sample at some time.
@@ -72,7 +70,7 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 	switch {
 	case fault.Is(err, fault.Unauthorized):
 		return j.checkUnseen()
-	case err == nil && c.doubled != nil:
+	case err == nil && c.doubled.first != nil:
 		return c.askAboutKin()
 	}
 	return err
@@ -113,35 +111,40 @@ func (c *comparison) compare(ctx context.Context) error {
 	if len(c.batch) == 0 {
 		return nil
 	}
-	query := fetch.Query{Match: c.selection.selectors(c.strictness), Written: true, Start: series.MaxTime, End: series.MinTime}
-	for _, s := range c.batch {
-		query.Start, query.End = min(query.Start, s.samples.Times[0]), max(query.End, s.samples.Times[s.samples.Len()-1])
-	}
-	index := newKinIndex(c.batch, c.selection.shared(c.strictness))
-	err := c.compareSamples(ctx, query, index)
+	err := c.compareSamples(ctx)
 	if err == nil && c.roles.CountsColumns() && !c.NewSeries {
-		err = c.compareColumns(ctx, query, index)
+		err = c.compareColumns(ctx)
 	}
 	for _, s := range c.batch {
-		switch {
-		case !slices.Contains(s.found, inKin):
-		case c.doubled == nil:
-			c.doubled, c.isUniform = s, !s.hasOtherKin
-		default:
-			isOneToOne := !s.hasOtherKin && bytes.Equal(s.kin, c.doubled.kin) == bytes.Equal(s.key, c.doubled.key)
-			c.isUniform = c.isUniform && isOneToOne && slices.Equal(s.flagsToKin(), c.doubled.flagsToKin())
-		}
+		c.doubled.add(s)
 	}
 	c.batch, c.samples, c.selection = nil, 0, selection{}
 	return err
 }
 
-// compareSamples reads none for a replacement whose series have no kin. That may well be of samples which cannot be read.
-func (c *comparison) compareSamples(ctx context.Context, query fetch.Query, index *kinIndex) error {
-	if c.Replace && !c.mayHaveKin(ctx, query, index) {
+// search returns a query for some series and their kin, with more matchers if any are given, and an index of the series.
+func (c *comparison) search(some []*comparedSeries, more ...string) (fetch.Query, *kinIndex) {
+	var selected selection
+	query := fetch.Query{Written: true, Start: series.MaxTime, End: series.MinTime}
+	for _, s := range some {
+		selected.add(s.labels)
+		query.Start, query.End = min(query.Start, s.samples.Times[0]), max(query.End, s.samples.Times[s.samples.Len()-1])
+	}
+	query.Match = selected.selectors(c.strictness, more...)
+	return query, newKinIndex(some, selected.shared(c.strictness))
+}
+
+// compareSamples reads, for a replacement, only what its kin make necessary. It may well be of samples that cannot be read.
+func (c *comparison) compareSamples(ctx context.Context) error {
+	unsure := c.batch
+	if c.Replace {
+		unsure = c.listWithKin(ctx)
+	}
+	if len(unsure) == 0 {
 		return nil
 	}
-	return c.readSaved(ctx, query, func(key series.Key, saved chunk.Samples) error {
+	query, index := c.search(unsure)
+	err := c.readSaved(ctx, query, func(key series.Key, saved chunk.Samples) error {
 		labels := key.Map()
 		for _, s := range index.find(labels) {
 			if bytes.Equal(key, s.key) || c.areKin(s.labels, labels) {
@@ -152,24 +155,43 @@ func (c *comparison) compareSamples(ctx context.Context, query fetch.Query, inde
 		}
 		return nil
 	})
+	if c.Replace && slices.Contains([]fault.Reason{fault.Contested, fault.ArchiveUnreadable}, fault.ReasonOf(err)) {
+		return &mapping.Question{
+			Reason:  fmt.Sprintf("the table may correct series with other labels, and a sample that would show it cannot be read (%v)", err),
+			Choices: []mapping.Choice{{Meaning: "into the series with just the table's labels", Flags: asNewSeries().Flags}},
+		}
+	}
+	return err
 }
 
-// mayHaveKin is true also if the listing fails. Unlike that, a read goes on around a lost server.
-func (c *comparison) mayHaveKin(ctx context.Context, query fetch.Query, index *kinIndex) (found bool) {
+// listWithKin returns the series of the batch that a kin may be in the place of. If the listing fails, it returns all:
+// a read goes on around a lost server.
+func (c *comparison) listWithKin(ctx context.Context) []*comparedSeries {
 	ctx, cancel := context.WithTimeout(ctx, c.Cluster.RetryFor())
 	defer cancel()
+	query, index := c.search(c.batch)
+	hasKin := make(map[*comparedSeries]bool)
 	err := c.Cluster.ListSeries(ctx, query, func(labels map[string]string) bool {
-		found = slices.ContainsFunc(index.find(labels), func(s *comparedSeries) bool {
-			return !maps.Equal(s.labels, labels) && c.areKin(s.labels, labels)
-		})
-		return !found
+		for _, s := range index.find(labels) {
+			if maps.Equal(s.labels, labels) {
+				s.isSaved = true
+			} else if !hasKin[s] && c.areKin(s.labels, labels) {
+				hasKin[s] = true
+			}
+		}
+		return true
 	})
-	return found || err != nil
+	if err != nil {
+		return c.batch
+	}
+	// A listing of one instant shows which series have it.
+	return slices.DeleteFunc(slices.Clone(c.batch), func(s *comparedSeries) bool { return !hasKin[s] || s.isSaved && query.Start == query.End })
 }
 
 // match notes the times that s shares with saved samples of its own series, or of one of its kin.
 func (c *comparison) match(s *comparedSeries, key series.Key, saved chunk.Samples) error {
 	isOwn := bytes.Equal(key, s.key)
+	s.isSaved = s.isSaved || isOwn
 	for i, t := range saved.Times {
 		switch at, ok := slices.BinarySearch(s.samples.Times, t); {
 		case !ok:
@@ -194,12 +216,12 @@ func (s *comparedSeries) noteKin(key series.Key, at int) {
 }
 
 // compareColumns looks for series that got the mapping.ColumnLabel on other days and would now lack it, or the reverse.
-func (c *comparison) compareColumns(ctx context.Context, query fetch.Query, index *kinIndex) error {
+func (c *comparison) compareColumns(ctx context.Context) error {
 	inverse := mapping.ColumnLabel + `!=""`
 	if c.batch[0].labels[mapping.ColumnLabel] != "" {
 		inverse = mapping.ColumnLabel + `=""`
 	}
-	query.Match = c.selection.selectors(c.strictness, inverse)
+	query, index := c.search(c.batch, inverse)
 	query.Start, query.End = max(query.Start-nearbyMillis, series.MinTime), min(query.End+nearbyMillis, series.MaxTime)
 	return c.readSaved(ctx, query, func(key series.Key, _ chunk.Samples) error {
 		labels := key.Map()
@@ -210,30 +232,4 @@ func (c *comparison) compareColumns(ctx context.Context, query fetch.Query, inde
 		}
 		return nil
 	})
-}
-
-// readSaved shows visit those of a query's samples that have not expired.
-func (j *importJob) readSaved(ctx context.Context, query fetch.Query, visit files.Visitor) error {
-	if query.Start > query.End {
-		return nil
-	}
-	stream := j.Cluster.Open(query, nil, 0)
-	defer stream.Close()
-	var decoder result.Decoder
-	for {
-		frame, err := stream.Next(ctx)
-		if err == io.EOF { //nolint:errorlint // a broken connection may wrap it
-			return nil
-		} else if err != nil {
-			if cutoff := fault.From(err).EarliestStart; cutoff != nil && *cutoff > query.Start {
-				query.Start = *cutoff
-				return j.readSaved(ctx, query, visit)
-			}
-			return fmt.Errorf("comparing with the cluster: %w", err)
-		}
-		err = decoder.Each(frame.Bytes, visit)
-		if stream.Done(frame); err != nil {
-			return err
-		}
-	}
 }

@@ -1,8 +1,6 @@
 package upload
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -27,9 +25,9 @@ func (j *importJob) strictness(label string) strictness {
 		return mustEqual
 	case label == mapping.ColumnLabel:
 		return mayLack
-	case value != "":
-		return mustEqual
-	case isStated || j.roles.MayBeStatus(label) || j.Replace && j.roles.IsUnknown(label):
+	case j.roles.HasStatusColumn(label): // even if a flag overrules its cells, which may not suit every series
+		return mayDiffer
+	case value == "" && (isStated || j.roles.MayBeStatus(label) || j.Replace && j.roles.IsUnknown(label)):
 		return mayDiffer
 	case j.Replace: // a correction may have fewer columns, or more
 		return mayLack
@@ -39,7 +37,7 @@ func (j *importJob) strictness(label string) strictness {
 
 // areKin lets only one of two series lack labels. If each has one that the other lacks, they are of different things.
 func (j *importJob) areKin(own, saved map[string]string) bool {
-	if lone, column := j.roles.LoneColumn(), saved[mapping.ColumnLabel]; own[mapping.ColumnLabel] == "" && lone != "" && column != "" && column != lone {
+	if column := saved[mapping.ColumnLabel]; own[mapping.ColumnLabel] == "" && column != "" && !j.roles.MayLackColumn(column) {
 		return false
 	}
 	return j.within(own, saved, mayLack) && j.within(saved, own, mayDiffer) || j.within(own, saved, mayDiffer) && j.within(saved, own, mayLack)
@@ -56,46 +54,6 @@ func (j *importJob) within(a, b map[string]string, lacking strictness) bool {
 		}
 	}
 	return true
-}
-
-// flagsToKin returns the flags that give s the labels of its kin.
-func (s *comparedSeries) flagsToKin() (flags []string) {
-	wanted := make(map[string]string)
-	for name := range s.labels {
-		wanted[name] = ""
-	}
-	maps.Copy(wanted, s.kin.Map())
-	for _, name := range slices.Sorted(maps.Keys(wanted)) {
-		if wanted[name] == "" {
-			flags = append(flags, "--drop-label", name)
-		} else if wanted[name] != s.labels[name] {
-			flags = append(flags, "--label", name+"="+wanted[name])
-		}
-	}
-	return flags
-}
-
-func (c *comparison) askAboutKin() error {
-	s := c.doubled
-	q := &mapping.Question{Reason: fmt.Sprintf("the table gives %.300v where the cluster has %.300v. "+
-		"If they are one series, its readings would be cut up or count twice", s.key, s.kin)}
-	// Several columns cannot all lose the label that tells them apart.
-	losesColumn := s.labels[mapping.ColumnLabel] != "" && len(s.kin.Get(mapping.ColumnLabel)) == 0
-	if losesColumn {
-		q.Hint = "To continue the saved series, name its column alone with --value-column."
-	} else if c.isUniform {
-		flags := s.flagsToKin()
-		if !c.Replace && c.overlaps {
-			flags = append(flags, "--replace")
-		}
-		q.Choices = append(q.Choices, mapping.Choice{Meaning: "into the saved series", Flags: flags})
-	}
-	q.Choices = append(q.Choices, asNewSeries())
-	return q
-}
-
-func asNewSeries() mapping.Choice {
-	return mapping.Choice{Meaning: "as series of their own", Flags: []string{"--new-series"}}
 }
 
 // A kinIndex finds the series of a batch that agree with a saved one in the labels that both must have.

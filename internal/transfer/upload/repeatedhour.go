@@ -156,7 +156,11 @@ func sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sample, next *map
 	rising := (previous == nil || previous.Line <= from) && (next == nil || next.Line >= to)
 	falling := (previous == nil || previous.Line >= to) && (next == nil || next.Line <= from)
 	if rising && falling {
-		order := cmp.Compare(rows[0].Time, rows[len(rows)-1].Time)
+		order := 0 // one step goes against the others, where the clocks go back
+		for i := 1; i < len(rows); i++ {
+			order += cmp.Compare(rows[i-1].Time, rows[i].Time)
+		}
+		order = cmp.Or(order, cmp.Compare(rows[len(rows)-1].Time, rows[0].Time)) // of two steps, it is the longer
 		rising, falling = order < 0 || len(rows) == 1, order > 0
 	}
 	if !rising && falling {

@@ -62,7 +62,7 @@ func (s *selection) selectors(strictnessOf func(label string) strictness, more .
 		for _, value := range slices.Sorted(maps.Keys(label.values)) {
 			values = append(values, regexp.QuoteMeta(value))
 		}
-		each = append(each, spell(oneOf(name, values)))
+		each = append(each, oneOf(name, values))
 		if label.series == s.series && strictness == mustEqual {
 			isAnchored = true
 		} else {
@@ -75,6 +75,12 @@ func (s *selection) selectors(strictnessOf func(label string) strictness, more .
 	case isAnchored:
 		return []string{spell(all...)}
 	case len(s.shared(strictnessOf)) > 0:
+		if len(each)*s.bytes > batchBytes { // too long to repeat in each selector
+			all = nil
+		}
+		for i, anchor := range each {
+			each[i] = spell(append(slices.Clone(all), anchor)...)
+		}
 		return each
 	}
 	each = nil

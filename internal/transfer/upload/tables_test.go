@@ -49,6 +49,7 @@ func makeUpTable(seed uint64, zone *time.Location) *madeUpTable {
 	m := &madeUpTable{random: rand.New(rand.NewPCG(seed, 0)), isPlain: true, samples: make(map[string]float64)}
 	times := pick(m, []timeSpelling{{"timestamp", time.RFC3339}, {"time", time.DateTime}, {"Date,Time", "02.01.2006,15:04"}},
 		timeSpelling{"time", "02.01.2006 - 15:04"}, timeSpelling{"Start", "2006-01-02 15-END"}, timeSpelling{"date,time", "20060102,150405"},
+		timeSpelling{"time", "02-Jan-2006 15:04-END:00"}, timeSpelling{"time", "2006-01-02T15:04-END:00"}, timeSpelling{"date,hour", "2006-01-02,15-END"},
 		timeSpelling{"date,hour", "2006-01-02,15"}, timeSpelling{"year,month,day,hour", "2006,1,2,15"})
 	label := pick(m, []string{"meter", "feeder", "sensor_id"}, "Abgang", "pump", "main meter")
 	ids := pick(m, []numbering{{"m%d", 1}, {"%d", 7}, {"2104-%02d", 1}, {"12-03-%d", 14}}, numbering{"%06d", 10400}, numbering{"99000000000000000%d", 1})
@@ -62,14 +63,24 @@ func makeUpTable(seed uint64, zone *time.Location) *madeUpTable {
 		}
 	}
 	m.stated = mapping.Options{Zone: zone, TimeColumns: strings.Split(times.names, ","), LabelColumns: []string{label}, ValueColumns: readings}
+	if strings.Contains(times.layout, "END") {
+		m.stated.AfterDash = "end"
+	}
+	header, shown := fmt.Sprintf("%s,%s,%s", times.names, label, strings.Join(readings, ",")), zone
+	if times.layout == time.DateTime && pick(m, []bool{false}, true) {
+		header, shown, m.stated.SkipUntimed = header+"\nUTC,"+strings.Repeat(",kW", len(readings)), time.UTC, true
+	}
 
 	// The clocks go back three hours after the odd start.
-	start := pick(m, []time.Time{time.Date(2027, 5, 14, m.random.IntN(24), 0, 0, 0, zone)}, time.Date(2027, 10, 31, 0, 0, 0, 0, zone))
+	start := pick(m, []time.Time{time.Date(2027, pick(m, []time.Month{time.May, time.October}), 14, m.random.IntN(24), 0, 0, 0, zone)}, time.Date(2027, 10, 31, 0, 0, 0, 0, zone))
 	things, hours := 1+m.random.IntN(3), 5+m.random.IntN(8)
+	if start.Day() == 14 {
+		hours = pick(m, []int{hours}, 1, 2) // as in a correction
+	}
 	var rows []string
 	for i, amount := range m.random.Perm(things * hours) {
 		at, id := start.Add(time.Duration(i/things)*time.Hour), fmt.Sprintf(ids.format, ids.first+i%things)
-		cells := []string{strings.Replace(at.Format(times.layout), "END", fmt.Sprintf("%02d", at.Hour()+1), 1), id}
+		cells := []string{strings.Replace(strings.ToUpper(at.In(shown).Format(times.layout)), "END", fmt.Sprintf("%02d", at.Hour()+1), 1), id}
 		for j, name := range readings {
 			cells = append(cells, fmt.Sprintf(numbers[j].format, numbers[j].first+amount))
 			key, _ := series.KeyFromMap(map[string]string{"__name__": name, label: id})
@@ -80,7 +91,7 @@ func makeUpTable(seed uint64, zone *time.Location) *madeUpTable {
 	if m.random.IntN(2) == 0 {
 		slices.Reverse(rows)
 	}
-	m.text = fmt.Sprintf("%s,%s,%s\n%s\n", times.names, label, strings.Join(readings, ","), strings.Join(rows, "\n"))
+	m.text = fmt.Sprintf("%s\n%s\n", header, strings.Join(rows, "\n"))
 	return m
 }
 
@@ -112,7 +123,7 @@ func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
 		if m.isPlain {
 			plain++
 		}
-		got, err := m.read(t, mapping.Options{Zone: oslo})
+		got, err := m.read(t, mapping.Options{Zone: oslo, SkipUntimed: m.stated.SkipUntimed})
 		switch question, _ := errors.AsType[*mapping.Question](err); {
 		case err == nil && !maps.Equal(got, m.samples):
 			t.Errorf("seed %d is misread:\n%s", seed, m.text)
@@ -126,4 +137,30 @@ func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
 		}
 	}
 	t.Logf("of %d tables, %d are plain, and %d others got a question", tables, plain, asked)
+}
+
+func TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, format := range []string{"%02d:00", "%02d00", "%02d.00", "HE%02d", "Hour %d", "%d", "kWh %d:00"} {
+		read := func(from, to int) (map[string]float64, error) {
+			header, row := "date,meter", "2027-05-14,m"
+			for hour := from; hour <= to; hour++ {
+				header, row = header+","+fmt.Sprintf(format, hour), fmt.Sprintf("%s,%d.5", row, hour)
+			}
+			return (&madeUpTable{text: header + "\n" + row}).read(t, mapping.Options{})
+		}
+		day, err := read(1, 24)
+		if err != nil {
+			t.Fatal(format, err)
+		}
+		for range 20 {
+			from := 1 + random.IntN(24)
+			to := from + random.IntN(25-from)
+			got, err := read(from, to)
+			maps.DeleteFunc(got, func(sample string, value float64) bool { return day[sample] == value })
+			if _, asks := errors.AsType[*mapping.Question](err); len(got) > 0 || err != nil && !asks {
+				t.Errorf("%s from %d to %d gives %v, %v", format, from, to, got, err)
+			}
+		}
+	}
 }

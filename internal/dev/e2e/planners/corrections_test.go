@@ -8,12 +8,48 @@ import (
 	"testing"
 )
 
+// sheet writes a table that has bars for line feeds, and T1 and T2 for times.
+func sheet(t *testing.T, table string) (path string) {
+	path = filepath.Join(t.TempDir(), "t.csv")
+	table = strings.NewReplacer("|", "\n", "T1", "2027-01-03T10:00:00Z", "T2", "2027-01-03T11:00:00Z").Replace(table)
+	check(t, os.WriteFile(path, []byte(table), 0o666))
+	return path
+}
+
+func TestNoPrintedCorrectionMovesOtherSeries(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, "time,meter,kw,status|T1,a,10,estimated|T1,b,10,actual")).Succeeded()
+	c.Sluice("import", "--label=__name__=load", sheet(t, "time,meter,kw,kvar|T1,a,10,2|T2,a,10,2")).Succeeded()
+	for hint, args := range map[string][]string{
+		"apart from the others": {sheet(t, "time,meter,kw,status|T1,a,12,actual|T1,b,10,actual")},
+		"each table by itself":  {"--label=__name__=load", sheet(t, "time,meter,kw|T1,a,12"), sheet(t, "time,meter,kvar|T2,a,3")},
+	} {
+		if out := c.Sluice("import", append(args, "--replace")...).Exited(1, hint); strings.Contains(out.Stderr, "into the saved series") {
+			t.Errorf("a command is offered that spoils other series:\n%s", out.Stderr)
+		}
+	}
+	c.Sluice("import", "--replace", "--label=status=estimated", sheet(t, "time,meter,kw,status|T1,b,10,actual")).Exited(1, "count twice")
+}
+
+func TestTheClusterRefusesAConflictThatIsNotCompared(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	const header, labels = "timestamp,value,labels", `,"{""__name__"":""kw""}"`
+	c.Sluice("import", sheet(t, header+"|T1,10"+labels)).Succeeded()
+	c.Sluice("import", sheet(t, header+"|T1,12"+labels+"|T2,13"+labels)).
+		Exited(1, "the cluster has refused", "another value is already saved", `__name__="kw"`, "--replace", "\n1 sample saved")
+	if out := c.Sluice("export", "--match", "kw", "--day", "2027-01-03", "--format", "ndjson").Succeeded(); !strings.Contains(out.Stdout, "[10,13]") {
+		t.Errorf("the cluster holds %s", out.Stdout)
+	}
+}
+
 func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	const named = "--label __name__=load"
 	for i, test := range []struct {
-		// Tables have bars for line feeds, and T1 and T2 for times. The second is imported with flags as well as with both.
+		// The second table is imported with flags as well as with both.
 		first, second, both, flags string
 		// answer is the flags that the stopped import offers, and want the values in the cluster after them.
 		answer, want string
@@ -28,16 +64,18 @@ func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 		{"time,meter,kw,kvar|T1,m,10,3", "time,meter,kw|T1,m,12", named, "--replace", "--label column=kw", "[3][12]"},
 		{"time,meter,kw,kvar|T1,m,10,3", "time,meter,kw|T2,m,12", named, "", "--label column=kw", "[3][10,12]"},
 		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12|T2,m,13", "", "", "--replace", "[12,13]"},
+		{"time,__name__,meter,status,value|T1,kw,m,E,10", "time,__name__,meter,status,value|T1,kw,m,A,12", "", "--replace", "--label status=E", "[12]"},
+		{"time,meter,kw,Schätzung|T1,m,10,Y", "time,meter,kw,Schätzung|T1,m,12,", "", "", "--label Schätzung=Y --replace", "[12]"},
+		{"time,kw,Art|T1,10,E", "time,kw,Art|T1,12,W", "", "", "--label Art=E --replace", "[12]"},
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12", "", "--replace --label feeder=f", "--label feeder=", "[12]"},
 		// These correct nothing, and so need no answer.
 		{"time,meter,kw,tariff|T1,a,10,home", "time,meter,kw,tariff|T1,b,12,farm", "", "--replace", "", "[10][12]"},
+		{"time,site,pump,kw|T1,s,a,10", "time,site,pump,kw|T1,s,b,12", "", "", "", "[10][12]"},
 		{"time,store,kw|T1,a,10", "time,store,kw|T1,b,12", "", "", "", "[10][12]"},
 		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,10|T2,m,12", named, "", "", "[10,12]"},
 	} {
 		command := func(table string, flags ...string) []string {
-			path := filepath.Join(t.TempDir(), "t.csv")
-			table = strings.NewReplacer("|", "\n", "T1", "2027-01-03T10:00:00Z", "T2", "2027-01-03T11:00:00Z").Replace(table)
-			check(t, os.WriteFile(path, []byte(table), 0o666))
-			return append(strings.Fields(fmt.Sprintf("--label case=%d %s %s", i, test.both, strings.Join(flags, " "))), path)
+			return append(strings.Fields(fmt.Sprintf("--label case=%d %s %s", i, test.both, strings.Join(flags, " "))), sheet(t, table))
 		}
 		saved := func() (values string) {
 			out := c.Sluice("export", "--match", fmt.Sprintf(`{case="%d"}`, i), "--day", "2027-01-03", "--format", "ndjson").Succeeded()

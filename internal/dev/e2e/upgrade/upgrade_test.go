@@ -173,6 +173,16 @@ func TestAContestedSampleIsAnErrorUntilItIsSettled(t *testing.T) {
 		requireWhole(t, c, allTime, want.With(e2e.Samples{raced: 230}))
 	}
 	t.Run("before the upgrade", func(t *testing.T) { settle(t, oldCluster(t, "contested"), batch(0)) })
+	t.Run("by a table, beside a series with more labels", func(t *testing.T) {
+		c := oldCluster(t, "contested")
+		c.Up()
+		chosen := filepath.Join(t.TempDir(), "chosen.csv")
+		must(t, os.WriteFile(chosen, fmt.Appendf(nil, "timestamp,__name__,value\n%d,%s,230\n", raced.Time, raced.Name), 0o644))
+		c.Sluice("import", "--label", "phase=a", chosen).Succeeded()
+		c.Sluice("import", "--replace", chosen).Succeeded()
+		c.Sluice("delete", "--match", `{phase="a"}`, "--all-time", "--yes").Succeeded()
+		requireWhole(t, c, allTime, batch(0).With(e2e.Samples{raced: 230}))
+	})
 	t.Run("or deleted", func(t *testing.T) {
 		c := oldCluster(t, "contested")
 		c.Up()

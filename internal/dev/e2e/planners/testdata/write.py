@@ -43,6 +43,7 @@ for name, t in tables.items():
     pq.write_table(t, name + ".parquet", row_group_size=3)
     feather.write_feather(t, name + ".arrow", chunksize=3)
 pq.write_table(table(at=utc), "spark.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+pq.write_table(tables["zoned"], "zoned-int96.parquet", use_deprecated_int96_timestamps=True)
 pq.write_table(table(), "local-int96.parquet", use_deprecated_int96_timestamps=True)
 pq.write_table(table(), "v2.parquet", data_page_version="2.0", compression="zstd", use_dictionary=False)
 pq.write_to_dataset(table(), "partitioned", partition_cols=["meter"])
