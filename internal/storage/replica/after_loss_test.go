@@ -121,12 +121,12 @@ func TestOnlyAWriteMayFollowAnOverrideWithNoEditSince(t *testing.T) {
 }
 
 func TestAnEditKeepsItsNameUntilTheNextOverride(t *testing.T) {
-	inStory(t, options{limits: tinyLimits}, func(s *story) {
+	afterRestarts(t, options{limits: tinyLimits}, map[string]int{"B is emptied": B}, func(s *story, emptied int, restart func() bool) {
 		s.goBackToC()
 		edit := s.editThrough(20)
-		s.restartAll(len(raft.FewLeaps{}))
+		restart()
 		s.standIn()
-		s.wipe(B)
+		s.wipe(emptied)
 		s.finish(raft.None)
 		for i := range raft.Size {
 			if got := s.live(i).session.Load().view.Load().edit(s.storeOf(i).LastEdit()); got != edit {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,6 +39,42 @@ func (s *story) dropLeaps(replicas ...int) {
 		s.must(fs.Remove(fs.PathJoin(dir, "leaps")))
 		s.must(disk.SyncDir(fs, dir))
 		s.restore(i, fs)
+	}
+}
+
+// afterRestarts runs each case twice. Its call of restart pushes all leaps but the first out of the logs' states.
+// The replicas still know them one time, and have forgotten them the other.
+func afterRestarts[Case any](t *testing.T, o options, cases map[string]Case, test func(s *story, c Case, restart func() (forgot bool))) {
+	for name, c := range cases {
+		for _, forgets := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, forgetting %t", name, forgets), func(t *testing.T) {
+				t.Parallel()
+				o := o
+				if forgets {
+					o.limits = tinyLimits
+				}
+				inStory(t, o, func(s *story) {
+					test(s, c, func() bool {
+						if s.restartAll(len(raft.FewLeaps{})); forgets {
+							s.forgetLeaps()
+						}
+						return forgets
+					})
+				})
+			})
+		}
+	}
+}
+
+// forgetLeaps leaves only those in the logs' states. It needs tinyLimits, to trim the entries that show the others.
+func (s *story) forgetLeaps() {
+	s.write("trimming", 200, A, B, C)
+	s.dropLeaps(A, B, C)
+	s.restartAll(1)
+	for i := range raft.Size {
+		if leaps := s.raftStatus(i).Leaps; leaps.Forgot() == 0 {
+			s.t.Fatalf("%s still knows every leap: %v", letter(i), leaps)
+		}
 	}
 }
 

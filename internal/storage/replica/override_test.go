@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -108,13 +109,13 @@ func (s *story) restartAll(times int) {
 	}
 }
 
-// finish requires that all three take more writes, and that only the given replica has set its store aside.
-func (s *story) finish(setAside int) {
+// finish requires that all three take more writes, and that only the given replicas have set their stores aside.
+func (s *story) finish(setAside ...int) {
 	s.t.Helper()
 	s.start(A, B, C)
 	s.write("end", 3, A, B, C)
 	for i := range raft.Size {
-		if has := s.has(i, datadir.OverriddenDir+"/"+datadir.StoreDir); has != (i == setAside) {
+		if has := s.has(i, datadir.OverriddenDir+"/"+datadir.StoreDir); has != slices.Contains(setAside, i) {
 			s.t.Errorf("%s has set its store aside: %t", letter(i), has)
 		}
 	}
@@ -192,7 +193,7 @@ func TestADiskWithNothingBeyondAnOverrideIsKept(t *testing.T) {
 }
 
 func TestOneOverrideGoesOnFromTheCurrentHistory(t *testing.T) {
-	forEach(t, map[string]func(s *story, givenUp *vfs.MemFS) (present []int, setAside int){
+	afterRestarts(t, options{}, map[string]func(s *story, givenUp *vfs.MemFS) (present []int, setAside int){
 		"beside a copy that was given up": func(s *story, givenUp *vfs.MemFS) ([]int, int) {
 			s.restore(B, givenUp)
 			return []int{A, B}, B
@@ -211,11 +212,11 @@ func TestOneOverrideGoesOnFromTheCurrentHistory(t *testing.T) {
 			s.restore(C, s.first[C])
 			return []int{A, B, C}, B
 		},
-	}, func(s *story, putBack func(*story, *vfs.MemFS) ([]int, int)) {
+	}, func(s *story, putBack func(*story, *vfs.MemFS) ([]int, int), restart func() bool) {
 		s.giveUpB(s.crashB)
 		givenUp := s.backup(B)
 		s.wipe(B)
-		s.restartAll(len(raft.FewLeaps{})) // no log remembers the leaps of the copies then
+		forgot := restart()
 		s.write("new", 3, A, B, C)
 		s.crash(A, B, C)
 		present, setAside := putBack(s, givenUp)
@@ -226,7 +227,11 @@ func TestOneOverrideGoesOnFromTheCurrentHistory(t *testing.T) {
 		if s.override(); s.awaitReady(present...) > noticeTime {
 			s.t.Error("the override is slow to take effect")
 		}
-		s.finish(setAside)
+		if forgot && slices.Contains(present, C) { // nothing shows any more that its copy is continued
+			s.finish(setAside, C)
+		} else {
+			s.finish(setAside)
+		}
 	})
 }
 
@@ -248,13 +253,13 @@ func (s *story) keepOnlyTheStoreOfA(logOfA, diskOfB *vfs.MemFS) {
 func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 	// A is given up twice. The copies are from before, from between, and from after its return.
 	type copies struct{ firstA, earlyB, lateA, lateB *vfs.MemFS }
-	forEach(t, map[string]func(copies) (logOfA, diskOfB *vfs.MemFS){
+	afterRestarts(t, options{}, map[string]func(copies) (logOfA, diskOfB *vfs.MemFS){
 		"no other is left":              func(copies) (_, _ *vfs.MemFS) { return nil, nil },
 		"its log is gone":               func(c copies) (_, _ *vfs.MemFS) { return nil, c.lateB },
 		"its log is older":              func(c copies) (_, _ *vfs.MemFS) { return c.lateA, c.lateB },
 		"its log is of another history": func(c copies) (_, _ *vfs.MemFS) { return c.firstA, c.lateB },
 		"its peer is of another":        func(c copies) (_, _ *vfs.MemFS) { return nil, c.earlyB },
-	}, func(s *story, choose func(copies) (_, _ *vfs.MemFS)) {
+	}, func(s *story, choose func(copies) (_, _ *vfs.MemFS), restart func() bool) {
 		c := copies{firstA: s.first[A]}
 		s.goOnWithout(A)
 		s.write("away", 9, B, C)
@@ -262,7 +267,7 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 		s.finish(raft.None)
 		s.goOnWithout(A)
 		s.wipe(A)
-		s.restartAll(len(raft.FewLeaps{}))
+		restart()
 		s.write("back", 9, A, B, C)
 		c.lateA, c.lateB = s.backup(A), s.backup(B)
 		s.write("last", 9, A, B, C)

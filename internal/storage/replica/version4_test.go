@@ -96,12 +96,12 @@ func TestAStoreThatRejoinedAfterAnOverrideOfAnEarlierReleaseIsKept(t *testing.T)
 		overrides  uint64
 		isUpgraded bool
 	}
-	forEachOld(t, map[string]disaster{
+	afterRestarts(t, options{knows: version4}, map[string]disaster{
 		"beside a copy from that override":                {1, false},
 		"beside a copy from that override, after upgrade": {1, true},
 		"beside a copy from the one before":               {2, false},
 		"beside a copy from the one before, upgraded":     {2, true},
-	}, func(s *story, d disaster) {
+	}, func(s *story, d disaster, restart func() bool) {
 		s.overrideOfOld(1, 0)
 		s.write("away", 9, A, B, C)
 		earlyB := s.oldCopy(B)
@@ -109,7 +109,7 @@ func TestAStoreThatRejoinedAfterAnOverrideOfAnEarlierReleaseIsKept(t *testing.T)
 			s.overrideOfOld(2, 0)
 		}
 		s.wipe(A)
-		s.restartAll(len(raft.FewLeaps{}))
+		restart()
 		s.write("last", 9, A, B, C)
 		if s.install(); d.isUpgraded {
 			s.awaitVersion5()
