@@ -28,9 +28,12 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 }
 
 // CheckShrinkage stands in for CheckContinuity where m lacks a shard's log, as release cbf88cf3 left exports with steps.
-// It fails if the export that would replace m is smaller.
-func (m *Manifest) CheckShrinkage(now series.Totals) error {
-	hasLogs := m.History != nil && !slices.ContainsFunc(m.History.Shards, func(s ShardHistory) bool { return !s.IsKnown() })
+// It fails if the export that would replace m is smaller. It needs no log of the unread shards.
+func (m *Manifest) CheckShrinkage(now series.Totals, unread ...int) error {
+	hasLogs := m.History != nil
+	for shard, log := range m.LineageAtEnd().Logs {
+		hasLogs = hasLogs && (log.IsKnown() || slices.Contains(unread, shard))
+	}
 	if hasLogs || now.Series >= m.Trailer.Series && now.Samples >= m.Trailer.Samples {
 		return nil
 	}
@@ -41,7 +44,7 @@ func (m *Manifest) CheckShrinkage(now series.Totals) error {
 func (m *Manifest) LineageAtEnd() result.Lineage {
 	lineage := result.Lineage{Began: m.Lineage, Partial: m.LineageUnknown, Now: m.Finished.UnixMilli()}
 	if m.History != nil {
-		lineage.FirstShards = m.History.FirstShards
+		lineage.FirstShards, lineage.ShardBy = m.History.FirstShards, m.History.ShardBy
 		for _, shard := range m.History.Shards {
 			lineage.Logs = append(lineage.Logs, shard.Log)
 		}

@@ -69,21 +69,10 @@ func (t *Topology) CheckModulus(stated int, held series.Residue) error {
 // ShardsFor returns, in rising order, the shards that can hold a series which the selectors pick.
 // Those are all shards, unless each selector spells out its values of the label ShardBy.
 func (t *Topology) ShardsFor(selectors []selector.Selector) []int {
-	if t.ShardBy == "" {
-		return t.AllShards()
+	if shards, isNarrow := selector.Shards(selectors, t.Placement()); isNarrow {
+		return shards
 	}
-	shards := []int{}
-	for _, s := range selectors {
-		values := s.Values(t.ShardBy)
-		if values == nil {
-			return t.AllShards()
-		}
-		for _, value := range values {
-			shards = append(shards, t.Placement().ShardOfValue([]byte(value)))
-		}
-	}
-	slices.Sort(shards)
-	return slices.Compact(shards)
+	return t.AllShards()
 }
 
 // SortAcrossHosts puts one node of each machine first, then a second of each, and so on. Otherwise it keeps their order.

@@ -189,6 +189,7 @@ func TestResume(t *testing.T) {
 					t.Errorf("all %d pieces were fetched again", server.Pieces.Load())
 				}
 				job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data[:3]}), "").Client
+				job.Overwrite = true         // these servers have no logs that would rule out a loss
 				requireRun(t, job, data[:3]) // a finished export is made again
 			})
 		}

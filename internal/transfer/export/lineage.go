@@ -42,9 +42,12 @@ func (r *exportRun) isEnough(after result.Lineage) bool {
 	case !r.readsEveryShard():
 		return true
 	case was == nil || r.Overwrite || was.Trailer.Totals == r.checkpoint.trailer().Totals:
-		return !after.Partial || !r.IfChanged && r.Derived.Table == ""
+		if r.Derived.Table != "" {
+			return !after.Partial
+		}
+		return !r.IfChanged || !r.excuseUnread(new(files.Manifest), after).Partial
 	default:
-		return canTell(was, after)
+		return r.canTell(was, after)
 	}
 }
 
@@ -53,8 +56,8 @@ func (r *exportRun) readsEveryShard() bool {
 }
 
 // canTell reports whether a lineage shows for good if the cluster continues the one that made an export.
-func canTell(m *files.Manifest, now result.Lineage) bool {
-	return !fault.Is(m.CheckContinuity("", now), fault.Unavailable)
+func (r *exportRun) canTell(m *files.Manifest, now result.Lineage) bool {
+	return !fault.Is(m.CheckContinuity("", r.excuseUnread(m, now)), fault.Unavailable)
 }
 
 // history joins what the cluster said before and after the export. It is nil if neither answer came.

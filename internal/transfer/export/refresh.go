@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,17 +85,24 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 	return m, nil
 }
 
-// isSameExport reports whether m describes what the job would write. The rules of a zone matter only if they change the result.
+// isSameExport reports whether m describes what the job would write.
 func (r *exportRun) isSameExport(m *files.Manifest) bool {
 	was, wanted := specOf(m), r.spec()
-	was.Query.ZoneRules = wanted.Query.ZoneRules
+	was.Query = wanted.Query
 	if r.NativeVersion == 0 && m.NativeVersion == 0 { // which release cbf88cf3 did not record
 		was.NativeVersion = wanted.NativeVersion
 	}
-	if sameSet(was.Query.Match, wanted.Query.Match) {
-		was.Query.Match = wanted.Query.Match
+	return r.hasSameQuery(m) && was.String() == wanted.String() &&
+		m.Planned.Equal(r.Planned) && (m.DateZone == r.DateZone || !r.Derived.isWanted())
+}
+
+// hasSameQuery leaves out the rules of a zone, which matter only if they change the result.
+func (r *exportRun) hasSameQuery(m *files.Manifest) bool {
+	was, wanted := m.Query, r.spec().Query
+	if was.ZoneRules = wanted.ZoneRules; sameSet(was.Match, wanted.Match) {
+		was.Match = wanted.Match
 	}
-	return was.String() == wanted.String() && m.Planned.Equal(r.Planned) && (m.DateZone == r.DateZone || !r.Derived.isWanted())
+	return spec{Query: was}.String() == spec{Query: wanted}.String()
 }
 
 // compare sets r.comparison, unless that is of was already.
@@ -207,15 +215,29 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
 		return r.errLookBackExpired()
 	}
-	if err := m.CheckShrinkage(r.checkpoint.trailer().Totals); err != nil && !r.Overwrite {
+	return cmp.Or(r.checkShrinkage(m), r.checkContinues(r.earlier, after))
+}
+
+func (r *exportRun) checkShrinkage(m *files.Manifest) error {
+	if err := m.CheckShrinkage(r.checkpoint.trailer().Totals, r.unreadShards(m.LineageAtEnd())...); err != nil && !r.Overwrite {
 		return r.keepBetterCopy(err)
 	}
-	return r.checkContinues(r.earlier, after)
+	return nil
 }
 
 // reviewRepeat is reviewRefresh for a job without IfChanged. Only a loss stops that, and it needs no shard that it has not read.
 func (r *exportRun) reviewRepeat(m *files.Manifest, after result.Lineage) error {
-	if m.History == nil || m.Trailer.Totals == r.checkpoint.trailer().Totals || !r.readsEveryShard() && !canTell(m, after) {
+	switch now := r.checkpoint.trailer(); {
+	case now.Totals == m.Trailer.Totals || r.Overwrite || !r.earlier.holdsData:
+		return nil
+	case r.hasSameQuery(m) && (m.History == nil || r.readsEveryShard()):
+		if err := r.checkShrinkage(m); err != nil {
+			return err
+		}
+	case m.History == nil:
+		return nil
+	}
+	if (m.History == nil || !r.readsEveryShard()) && !r.canTell(m, after) {
 		return nil
 	}
 	return r.checkContinues(r.earlier, after)
@@ -223,7 +245,7 @@ func (r *exportRun) reviewRepeat(m *files.Manifest, after result.Lineage) error 
 
 // refuseEarly saves the work of a run that reviewRefresh is sure to reject.
 func (r *exportRun) refuseEarly(was earlier) error {
-	if !canTell(was.manifest, r.comparison.lineage) {
+	if !r.canTell(was.manifest, r.comparison.lineage) {
 		return nil
 	}
 	return r.checkContinues(was, r.comparison.lineage)
@@ -238,7 +260,7 @@ func (r *exportRun) checkContinues(was earlier, now result.Lineage) error {
 	if r.Overwrite || !was.holdsData {
 		return nil
 	}
-	switch err := was.manifest.CheckContinuity(r.checkpoint.Cluster, now); {
+	switch err := was.manifest.CheckContinuity(r.checkpoint.Cluster, r.excuseUnread(was.manifest, now)); {
 	case err == nil:
 		return nil
 	case fault.Is(err, fault.Unavailable):

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -77,5 +78,57 @@ func TestAnExportThatSpansARollbackIsNotContinued(t *testing.T) {
 		if m.CheckContinuity("", lineageAt(7, 5000)) == nil {
 			t.Errorf("an export that ended at %v may be replaced", after.Logs)
 		}
+	}
+}
+
+func TestAnExportWithoutAHistoryIsNotRepeatedSmaller(t *testing.T) {
+	t.Parallel()
+	data := pastData(10)
+	job := from(t, newJob(t, apitest.Serve(t, apitest.Options{}), "out.parquet"), data, time.Minute, result.Lineage{})
+	requireRun(t, job, data)
+	job = from(t, job, data[1:], time.Minute, lineageAt(9, 7))
+	_, err := Run(t.Context(), job)
+	if kept, _ := verify(t, job.Out); err == nil || !strings.Contains(err.Error(), "records no logs") || kept.Totals != data.Totals() {
+		t.Errorf("got %v, and the export has %+v", err, kept.Totals)
+	}
+	job.Overwrite = true
+	requireRun(t, job, data[1:])
+}
+
+func TestARepeatedExportNeedsOnlyTheShardsThatItReads(t *testing.T) {
+	t.Parallel()
+	data, own := pastData(10), series.Placement{Shards: 2}.ShardOfValue([]byte("m"))
+	logAt := func(index, term uint64) result.Log { return lineageAt(index, term).Logs[0] }
+	cluster := func(read, other result.Log) result.Lineage {
+		l := result.Lineage{Now: 1, ShardBy: "__name__", Partial: !other.IsKnown(), Logs: []result.Log{other, other}}
+		l.Logs[own] = read
+		return l
+	}
+	for name, c := range map[string]struct {
+		log     result.Log
+		refusal string
+	}{
+		"sound":                         {logAt(10, 7), ""},
+		"on old disks":                  {logAt(6, 5000), "from an older state"},
+		"on old disks, before a leader": {logAt(5, 7), "as on older disks"},
+		"silent too":                    {result.Log{}, "is stale, but"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, ifChanged := range []bool{false, true} {
+				job := from(t, newJob(t, apitest.Serve(t, apitest.Options{}), "out.parquet"), data, time.Minute, cluster(logAt(9, 7), logAt(9, 7)))
+				job.Query.Match = []string{"m"}
+				requireRun(t, job, data)
+				job.IfChanged = ifChanged
+				for _, less := range []apitest.Data{data[1:], data[2:]} {
+					job = from(t, job, less, time.Second, cluster(c.log, result.Log{}))
+					if c.refusal == "" {
+						requireRun(t, job, less)
+					} else if _, err := Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), c.refusal) {
+						t.Errorf("with IfChanged %t: %v", ifChanged, err)
+					}
+				}
+			}
+		})
 	}
 }

@@ -119,12 +119,12 @@ func TestTheStagingFolderOfAnEarlierReleaseIsResumed(t *testing.T) {
 
 func TestASchedulersMarkerStays(t *testing.T) {
 	data := apitest.Generate(5, 10)
-	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet")
-	requireRun(t, job, data)
+	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data[1:]}), "out.parquet")
+	requireRun(t, job, data[1:])
 	marker := filepath.Join(job.Out, "_SUCCESS")
 	write(t, marker, nil)
-	job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data[1:]}), "").Client
-	if requireRun(t, job, data[1:]); !exists(marker) {
+	job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "").Client
+	if requireRun(t, job, data); !exists(marker) {
 		t.Error("the marker is gone")
 	}
 }
