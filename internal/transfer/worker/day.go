@@ -19,10 +19,7 @@ const SavingFactor = 4
 // RunDay is Run for a task of a backup or a restore. The job has its ways to the cluster, and gets those to the store.
 func (w *Worker) RunDay(ctx context.Context, t task.Task, job *daytask.Job) (task.Outcome, error) {
 	size := sizeDay(w.Ledger, job)
-	return w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
-		if job.IsPatch() && size.bytes(job) > w.Ledger.Limit(flow.Large) { // whole slices need less
-			return task.Outcome{Day: task.DayOutcome{NeedsWhole: true}}, nil
-		}
+	outcome, err := w.supervise(ctx, t, size.partBytes, func(ctx context.Context, running *runningTask) (task.Outcome, error) {
 		memory, err := w.Ledger.Reserve(flow.Large, size.bytes(job))
 		if err != nil {
 			return task.Outcome{}, err
@@ -30,6 +27,12 @@ func (w *Worker) RunDay(ctx context.Context, t task.Task, job *daytask.Job) (tas
 		defer memory.Release()
 		return running.doDay(ctx, t, size, job)
 	})
+	// A large patch may never fit beside its own message and scans, and a busy server cannot tell. Whole slices need less.
+	isLarge := size.bytes(job) > w.Ledger.Limit(flow.Large)/2 || fault.ReasonOf(err) == fault.TooSmall
+	if job.IsPatch() && isLarge && fault.Is(err, fault.MemoryBudget) {
+		return task.Outcome{Day: task.DayOutcome{NeedsWhole: true}}, nil
+	}
+	return outcome, err
 }
 
 // A daySize is how many parts a job fills or sends at once.

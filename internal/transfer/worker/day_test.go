@@ -19,3 +19,17 @@ func TestAPatchThatCanNeverFitAsksForTheWholeDay(t *testing.T) {
 		t.Errorf("got %+v, %v", outcome.Day, err)
 	}
 }
+
+func TestALargePatchThatIsRefusedMemoryAsksForTheWholeDay(t *testing.T) {
+	for _, inTheWay := range []flow.Pool{flow.Calls, flow.Saving} {
+		w := &Worker{Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Cores: 1}
+		day := task.Day{Action: task.Write, Part: catalog.Part{Files: []catalog.File{{Info: dayfile.Info{Bytes: 1000, TailBytes: 100}}}}}
+		job := &daytask.Job{Day: day}
+		for sizeDay(w.Ledger, job).bytes(job) <= w.Ledger.Free(flow.Large) {
+			w.Ledger.Charge(inTheWay, 1<<10)
+		}
+		if outcome, err := w.RunDay(t.Context(), task.Task{ID: "1", Day: &day}, job); err != nil || !outcome.Day.NeedsWhole {
+			t.Errorf("got %+v, %v", outcome.Day, err)
+		}
+	}
+}
