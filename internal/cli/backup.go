@@ -53,7 +53,8 @@ An interrupted backup goes on where it was when it is run again.`,
 	flags.BoolVar(&f.list, "list", false, "list the backups, and make none")
 	flags.BoolVar(&f.job.TakeOver, "take-over", false,
 		"go on with the backups of the cluster that this one was restored from, or after a loss; give it once")
-	flags.StringArrayVar(&f.job.Release, "release", nil, "stop keeping files for the archiving cluster with this `id`, which is gone for good")
+	flags.StringArrayVar(&f.job.Release, "release", nil, "stop keeping files for the archiving cluster with this `id`, which is gone for good, "+
+		"or for the date that a take-over found damaged")
 	flags.StringArrayVar(&f.rewrite, "rewrite", nil, "write this `date` anew, as after damage to its files; may repeat")
 	flags.IntVar(&f.job.Parallel, "parallel", 0, "`number` of shards' days to work on at once (default: what there are cores for)")
 	f.job.SliceBytes = backup.DefaultSliceBytes

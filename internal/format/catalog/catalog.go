@@ -31,6 +31,8 @@ type Head struct {
 	// Cluster is the id of the cluster that may add backups. Copy tells copies of that cluster's folder apart.
 	Cluster string `json:"cluster"`
 	Copy    string `json:"copy,omitempty"`
+	// Hosts has that of each storage node, by its name, as of the last backup. It tells copies of the disks apart.
+	Hosts map[string]string `json:"hosts,omitempty"`
 	// Run is the number of the last run of `sluice backup` to begin, and RunID is random. No other run may publish.
 	Run   int    `json:"run"`
 	RunID string `json:"run_id"`
@@ -40,6 +42,7 @@ type Head struct {
 	Draft    string    `json:"draft,omitempty"`
 	Holders  []Holder  `json:"holders,omitempty"`
 	Restores []Restore `json:"restores,omitempty"`
+	Gaps     []Gap     `json:"gaps,omitempty"`
 }
 
 // A Backup is the result of a run. It has every write that was saved before Began. Its times are by a server's clock.
@@ -68,6 +71,26 @@ type Restore struct {
 	Cluster  string    `json:"cluster"`
 	Run      int       `json:"run"`
 	Finished time.Time `json:"finished"`
+	// Incomplete has the starts of the days in which it, or an earlier restore into that cluster, has met a lost object.
+	Incomplete []int64 `json:"incomplete_ms,omitempty"`
+}
+
+// A Gap is a day that was damaged in the last backup before a take-over. What later backups lack of it may never
+// have been deleted. So its objects of the runs up to Through stay, as do the backups that have it in another state.
+type Gap struct {
+	Start   int64 `json:"start_ms"`
+	Through int   `json:"through_run"`
+	// List and Tally are the day's in that backup, or zero if its manifest is lost.
+	List string `json:"list,omitempty"`
+	stream.Tally
+}
+
+// RestoreOf returns a cluster's restore, if there is one.
+func (h Head) RestoreOf(cluster string) (_ Restore, found bool) {
+	if i := slices.IndexFunc(h.Restores, func(r Restore) bool { return r.Cluster == cluster }); i >= 0 {
+		return h.Restores[i], true
+	}
+	return Restore{}, false
 }
 
 // Latest returns the last backup, if there is one.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,19 @@ func (r Reader) Head(ctx context.Context) (head Head, tag string, err error) {
 func (r Reader) Manifest(ctx context.Context, name string) (m Manifest, err error) {
 	err = r.readIn(ctx, ManifestsFolder, name, &m)
 	return m, err
+}
+
+// CheckLatest fails if a later backup than that of a run can be restored.
+func (r Reader) CheckLatest(ctx context.Context, head Head, run int) error {
+	for _, b := range head.Backups {
+		if b.Run <= run {
+			continue
+		}
+		if _, err := r.Manifest(ctx, b.Manifest); !IsLost(err) {
+			return cmp.Or(err, fmt.Errorf("backup %d is a later one", b.Run))
+		}
+	}
+	return nil
 }
 
 // List reads a day's list, and checks it against the manifest's entry.

@@ -19,6 +19,8 @@ type Shape struct {
 	Shards      int    `json:"shards"`
 	FirstShards int    `json:"first_shards"`
 	ShardBy     string `json:"shard_by,omitempty"`
+	// Hosts has that of each storage node, by its name. Release cbf88cf3 leaves it out.
+	Hosts map[string]string `json:"hosts,omitempty"`
 }
 
 // Placement returns the rule by which the cluster gives each series a shard.

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -41,7 +42,13 @@ func (s *server) serveInventory(answer func(context.Context, stream.Request, que
 
 func (s *server) shape(context.Context, stream.Request, query.Client) (any, error) {
 	t := s.Topology.Snapshot()
-	return task.Shape{Cluster: t.Cluster, Copy: t.Copy, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy}, nil
+	hosts := make(map[string]string)
+	for _, node := range t.Nodes {
+		if node.Role == topology.Storage {
+			hosts[node.Name] = node.Host()
+		}
+	}
+	return task.Shape{Cluster: t.Cluster, Copy: t.Copy, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy, Hosts: hosts}, nil
 }
 
 func (s *server) occupied(ctx context.Context, req stream.Request, who query.Client) (any, error) {

@@ -35,15 +35,15 @@ func (r *backupRun) earlierLineage(ctx context.Context) (_ result.Lineage, found
 }
 
 // admit fails unless the run's cluster may add to the backups.
-func (r *backupRun) admit(head catalog.Head) error {
+func (r *backupRun) admit(ctx context.Context, head catalog.Head) error {
 	for _, id := range r.Release {
-		if !head.Holds(id, 0) {
+		if !head.Holds(id, 0) && !slices.ContainsFunc(head.Gaps, func(gap catalog.Gap) bool { return catalog.Date(gap.Start) == id }) {
 			r.Notify(fmt.Sprintf("warning: %v has no holder %.64q; --list shows them", r.To, id))
 		}
 	}
-	isRestored := slices.ContainsFunc(head.Restores, func(restore catalog.Restore) bool {
-		return restore.Cluster == r.cluster.Cluster && restore.Finished.UnixMilli() >= r.began.Began
-	})
+	restore, isRestored := head.RestoreOf(r.cluster.Cluster)
+	isRestored = isRestored && restore.Finished.UnixMilli() >= r.began.Began &&
+		r.To.CheckLatest(ctx, head, restore.Run) == nil // release cbf88cf3 records the restore of any backup
 	switch isOther := head.Cluster != r.cluster.Cluster; {
 	case isOther && !isRestored:
 		return fault.New(fault.BadRequest, "%v holds the backups of another cluster, %.64q; choose another place, "+
@@ -58,6 +58,9 @@ func (r *backupRun) admit(head catalog.Head) error {
 	case head.Copy != r.cluster.Copy:
 		return fault.New(fault.BadRequest, "%v holds the backups of another copy of this cluster, since its folder was copied or moved; "+
 			"choose another place, or if this one takes that one's place for good, add --take-over once", r.To)
+	case hasMoved(head.Hosts, r.cluster.Hosts):
+		return fault.New(fault.BadRequest, "%v holds the backups of this cluster at other addresses, so this may be a copy of its disks; "+
+			"choose another place, or if this one takes that one's place for good, add --take-over once", r.To)
 	}
 	hasEveryLog := len(r.began.Logs) >= len(r.latest.Lineage.Logs) // one that is still too short has been waited for
 	if err := r.began.CheckContinues(r.latest.Lineage); fault.Is(err, fault.Unavailable) && !hasEveryLog {
@@ -67,6 +70,18 @@ func (r *backupRun) admit(head catalog.Head) error {
 			"restore what the cluster lacks, and then add --take-over once", r.To, err)
 	}
 	return nil
+}
+
+// hasMoved reports whether some storage nodes have kept their names, but none its host.
+// Healing and growth bring new names, and a repair moves only some disks.
+func hasMoved(was, now map[string]string) (moved bool) {
+	for name, host := range now {
+		if was[name] == host {
+			return false
+		}
+		moved = moved || was[name] != ""
+	}
+	return moved
 }
 
 // review fails if a finished manifest must not be published.

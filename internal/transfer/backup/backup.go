@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,7 +32,7 @@ type Job struct {
 	Rewrite []int64
 	// Keep, if set, is the age beyond which backups are removed afterwards, with the files that only they need.
 	Keep *time.Duration
-	// Release lists holders that are gone for good.
+	// Release lists holders that are gone for good, and the dates of gaps that are given up.
 	Release []string
 	// Parallel is how many tasks run at once. Zero means what there are cores for.
 	Parallel int
@@ -66,6 +68,8 @@ type backupRun struct {
 	slots  *semaphore.Weighted
 	draft  *draft
 	unread unreadDays
+	// damaged has as keys the starts of the days of which the run has found an object unusable.
+	damaged sync.Map
 }
 
 // Run makes a backup. If --keep finds that damaged, it makes a second, in which those days are written anew.
@@ -147,7 +151,7 @@ func (r *backupRun) begin(ctx context.Context) (err error) {
 				return fmt.Errorf("%w; put back a copy of that file, or add --take-over once to write every day anew", err)
 			}
 		}
-		return r.admit(*head)
+		return r.admit(ctx, *head)
 	})
 	r.slots, r.draft = semaphore.NewWeighted(int64(r.runner.AtOnce())), newDraft(r.claim, r.drafted)
 	return err
@@ -172,11 +176,16 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	if err := repository.Add(ctx, r.To, b.Manifest, manifest); err != nil {
 		return catalog.Backup{}, err
 	}
-	_, err = r.claim.update(ctx, func(head *catalog.Head) {
+	gaps, err := r.newGaps(ctx)
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	head, err := r.claim.update(ctx, func(head *catalog.Head) {
 		if last, _ := head.Latest(); last.Manifest != b.Manifest {
 			head.Backups = append(head.Backups, b)
+			head.Gaps = slices.DeleteFunc(append(head.Gaps, gaps...), func(gap catalog.Gap) bool { return r.closes(manifest, gap) })
 		}
-		head.Cluster, head.Copy, head.Draft = b.Cluster, r.cluster.Copy, ""
+		head.Cluster, head.Copy, head.Hosts, head.Draft = b.Cluster, r.cluster.Copy, r.cluster.Hosts, ""
 		head.Restores = nil // none has this backup
 		for _, id := range r.Release {
 			head.Release(id)
@@ -187,6 +196,9 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	})
 	if err != nil {
 		return catalog.Backup{}, err
+	}
+	for _, gap := range head.Gaps {
+		r.noteGap(gap)
 	}
 	r.draft.dropScraps(ctx)
 	return b, nil

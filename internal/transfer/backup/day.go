@@ -99,6 +99,7 @@ func (d dayRun) find(ctx context.Context, m catalog.Manifest) (found foundDay, e
 }
 
 func (d dayRun) noteLoss(err error) {
+	d.damaged.Store(d.start, nil)
 	d.Notify(fmt.Sprintf("warning: the backups have lost a part of %s, which must be written anew: %v", catalog.Date(d.start), err))
 }
 

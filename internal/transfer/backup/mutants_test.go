@@ -15,6 +15,7 @@ func TestBackupsCatchMutants(t *testing.T) {
 	const (
 		here, tasks, whole = "transfer/backup", "transfer/daytask", "dev/e2e/bucket"
 		folders            = "dev/e2e/backup"
+		gaps               = "TestKeepSparesWhatATakeOverCouldNotRestore"
 		patches            = "TestEachSeriesIsAsItWasAtSomeTimeOfTheTask"
 	)
 	t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
@@ -26,12 +27,18 @@ func TestBackupsCatchMutants(t *testing.T) {
 		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "hasLost || was.Samples > now.Samples", "false"},
 		"counts show every deletion":     {tasks, "TestNoNewSamplesHideADeletion", tasks + "/earlier.go", "hasLost || ", ""},
 		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},
-		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "run <= s.heldThrough", "run < 0"},
+		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "runs{through: h.Through}", "runs{}"},
+		"the server's clock is right":    {here, "TestWhatKeepRemoves", here + "/prune.go", "own.Finished, time.Now()}", "own.Finished}"},
+		"a gap keeps no file":            {folders, gaps, here + "/prune.go", "gap.Start == start", "false"},
+		"a gap keeps no backup":          {folders, gaps, here + "/retire.go", "day.Samples > 0 &&", "false &&"},
+		"a restore notes no loss":        {folders, gaps, here + "/gaps.go", "restore.Incomplete", "[]int64{}"},
+		"a frozen patch is lost":         {folders, "TestARestoreSavesNothingOutdatedPastAnUnreadablePatch", tasks + "/losses.go", " || !catalog.IsLost(err)", ""},
+		"a bad manifest needs nothing":   {folders, "TestKeepGoesOnPastAnUnusableManifest", here + "/prune.go", "append(s.spared, since)", "nil"},
 		"a backup ages from its own end": {here, "TestWhatKeepRemoves", here + "/retire.go", "head.Backups[i+1].Finished.After(oldest)", "false"},
 		"a successor is not read":        {folders, "TestKeepRemovesNoBackupWhoseSuccessorIsDamaged", here + "/retire.go", "case damage != nil:", "case false:"},
 		"an unchanged day has its files": {folders, "TestABackupWritesAnewWhatTheLastOneHasLost", here + "/day.go", " && len(f.missing) == 0", ""},
-		"outdated values replace others": {folders, "TestOneBadFileCostsARestoreOnlyThatFile", tasks + "/losses.go", " || isPatch && l.Action == task.Replace", ""},
-		"any backup permits a take-over": {folders, "TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup", "transfer/restore/record.go", "b.Run <= r.report.Backup.Run", "true"},
+		"outdated values replace others": {folders, "TestOneBadFileCostsARestoreOnlyThatFile", tasks + "/losses.go", "l.Action == task.Replace || ", ""},
+		"any backup permits a take-over": {folders, "TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup", "format/catalog/reader.go", "b.Run <= run", "true"},
 		"a sweep takes a later run's files": {
 			whole, "TestABackupThatIsOvertakenNeitherPublishesNorRemovesTheNextOnesFiles", here + "/prune.go", "run <= s.claim.run", "run > 0",
 		},

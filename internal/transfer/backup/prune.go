@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
-	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
 // requestsAtOnce is for each of the days that are swept at once.
@@ -27,9 +26,18 @@ type sweep struct {
 	*backupRun
 	// days has the entries of the backups that stay, by their starts.
 	days map[int64][]catalog.Day
-	// heldThrough is the last run whose day files another cluster may read.
-	heldThrough int
-	removed     atomic.Int64
+	// spared has the runs whose lists and day files may be needed by another cluster, or by a backup with an unusable manifest.
+	spared  []runs
+	gaps    []catalog.Gap
+	removed atomic.Int64
+}
+
+// runs is a range of their numbers.
+type runs struct{ after, through int }
+
+func (r runs) wrote(object string) bool {
+	run, _ := catalog.RunOf(object)
+	return r.after < run && run <= r.through
 }
 
 // A damageError has the starts of the days that --keep has found damaged in the run's own backup.
@@ -63,10 +71,10 @@ func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Remo
 	if err != nil {
 		return Removed{}, err
 	}
-	s := &sweep{backupRun: r}
+	s := &sweep{backupRun: r, days: make(map[int64][]catalog.Day), gaps: head.Gaps}
 	for _, h := range head.Holders {
 		if h.ID != r.archive.holder {
-			s.heldThrough = max(s.heldThrough, h.Through)
+			s.spared = append(s.spared, runs{through: h.Through})
 			r.Notify(fmt.Sprintf("the day files of runs up to %d stay, since another cluster may read them; if it is gone for good, add --release %s", h.Through, h.ID))
 		}
 	}
@@ -75,8 +83,8 @@ func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Remo
 	return removed, err
 }
 
-func (s *sweep) all(ctx context.Context, kept []catalog.Backup) (err error) {
-	if s.days, err = daysOf(ctx, s.To, kept); err != nil {
+func (s *sweep) all(ctx context.Context, kept []catalog.Backup) error {
+	if err := s.readManifests(ctx, kept); err != nil {
 		return err
 	}
 	manifests := make(map[string]bool)
@@ -87,16 +95,14 @@ func (s *sweep) all(ctx context.Context, kept []catalog.Backup) (err error) {
 	if err := cmp.Or(err, s.remove(ctx, unneeded)); err != nil {
 		return err
 	}
-	dates, err := s.To.Folder.List(ctx, catalog.DaysFolder)
+	starts, err := s.storedDays(ctx)
 	if err != nil {
 		return err
 	}
 	var days errgroup.Group // one day's failure stops no other
 	days.SetLimit(daysAtOnce)
-	for _, date := range dates {
-		if day, err := time.Parse(time.DateOnly, date); err == nil {
-			days.Go(func() error { return s.day(ctx, day.UnixMilli()) })
-		}
+	for _, start := range starts {
+		days.Go(func() error { return s.day(ctx, start) })
 	}
 	return days.Wait()
 }
@@ -120,10 +126,14 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	if err != nil {
 		return err
 	}
-	unneeded = slices.DeleteFunc(unneeded, func(name string) bool {
-		run, _ := catalog.RunOf(name)
-		return run <= s.heldThrough
-	})
+	for _, spared := range s.spared {
+		unneeded = slices.DeleteFunc(unneeded, spared.wrote)
+	}
+	for _, gap := range s.gaps {
+		if gap.Start == start {
+			unneeded = slices.DeleteFunc(unneeded, runs{through: gap.Through}.wrote)
+		}
+	}
 	if s.archive.holder != "" && len(unneeded) > 0 {
 		held, err := s.archive.heldFiles(ctx, start)
 		if err != nil {
@@ -159,19 +169,25 @@ func (s *sweep) remove(ctx context.Context, names []string) error {
 	})
 }
 
-// daysOf returns the distinct entries that backups have for each day.
-func daysOf(ctx context.Context, from *repository.Repository, backups []catalog.Backup) (map[int64][]catalog.Day, error) {
-	days := make(map[int64][]catalog.Day)
-	for _, b := range backups {
-		m, err := from.Manifest(ctx, b.Manifest)
-		if err != nil {
-			return nil, err
+// readManifests notes what the backups need. Each is built on the one before,
+// so without its manifest it can need only what that one does, and what was written since.
+func (s *sweep) readManifests(ctx context.Context, kept []catalog.Backup) error {
+	var since runs
+	for _, b := range kept {
+		since = runs{since.through, b.Run}
+		m, err := s.To.Manifest(ctx, b.Manifest)
+		if catalog.IsUnusable(err) {
+			s.Notify(fmt.Sprintf("warning: all files that backup %d may need stay, since it is unknown which it does: %v", b.Run, err))
+			s.spared = append(s.spared, since)
+			continue
+		} else if err != nil {
+			return err
 		}
 		for _, day := range m.Days {
-			if !slices.Contains(days[day.Start], day) {
-				days[day.Start] = append(days[day.Start], day)
+			if !slices.Contains(s.days[day.Start], day) {
+				s.days[day.Start] = append(s.days[day.Start], day)
 			}
 		}
 	}
-	return days, nil
+	return nil
 }

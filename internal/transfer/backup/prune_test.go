@@ -60,7 +60,7 @@ func TestWhatKeepRemoves(t *testing.T) {
 		"none that --as-of gives":            {lastAge: day, stays: [4]bool{false, true, true, true}},
 		"nothing that another cluster reads": {heldThrough: 2, stays: [4]bool{true, true, true, true}},
 		"what was written after that":        {heldThrough: 1, stays: [4]bool{true, false, true, true}},
-		"no more by a server's wrong clock":  {clockAhead: 365 * day, stays: [4]bool{false, false, true, true}},
+		"no more by a server's wrong clock":  {clockAhead: 365 * day, lastAge: day, stays: [4]bool{false, true, true, true}},
 	} {
 		to, err := repository.Open(t.Context(), t.TempDir(), s3.Link{})
 		must(t, err)

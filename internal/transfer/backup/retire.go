@@ -46,6 +46,12 @@ func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.
 		} else if isHeld(head, b) {
 			continue
 		}
+		if mayFill, err := r.mayFillGap(ctx, head.Gaps, b, successor); err != nil {
+			return nil, err
+		} else if mayFill {
+			successor = b
+			continue
+		}
 		switch damage, err := r.compare(ctx, b, successor); {
 		case err != nil:
 			return nil, err
@@ -56,6 +62,27 @@ func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.
 		}
 	}
 	return retired, nil
+}
+
+// mayFillGap reports whether an old backup may be the last to have an earlier state of a gap's day.
+func (r *retirement) mayFillGap(ctx context.Context, gaps []catalog.Gap, old, successor catalog.Backup) (bool, error) {
+	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap catalog.Gap) bool { return gap.Through <= old.Run })
+	if len(gaps) == 0 {
+		return false, nil
+	}
+	was, err := r.To.Manifest(ctx, old.Manifest)
+	if err != nil {
+		damage, err := asDamage(err)
+		return !catalog.IsLost(damage), err
+	}
+	now, err := r.To.Manifest(ctx, successor.Manifest)
+	if catalog.IsUnusable(err) {
+		return true, nil
+	}
+	return slices.ContainsFunc(gaps, func(gap catalog.Gap) bool {
+		day := was.Day(gap.Start)
+		return day.Samples > 0 && day.List != gap.List && day.List != now.Day(gap.Start).List
+	}), err
 }
 
 // compare returns the damage that keeps a successor from taking an old backup's place.
@@ -91,7 +118,7 @@ func (r *retirement) compare(ctx context.Context, old, successor catalog.Backup)
 }
 
 func (r *retirement) compareDay(ctx context.Context, old, successor catalog.Day) (damage, _ error) {
-	if successor == old || successor.Samples == 0 { // admit has ruled out a loss, so the day was deleted or has expired
+	if successor == old || successor.Samples == 0 { // admit and the gaps cover losses, so the day was deleted or has expired
 		return nil, nil
 	}
 	now, err := r.To.List(ctx, successor)

@@ -20,12 +20,15 @@ func newLosses(day task.Day) losses { return losses{day, make(map[int]*fault.Err
 
 // passOver reports whether the task goes on after an error of one of its files.
 func (l losses) passOver(file int, err error) bool {
-	// Without a patch, its series come from earlier files. Such outdated values must replace none that the cluster has.
-	isPatch := file >= l.Part.Slices()
-	if !l.PassesOver || !catalog.IsUnusable(err) || isPatch && l.Action == task.Replace {
+	if !l.PassesOver || !catalog.IsUnusable(err) {
 		return false
 	}
-	if isPatch && l.Action != task.Check {
+	if isPatch := file >= l.Part.Slices(); isPatch && l.Action != task.Check {
+		// Without a patch, its series come from earlier files. Such outdated values must replace none that the cluster has.
+		// Nor may they be saved while the patch can still be thawed, since the first value stays.
+		if l.Action == task.Replace || !catalog.IsLost(err) {
+			return false
+		}
 		err = fmt.Errorf("%w; it holds later changes to its day, so some series may be restored as they were before those", err)
 	}
 	if l.byFile[file] == nil {

@@ -51,7 +51,7 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 }
 
 // attach has the cluster read days from its archive, the newest first. It returns the days that must
-// be written as well, because the cluster has other samples for some series, or because a file is lost.
+// be written as well, because the cluster has other samples for some series, a file is lost, or the token is not the admin's.
 func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(attachedAtOnce)
@@ -59,7 +59,7 @@ func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []cat
 		calls.Go(func() error {
 			counts, err := r.Client.Attach(ctx, catalog.Attachment{Run: r.report.Backup.Run, Day: day})
 			switch {
-			case err != nil && !catalog.IsUnusable(err) && !r.lacksFiles(ctx, day):
+			case err != nil && !fault.Is(err, fault.Unauthorized) && !catalog.IsUnusable(err) && !r.lacksFiles(ctx, day):
 				return fmt.Errorf("attaching %s: %w", catalog.Date(day.Start), err)
 			case err == nil && counts.Left == 0:
 				r.note(day.Samples, task.Restored{Saved: day.Samples})

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,9 +24,11 @@ func (r *restoreRun) record(ctx context.Context) {
 	if err == nil {
 		restore := catalog.Restore{Cluster: r.cluster.Cluster, Run: r.report.Backup.Run, Finished: time.UnixMilli(lineage.Now).UTC()}
 		_, err = r.From.Update(ctx, func(head *catalog.Head) error {
-			if err := r.checkLatest(ctx, *head); err != nil {
+			if err := r.From.CheckLatest(ctx, *head, restore.Run); err != nil {
 				return err
 			}
+			earlier, _ := head.RestoreOf(restore.Cluster) // past a lost patch, it may have saved outdated values
+			restore.Incomplete = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.Incomplete, r.incomplete))))
 			head.Restores = slices.DeleteFunc(head.Restores, func(other catalog.Restore) bool { return other.Cluster == restore.Cluster })
 			head.Restores = append(head.Restores[max(len(head.Restores)-maxRestores+1, 0):], restore)
 			return nil
@@ -36,19 +37,6 @@ func (r *restoreRun) record(ctx context.Context) {
 	if err != nil {
 		r.Notify(fmt.Sprintf("this restore does not let a new cluster take over the backups in %v: %v", r.From, err))
 	}
-}
-
-// checkLatest fails if a later backup than the restored one can be restored.
-func (r *restoreRun) checkLatest(ctx context.Context, head catalog.Head) error {
-	for _, b := range head.Backups {
-		if b.Run <= r.report.Backup.Run {
-			continue
-		}
-		if _, err := r.From.Manifest(ctx, b.Manifest); !catalog.IsLost(err) {
-			return cmp.Or(err, fmt.Errorf("backup %d is a later one", b.Run))
-		}
-	}
-	return nil
 }
 
 // maxRestores keeps a nightly rehearsal from growing the head for ever.

@@ -77,6 +77,7 @@ type restoreRun struct {
 	mu          sync.Mutex
 	report      Report
 	done, total int64
+	incomplete  []int64 // the starts of the days with a lost object
 }
 
 // Run restores. The report counts the tasks that were finished, also after a failure.
@@ -247,6 +248,7 @@ func (r *restoreRun) startDay(ctx context.Context, tasks *errgroup.Group, day ca
 	}
 	list, err := r.From.List(ctx, day)
 	if err != nil {
+		r.noteLosses(day.Start, err)
 		return err
 	}
 	for _, part := range list.Parts {
@@ -275,16 +277,25 @@ func (r *restoreRun) startDay(ctx context.Context, tasks *errgroup.Group, day ca
 func (r *restoreRun) restorePart(ctx context.Context, order driver.Order, item *outcome.Item) (task.Restored, error) {
 	done, err := r.runner.Do(ctx, order)
 	var unreplaced error
-	if catalog.IsUnusable(err) && order.Day.Action == task.Replace {
+	if catalog.IsLost(err) && order.Day.Action == task.Replace {
 		unreplaced = fmt.Errorf("%s: the cluster's values stay, since the backup's may be outdated: %w", order.Name, err)
 		order.Day.Action = task.Restore
 		done, err = r.runner.Do(ctx, order)
 	}
-	if catalog.IsUnusable(err) { // from a server that cannot pass over a file
+	if catalog.IsUnusable(err) { // a patch that may be read later, or a server that cannot pass over a file
 		item.End(fault.New(fault.Internal, "%s has stopped, and may lack sound files too: %v", order.Name, err))
 		return task.Restored{}, nil
 	}
+	r.noteLosses(order.Day.Start, done.Losses()...)
 	return done.Restored, repository.End(item, err, append(done.Losses(), unreplaced)...)
+}
+
+func (r *restoreRun) noteLosses(start int64, failures ...error) {
+	if slices.ContainsFunc(failures, catalog.IsLost) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.incomplete = append(r.incomplete, start)
+	}
 }
 
 // selectsAll reports whether the job takes every sample from start to end.

@@ -109,11 +109,7 @@ func TestKeepRemovesNoBackupWhoseSuccessorIsDamaged(t *testing.T) {
 
 	// The cluster cannot mend this one, so only the first backup can undo the last deletion.
 	dir := backUpTwice("m2")
-	_, err := openBackups(t, dir).Update(t.Context(), func(head *catalog.Head) error {
-		head.Backups[0].Finished, head.Backups[1].Finished = time.Now().AddDate(0, 0, -50), time.Now().AddDate(0, 0, -40)
-		return nil
-	})
-	must(t, err)
+	age(t, dir, 50, 40)
 	c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
 	c.Sluice("backup", "--to", dir, "--keep", "35d").Exited(0, "backup 1 stays", "backup 2 has lost")
 	c.Sluice("restore", "--from", dir, "--as-of", "-45d").Succeeded()
@@ -190,10 +186,18 @@ func TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup(t *testing.T) {
 	takeOver := func() e2e.Outcome { return heir.Sluice("backup", "--to", dir, "--take-over") }
 	backUp(lettered("a"))
 	heir.Sluice("restore", "--from", dir).Succeeded()
+	early, err := openBackups(t, dir).Backups(t.Context())
+	must(t, err)
 	between := time.Now().Format(time.RFC3339Nano)
 	backUp(sample("a", midnight+day).With(sample("a", midnight+2*day)))
 	takeOver().Exited(1, "another cluster")
 	heir.Sluice("restore", "--from", dir, "--as-of", between).Succeeded()
+	takeOver().Exited(1, "another cluster")
+	_, err = openBackups(t, dir).Update(t.Context(), func(head *catalog.Head) error {
+		head.Restores = early.Restores // as release cbf88cf3 leaves them
+		return nil
+	})
+	must(t, err)
 	takeOver().Exited(1, "another cluster")
 
 	file := written(t, dir, 2, ".day")
@@ -204,4 +208,105 @@ func TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup(t *testing.T) {
 	must(t, os.Remove(file))
 	heir.Sluice("restore", "--from", dir).Exited(1, filepath.Base(file), "refused 1 sample")
 	takeOver().Succeeded()
+}
+
+// freeze makes a file unreadable, until thaw is called.
+func freeze(t *testing.T, path string) (thaw func()) {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	must(t, block(path))
+	return func() {
+		must(t, os.Remove(path))
+		must(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+// age makes the first backups so many days old.
+func age(t *testing.T, dir string, days ...int) {
+	_, err := openBackups(t, dir).Update(t.Context(), func(head *catalog.Head) error {
+		for i, n := range days {
+			head.Backups[i].Finished = time.Now().AddDate(0, 0, -n)
+		}
+		return nil
+	})
+	must(t, err)
+}
+
+func TestARestoreSavesNothingOutdatedPastAnUnreadablePatch(t *testing.T) {
+	t.Parallel()
+	c, dir, file := up(t), t.TempDir(), filepath.Join(t.TempDir(), "correction.jsonl")
+	c.Save(meters())
+	c.Sluice("backup", "--to", dir).Succeeded()
+	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"metric":{"__name__":"m0"},"values":[7],"timestamps":[%d]}`+"\n", midnight), 0o600))
+	c.Sluice("import", "--replace", "--unchecked", file).Succeeded()
+	c.Sluice("backup", "--to", dir).Succeeded()
+	c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+
+	patch := latestFiles(t, dir)[1]
+	thaw := freeze(t, patch)
+	c.Sluice("restore", "--from", dir).Exited(1, filepath.Base(patch))
+	c.Sluice("restore", "--from", dir, "--replace").Exited(1, filepath.Base(patch))
+	thaw()
+	c.Sluice("restore", "--from", dir).Succeeded()
+	want := meters()
+	want[e2e.Point{Name: "m0", Time: midnight}] = 7
+	c.RequireHolds(0, want)
+}
+
+func TestKeepGoesOnPastAnUnusableManifest(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	c.Save(lettered("abcd"))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.Sluice("backup", "--to", dir).Succeeded()
+		c.Sluice("delete", "--match", name, "--all-time", "--yes").Succeeded()
+	}
+	age(t, dir, 50, 40, 30)
+	first, manifest := written(t, dir, 1, ".day"), objects(t, filepath.Join(dir, catalog.ManifestsFolder), ".json")[2]
+	thaw := freeze(t, manifest)
+	c.Sluice("backup", "--to", dir, "--keep", "35d").Exited(0, filepath.Base(manifest))
+	if slices.Contains(objects(t, dir, ".day"), first) {
+		t.Error("the first backup's file stays")
+	}
+	thaw()
+	c.Sluice("restore", "--from", dir, "--as-of", "-25d").Succeeded()
+	c.RequireHolds(0, lettered("cd"))
+}
+
+func TestKeepSparesWhatATakeOverCouldNotRestore(t *testing.T) {
+	t.Parallel()
+	old, heir, sound := up(t), up(t), t.TempDir()
+	other := sample("a", midnight+day)
+	for _, samples := range []e2e.Samples{lettered("ab").With(other), sample("a", midnight+1)} {
+		old.Save(samples)
+		old.Sluice("backup", "--to", sound).Succeeded()
+	}
+	age(t, sound, 50, 40)
+	for _, test := range []struct {
+		harm       func(string) error
+		file, asOf string
+		status     int
+	}{
+		{os.Remove, written(t, sound, 2, ".json"), "-35d", 1},
+		{flip, written(t, sound, 2, ".day"), "-35d", 1},
+		{os.Remove, objects(t, filepath.Join(sound, catalog.ManifestsFolder), ".json")[1], "-45d", 0},
+	} {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(sound)))
+		must(t, test.harm(dir+strings.TrimPrefix(test.file, sound)))
+		patch := written(t, dir, 2, ".day")
+		heir.Sluice("restore", "--from", dir, "--as-of", test.asOf).Exited(test.status)
+		heir.Sluice("backup", "--to", dir, "--take-over").Succeeded()
+		heir.Sluice("backup", "--to", dir, "--keep", "0s").Exited(0, "--release 2027-01-03")
+		if !slices.Contains(objects(t, dir, ".day"), patch) {
+			t.Errorf("without %s, the patch is removed", test.file)
+		}
+		heir.Sluice("restore", "--from", dir, "--as-of", "-45d", "--day", "2027-01-03").Succeeded()
+		heir.RequireHolds(0, lettered("ab").With(other))
+		heir.Sluice("backup", "--to", dir, "--keep", "0s", "--release", "2027-01-03").Succeeded()
+		if files := objects(t, dir, ".day"); len(files) != 2 {
+			t.Errorf("after the release, two days have the files %v", files)
+		}
+		heir.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+	}
 }

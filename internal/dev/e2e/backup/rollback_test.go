@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/format/catalog"
 )
 
 // The log's state holds four leaps of the term, and each restart adds one.
@@ -41,4 +43,21 @@ func TestNightlyJobsTellARollbackFromManyRestarts(t *testing.T) {
 	c.Sluice("backup", backUp...).Exited(1, refusal)
 	c.Sluice("export", night...).Exited(1, refusal)
 	c.Sluice("export", append(night, "--if-changed")...).Exited(1, refusal)
+}
+
+func TestTheSameDisksAtOtherAddressesNeedATakeOver(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	c.Save(sample("a", midnight))
+	c.Sluice("backup", "--to", dir).Succeeded()
+	_, err := openBackups(t, dir).Update(t.Context(), func(head *catalog.Head) error {
+		for name := range head.Hosts {
+			head.Hosts[name] = "original.example"
+		}
+		return nil
+	})
+	must(t, err)
+	c.Sluice("backup", "--to", dir).Exited(1, "other addresses")
+	c.Sluice("backup", "--to", dir, "--take-over").Succeeded()
+	c.Sluice("backup", "--to", dir).Succeeded()
 }

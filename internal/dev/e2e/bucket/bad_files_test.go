@@ -98,3 +98,18 @@ func TestARestoreBeyondItsTokensLimitPermitsNoTakeOver(t *testing.T) {
 	r.run("restore", "--from", dir).Exited(1, "has refused")
 	r.run("backup", "--to", dir, "--take-over").Exited(1, "another cluster")
 }
+
+func TestATokenThatMayNotAttachRestoresFromTheArchive(t *testing.T) {
+	r := newRig(t, "--secure")
+	old := r.other(1)
+	old.Save(meterDays(today()-10*oneDay, 1, 100, 1))
+	r.backUp("--server", old.URL).Succeeded()
+	r.Down()
+	r.Up("--archive", r.url("backup"))
+	r.use(r.Cluster)
+	r.environment = append(r.environment, r.token("admin"))
+	token := r.run("token", "add", "ops", "--can", "read,write").Succeeded().Stdout
+	r.environment = append(r.environment, "SLUICE_TOKEN="+strings.TrimSpace(token))
+	r.run("restore", "--from", r.url("backup")).Succeeded()
+	r.run("verify", r.url("backup"), "--server", r.URL).Succeeded()
+}
