@@ -57,6 +57,11 @@ or the parts' manifests cannot prove that they join,
 			if err != nil {
 				return err
 			}
+			for _, night := range nights {
+				if err := minimum.Check(night.Manifest.Trailer.Totals); err != nil {
+					return fmt.Errorf("%s: %w", night.Name, err)
+				}
+			}
 			trailers, err := trailersOf(verified, minimum)
 			if errors.Is(err, files.ErrUnproven) {
 				cmd.PrintErrln("sluice:", err)

@@ -18,3 +18,10 @@ The same copy mends an old table from its own files, also for nights that neithe
 **Cost.** On a disk, a table now takes as much room as its nights, where it had hard links. In exchange, each copy there is checked against its CRC. A file under 5 MiB passes through the client, since S3 takes no smaller first part. Snapshots from before the mending lack the column until they expire, and keep their files so long.
 
 **Test.** `TestEveryFilterFindsItsRowsWithAnyColumns` tries eleven filters with four choices of columns, in pyiceberg and Polars. `TestAJobMendsAllNightsOfATableOfTheLastRelease` first shows the fault on a table that the last release has written. `TestTheStoreCopiesALargeFileIntoTheTable`. All are in `internal/dev/e2e/bucket`.
+
+**What a second tester (a model) broke.**
+
+- A client of the last release can refresh a mended night. It keeps our files, in a manifest without the mark, so the next job added the column again, and pyiceberg failed. A file that has the column now gets no tail.
+- We took a night's export for a better source than the table's own files. But the store's copy checks no CRC, so a damaged file in `--out` replaced the sound one. A night is now mended from the table first.
+
+`TestAnOldNightIsMendedFromItsOwnFilesAndOnlyOnce` in `internal/transfer/lake` shows both.

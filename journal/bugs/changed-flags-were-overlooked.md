@@ -11,3 +11,5 @@
 **Fix.** All three are compared. The look-back is read from the table's last night: adding it to the description would have refused every existing table that has one.
 
 **Test.** `TestANightWithOtherFlagsIsNotFresh` and `TestATableRefusesAnotherLookBack` in `internal/dev/e2e/nightly`.
+
+We first read the night of the last commit. A second tester showed that this can be an old night which was just mended, so it is now the one with the newest date.

@@ -12,3 +12,5 @@
 Our first version only compared the totals. That cannot see a flipped letter in a manifest's name.
 
 **Test.** `TestDamagedMetadataCostsATableNoNight` in `internal/transfer/lake`, with and without checksums.
+
+A second tester found that one lost manifest then stopped all other nights. A missing name now counts against the list only if an unlisted manifest has its length.

@@ -8,6 +8,6 @@
 
 **Cause.** A quiet night was not looked at, a file with the same name and CRC was taken over if it merely existed, and `verify` passed over tables. Expiry was tested before the files.
 
-**Fix.** Each run compares its nights' files in the table with a listing, and copies again what is missing or has another size. That costs two requests for each night and table. Only a refresh takes files over. A manifest records each file's CRC, and `verify` reads the tables; with `--server` it names their stale nights. A table of series that the last release wrote has no CRCs, so there it checks only sizes. An expired night that lacks a file fails.
+**Fix.** Each run compares its nights' files in the table with a listing, and copies again what is missing or has another size. That costs two requests for each night and table. Only a refresh takes files over. A manifest records each file's CRC, and `verify` reads the tables; with `--server` it names their stale nights. Where the last release recorded no CRC, it checks those of the pages. At first it did not, and called such files sound, as it did with a damaged `metadata.json`; a second tester showed both. That file now has a checksum too. An expired night that lacks a file fails.
 
 **Test.** `TestAQuietNightGetsItsLostFilesBack` in `internal/transfer/lake`, `TestVerifyFindsWhatIsWrongWithATable` in `internal/dev/e2e/nightly`, and the end of `TestExpiredNightsAreLeftAlone` in `internal/dev/e2e/retention`.

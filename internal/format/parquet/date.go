@@ -11,7 +11,7 @@ import (
 )
 
 // DateColumn returns the bytes that give f's file one more column, if they are appended to it. Each row has the same date
-// there, in days from 1970-01-01.
+// there, in days from 1970-01-01. There are none if the file has that column.
 //
 // A row group's columns may lie anywhere, and readers know only the last footer. So no byte of the file
 // changes, and a store can make the longer file from the shorter by itself.
@@ -19,6 +19,9 @@ func (f *Footer) DateColumn(name string, date int32) (tail []byte, _ error) {
 	m := f.metadata
 	if m.CreatedBy != createdBy || len(m.Schema) == 0 {
 		return nil, errors.New("it was not written by Sluice")
+	}
+	if m.Schema[len(m.Schema)-1].Name == name {
+		return nil, nil
 	}
 	element := format.SchemaElement{
 		Name: name, Type: thrift.New(format.Int32), RepetitionType: thrift.New(format.Optional), ConvertedType: thrift.New(deprecated.Date),

@@ -1,8 +1,12 @@
 package export
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
@@ -14,6 +18,9 @@ import (
 	"kestrelgrid.example/sluice/internal/query"
 )
 
+// Up to shortStretch days are tallied one by one, talliesAtOnce at a time.
+const shortStretch, talliesAtOnce = 32, 8
+
 // serveDailyInput is serveTally for each day that an export looks back at.
 func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
 	if err := form.RefuseUnread(); err != nil {
@@ -23,16 +30,14 @@ func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *p
 	if req.Cutoff != nil {
 		first = midnightBefore(*req.Cutoff)
 	}
-	t := dailyTally{s.open, r, tallyReads(req, plan), req.ShardWait, result.DailyInput{}}
+	t := dailyTally{s.open, r, tallyReads(req, plan), req.ShardWait}
 	return AnswerJSON(w, r, func() (any, error) {
-		if err := t.addDays(first, own); err != nil {
+		days, err := t.daysWithSamples(first, own)
+		if err != nil {
 			return nil, err
 		}
-		tally, isEmpty, err := t.sum(t.readsBetween(own, series.MaxTime+1))
-		if !isEmpty {
-			t.days[own] = tally
-		}
-		return result.DailyAnswer{Days: t.days}, err
+		input, err := t.inputOf(append(days, own))
+		return result.DailyAnswer{Days: input}, err
 	})
 }
 
@@ -44,29 +49,59 @@ type dailyTally struct {
 	reads   []stream.Request
 	// shardWait is the export's own, since no later request can make up for this one.
 	shardWait time.Duration
-	days      result.DailyInput
 }
 
-// addDays halves the time between two midnights, so that years without a sample cost one tally.
-func (t dailyTally) addDays(from, to int64) error {
+// daysWithSamples returns those between two midnights that may have any. It halves the time, so that empty years cost one tally.
+func (t dailyTally) daysWithSamples(from, to int64) (days []int64, _ error) {
 	reads := t.readsBetween(from, to)
-	tally, isEmpty, err := t.sum(reads)
-	if err != nil || isEmpty {
-		return err
-	}
 	first, last := series.MaxTime, series.MinTime
 	for _, read := range reads {
 		first, last = min(first, midnightBefore(read.Start)), max(last, midnightBefore(read.End))
 	}
-	if first == last {
-		t.days[first] = tally
-		return nil
+	if first < last {
+		if _, isEmpty, err := t.sum(t.request.Context(), reads); err != nil || isEmpty {
+			return nil, err
+		}
 	}
-	middle := midnightBefore(first+(last-first)/2) + calendar.Day
-	if err := t.addDays(first, middle); err != nil {
-		return err
+	if last-first < shortStretch*calendar.Day {
+		for day := first; day <= last; day += calendar.Day {
+			days = append(days, day)
+		}
+		return days, nil
 	}
-	return t.addDays(middle, to)
+	middle := midnightBefore(first + (last-first)/2)
+	days, err := t.daysWithSamples(first, middle)
+	if err != nil {
+		return nil, err
+	}
+	later, err := t.daysWithSamples(middle, to)
+	return append(days, later...), err
+}
+
+// inputOf lets the last day stand for all later ones.
+func (t dailyTally) inputOf(days []int64) (result.DailyInput, error) {
+	var (
+		mu    sync.Mutex
+		input = result.DailyInput{}
+	)
+	group, ctx := errgroup.WithContext(t.request.Context())
+	group.SetLimit(talliesAtOnce)
+	for i, day := range days {
+		end := day + calendar.Day
+		if i == len(days)-1 {
+			end = series.MaxTime + 1
+		}
+		group.Go(func() error {
+			tally, isEmpty, err := t.sum(ctx, t.readsBetween(day, end))
+			mu.Lock()
+			defer mu.Unlock()
+			if !isEmpty {
+				input[day] = tally
+			}
+			return err
+		})
+	}
+	return input, group.Wait()
 }
 
 func (t dailyTally) readsBetween(from, to int64) (reads []stream.Request) {
@@ -79,10 +114,10 @@ func (t dailyTally) readsBetween(from, to int64) (reads []stream.Request) {
 }
 
 // sum returns a tally of nothing, which is not empty, if two replicas differ.
-func (t dailyTally) sum(reads []stream.Request) (sum stream.Tally, isEmpty bool, _ error) {
+func (t dailyTally) sum(ctx context.Context, reads []stream.Request) (sum stream.Tally, isEmpty bool, _ error) {
 	for _, read := range reads {
 		read.ShardWait = t.shardWait
-		all, err := t.open.Tally(t.request.Context(), read, query.Client{Address: t.request.RemoteAddr, Purpose: "tally"})
+		all, err := t.open.Tally(ctx, read, query.Client{Address: t.request.RemoteAddr, Purpose: "tally"})
 		if err != nil || all.Unconfirmed {
 			return stream.Tally{}, false, err
 		}

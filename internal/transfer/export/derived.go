@@ -83,7 +83,7 @@ func (j Job) isFresh(ctx context.Context, m *files.Manifest) (bool, error) {
 	return !isStale, err
 }
 
-// upgradeTables comes after all of a command's days, since those are better made from their exports.
+// upgradeTables comes after all of a command's days, which should not wait for it.
 func (j Job) upgradeTables(ctx context.Context) error {
 	if j.Derived.Table == "" || ctx.Err() != nil {
 		return nil

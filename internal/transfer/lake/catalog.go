@@ -52,7 +52,7 @@ func (c *catalog) change(ctx context.Context, edit edit) (*version, error) {
 		if commit, err := edit(c.latest, next); err != nil || !commit {
 			return c.latest, err
 		}
-		text, err := next.Encode(c.now())
+		text, err := next.encode(c.now())
 		if err == nil {
 			err = c.at.Put(ctx, versionFile(next.number), "", text)
 		}
@@ -158,6 +158,8 @@ func (c *catalog) read(ctx context.Context, number int64) (*version, error) {
 	case !ospath.Same(v.Location, c.at.String()):
 		return nil, fault.New(fault.BadRequest,
 			"the table at %v was made at %.400s, and names its files there; move it back, or begin a new one", c.at, v.Location)
+	case !v.matches(text):
+		return nil, c.errForeign()
 	}
 	v.nights, err = c.readNights(ctx, v)
 	return v, err

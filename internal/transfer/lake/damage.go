@@ -1,12 +1,17 @@
 package lake
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -24,6 +29,25 @@ func (d damage) Unwrap() error { return d.error }
 func isDamage(err error) bool {
 	_, is := errors.AsType[damage](err)
 	return is
+}
+
+// encode returns v's file, with a checksum. That names its version, since release cbf88cf3 would carry it on to the next.
+func (v *version) encode(now time.Time) ([]byte, error) {
+	blank := v.checksumText(0)
+	v.Properties[checksumProperty] = blank
+	text, err := v.Encode(now)
+	return bytes.Replace(text, []byte(blank), []byte(v.checksumText(xxhash.Sum64(text))), 1), err
+}
+
+func (v *version) checksumText(sum uint64) string { return fmt.Sprintf("v%d:%016x", v.number, sum) }
+
+// matches reports whether the text that v was read from has its checksum, or none.
+func (v *version) matches(text []byte) bool {
+	stated := v.Properties[checksumProperty]
+	if !strings.HasPrefix(stated, fmt.Sprintf("v%d:", v.number)) {
+		return true
+	}
+	return stated == v.checksumText(xxhash.Sum64(bytes.Replace(text, []byte(stated), []byte(v.checksumText(0)), 1)))
 }
 
 func totalsOf(list []iceberg.Listed) (rows, files string) {
@@ -48,12 +72,28 @@ func (c *catalog) readNights(ctx context.Context, v *version) (map[string]iceber
 		return nights, err
 	}
 	sizes, err := c.at.Sizes(ctx, metadataDir)
+	if err != nil {
+		return nil, err
+	}
+	return nights, c.checkNames(nights, sizes)
+}
+
+// checkNames tells a list with a damaged name from a manifest that is lost, which concerns only its own night.
+func (c *catalog) checkNames(nights map[string]iceberg.Listed, sizes map[string]int64) error {
+	missing := make(map[int64]string) // by length
 	for _, manifest := range nights {
-		if err == nil && sizes[path.Base(manifest.Path)] != manifest.Length {
-			err = fault.New(fault.BadRequest, "%v is damaged: %.400s is missing, or has another size", c.at, manifest.Path)
+		name := path.Base(manifest.Path)
+		if _, exists := sizes[name]; !exists {
+			missing[manifest.Length] = name
+		}
+		delete(sizes, name)
+	}
+	for name, size := range sizes {
+		if listed, isAlike := missing[size]; isAlike && originOf(name).digest != "" {
+			return fault.New(fault.BadRequest, "%v is damaged: its list of nights has %.200q in place of %s", c.at, listed, name)
 		}
 	}
-	return nights, err
+	return nil
 }
 
 func (v *version) byDate(list []iceberg.Listed) (map[string]iceberg.Listed, error) {

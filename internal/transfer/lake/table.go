@@ -2,6 +2,7 @@ package lake
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,8 +37,10 @@ func (t *table) check(ctx context.Context, night Night) error {
 	if err := t.checkTakes(v, night); err != nil || v.number == 0 || night.Overwrite || night.Asked.Query.Step == 0 {
 		return err
 	}
-	last, err := t.readNight(ctx, v.nights[v.Current().Summary[nightSummary]])
-	if err == nil && last.export.Query.Lookback != night.Asked.Query.Lookback {
+	newest, err := t.readNight(ctx, v.nights[slices.Max(slices.Collect(maps.Keys(v.nights)))])
+	if isDamage(err) { // which is for that night's job to mend
+		return nil
+	} else if err == nil && newest.export.Query.Lookback != night.Asked.Query.Lookback {
 		err = fault.New(fault.BadRequest, "%v was made with another look-back; give the same --lookback, choose another path, or add --overwrite", t.at)
 	}
 	return err
@@ -74,6 +77,10 @@ func (t *table) newMetadata(export *files.Manifest) iceberg.Metadata {
 }
 
 func (t *table) update(ctx context.Context, night Night, from folder) error {
+	// The table's own files may be sounder than the export's. If they fail, the export's are copied.
+	if err := t.upgradeNight(ctx, night); fault.Is(err, fault.Unavailable) {
+		return err
+	}
 	var last *attempt
 	var failure error
 	for range contests {

@@ -30,7 +30,7 @@ func (t *table) upgrade(ctx context.Context, night Night) error {
 	if err := t.checkTakes(v, night); err != nil {
 		return err
 	}
-	dates := slices.DeleteFunc(slices.Sorted(maps.Keys(v.nights)), func(date string) bool { return v.originOf(date).hasNightColumn })
+	dates := slices.DeleteFunc(slices.Sorted(maps.Keys(v.nights)), func(date string) bool { return !v.lacksNightColumn(date) })
 	if len(dates) > 0 {
 		night.Notify(fmt.Sprintf("adding the column %s to the files of %d earlier nights in %v", NightColumn, len(dates), t.at))
 	}
@@ -38,7 +38,7 @@ func (t *table) upgrade(ctx context.Context, night Night) error {
 		if failure := t.upgradeNight(ctx, night); ctx.Err() != nil {
 			return context.Cause(ctx)
 		} else if failure != nil {
-			err = errors.Join(err, fmt.Errorf("in %v, a filter on %s may still miss the rows of %s: %w", t.at, NightColumn, night.Date, failure))
+			err = errors.Join(err, fmt.Errorf("in %v, a filter on %s may still miss the rows of %s, so export that day again: %w", t.at, NightColumn, night.Date, failure))
 		}
 	}
 	return err
@@ -52,7 +52,9 @@ func (t *table) upgradeNight(ctx context.Context, night Night) error {
 		switch {
 		case err != nil:
 			return err
-		case v.originOf(night.Date).hasNightColumn:
+		case !v.lacksNightColumn(night.Date) && last == nil:
+			return nil
+		case !v.lacksNightColumn(night.Date):
 			return t.tidyUp(ctx, v, night, last)
 		case failure != nil && !v.hasOvertaken(last.origin):
 			return failure

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
+	"kestrelgrid.example/sluice/internal/format/parquet"
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -54,7 +55,12 @@ func (c *catalog) verifyFiles(ctx context.Context, v *version, held *heldNight) 
 				return err
 			}
 			defer content.Close()
-			if err := copyChecked(ctx, io.Discard, content, file); err != nil {
+			if file.CRC32C == 0 {
+				err = parquet.CheckPages(content, file.Bytes)
+			} else {
+				err = copyChecked(ctx, io.Discard, content, file)
+			}
+			if err != nil {
 				return fmt.Errorf("%v/%s: %w", c.at, file.Name, err)
 			}
 			return nil

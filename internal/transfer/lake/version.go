@@ -18,8 +18,9 @@ const DefaultKeep = 7 * 24 * time.Hour
 const (
 	jobProperty = "sluice.export"
 	// versionProperty has the number of the version. Another program's commit would leave it as it was.
-	versionProperty = "sluice.metadata-version"
-	keepProperty    = "history.expire.max-snapshot-age-ms"
+	versionProperty  = "sluice.metadata-version"
+	checksumProperty = "sluice.metadata-checksum"
+	keepProperty     = "history.expire.max-snapshot-age-ms"
 
 	rowsSummary, filesSummary = "total-records", "total-data-files"
 
@@ -45,6 +46,11 @@ func (v *version) nameOf(file iceberg.DataFile) string {
 
 // originOf returns that of a night's manifest.
 func (v *version) originOf(date string) origin { return originOf(path.Base(v.nights[date].Path)) }
+
+func (v *version) lacksNightColumn(date string) bool {
+	_, isHeld := v.nights[date]
+	return isHeld && !v.originOf(date).hasNightColumn
+}
 
 // holds reports whether the night is that of the export with the digest, in today's form.
 func (v *version) holds(date, digest string) bool {
