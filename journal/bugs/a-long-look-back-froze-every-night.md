@@ -19,6 +19,6 @@
 Our first idea was to record only the time of the earliest sample. But then a job whose `--last` reaches the cutoff would fail every night, for the one night whose first minutes look back into the expired day. Only the tallies tell that from a correction.
 For the same reason a night of the last release, which has no such record, still passes as expired on its last day before the cutoff.
 
-**Cost.** A job with steps and `--if-changed` asks for the days' tallies before and after an export. Empty stretches are halved, so a year without samples costs a few tallies. A night that looks past the cutoff is computed again at each check, where it was skipped. A second tester measured 18.7 s in place of 0.5 s for three nights of 20 meters with a year's look-back, since a full year was halved down to its days, one tally after the other. Short stretches are now asked for by day, several at once.
+**Cost.** A job with steps and `--if-changed` asks for the days' tallies before and after an export. Empty stretches are halved, so a year without samples costs a few tallies. A night that looks past the cutoff is computed again at each check, where it was skipped. A second tester measured 18.7 s in place of 0.5 s for three nights of 20 meters with a year's look-back, since a full year was halved down to its days, one tally after the other. Short stretches are now asked for by day, several at once, and only once if the whole input has not changed. That job then took 3.7 s, on a busy machine.
 
 **Test.** `TestANightThatLooksFarBackGetsItsCorrections` in `internal/dev/e2e/retention`.

@@ -30,7 +30,16 @@ func (r *exportRun) dailyInput(ctx context.Context) (result.DailyInput, error) {
 	return r.Client.DailyInput(ctx, r.query())
 }
 
-// input returns what the finished run was made from, or nil if that is unknown. The export is whole without it.
+// noteInput records what the finished run was made from. The export is whole without that.
+func (r *exportRun) noteInput(ctx context.Context, lineage result.Lineage, dailyBefore result.DailyInput) {
+	c := &r.checkpoint
+	if c.Input, c.DailyInput = r.input(ctx, lineage), dailyBefore; c.Input == nil { // or else no day has changed meanwhile
+		after, _ := r.dailyInput(ctx)
+		c.DailyInput = dailyBefore.Until(after)
+	}
+}
+
+// input returns what the finished run was made from, or nil if that is unknown.
 func (r *exportRun) input(ctx context.Context, lineage result.Lineage) *result.Input {
 	c := &r.checkpoint
 	switch {

@@ -321,8 +321,7 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 	if err := r.reviewRefresh(lineage); err != nil {
 		return err
 	}
-	dailyAfter, _ := r.dailyInput(ctx) // the export is whole without it
-	r.checkpoint.Input, r.checkpoint.DailyInput = r.input(ctx, lineage), dailyBefore.Until(dailyAfter)
+	r.noteInput(ctx, lineage, dailyBefore)
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
 	}
