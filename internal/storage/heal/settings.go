@@ -18,13 +18,15 @@ import (
 
 // Two replicas outvote a third whose topology file is stale. But spares often share one file, nothing uses its settings
 // while they are idle, and a growth gives three of them a shard at once. So a spare that takes a seat keeps the shard's
-// retention if that is longer, and the shard's archive if that is another, until its own file changes in that setting.
+// retention if that is longer, and uses the archive as the shard does, until its own file changes in that setting.
 
 const (
 	// settingsCall takes nothing, and returns the settings with which a node runs.
 	settingsCall = "node.settings"
 	// settingsNote holds a takeover. An operator may delete it.
 	settingsNote = "settings"
+	// keepAllLocal is the KeepLocal of a node that only fetches days back from its archive.
+	keepAllLocal = "200y"
 )
 
 // settings are those of the topology that decide which samples a replica keeps, and can read.
@@ -50,18 +52,41 @@ func (s settings) joining(replicas []settings) settings {
 	if byRetention(s, ofShard) < 0 {
 		s.Retention = ofShard.Retention
 	}
-	readers := map[string]int{}
+	s.Archive = s.joiningArchive(replicas)
+	return s
+}
+
+// joiningArchive returns an archive from which a node can read the stubs that it may copy,
+// and to which it leaves no day that the shard keeps on its disks.
+func (s settings) joiningArchive(replicas []settings) topology.Archive {
+	archive, readers := s.Archive, map[string]int{}
 	for _, r := range replicas {
 		if r.Archive.IsOn() {
 			readers[r.Archive.URL]++
 		}
 	}
+	if len(readers) == 0 && len(replicas) > 1 {
+		return topology.Archive{}
+	}
+	var votes []topology.Archive
 	for _, r := range replicas {
-		if readers[r.Archive.URL] > readers[s.Archive.URL] {
-			s.Archive = r.Archive
+		if votes = append(votes, r.localDays()); readers[r.Archive.URL] > readers[archive.URL] {
+			archive = r.Archive
 		}
 	}
-	return s
+	if len(votes) < topology.Replicas { // the node's own file stands in for a silent replica's
+		votes = append(votes, s.localDays())
+	}
+	slices.SortFunc(votes, func(a, b topology.Archive) int { return cmp.Compare(a.LocalTime(), b.LocalTime()) })
+	if ofShard := votes[1]; archive.IsOn() && archive.LocalTime() < ofShard.LocalTime() {
+		archive.KeepLocal = ofShard.KeepLocal
+	}
+	return archive
+}
+
+// localDays returns an Archive whose KeepLocal says how long days stay on the disk, also for a node without one.
+func (s settings) localDays() topology.Archive {
+	return cmp.Or(s.Archive, topology.Archive{KeepLocal: keepAllLocal})
 }
 
 // A takeover has the settings of a node's file when it took its seat, and those that it runs with instead.

@@ -13,21 +13,29 @@ func TestANewcomerKeepsWhatItsShardKeeps(t *testing.T) {
 		short, long = settings{Retention: 7 * 24 * time.Hour}, settings{Retention: 90 * 24 * time.Hour}
 		lake, vault = settings{Archive: topology.Archive{URL: "s3://lake"}}, settings{Archive: topology.Archive{URL: "s3://vault"}}
 		leaving     = settings{Archive: topology.Archive{URL: "s3://lake", KeepLocal: "9y"}}
+		onlyReading = settings{Archive: topology.Archive{URL: "s3://lake", KeepLocal: keepAllLocal}}
 	)
 	for name, c := range map[string]struct {
 		own      settings
 		replicas []settings
 		want     settings
 	}{
-		"a longer retention":            {short, []settings{long, long, long}, long},
-		"no retention":                  {short, []settings{forever, forever}, forever},
-		"a shorter retention":           {long, []settings{short, short, short}, long},
-		"one long of three is outvoted": {short, []settings{long, short, short}, short},
-		"one long of two may not be":    {short, []settings{long, short}, long},
-		"an archive that one reads":     {forever, []settings{forever, forever, lake}, lake},
-		"the archive that most read":    {vault, []settings{lake, vault, lake}, lake},
-		"one wrong archive":             {lake, []settings{vault, lake}, lake},
-		"its own time to keep days":     {leaving, []settings{lake, lake}, leaving},
+		"a longer retention":             {short, []settings{long, long, long}, long},
+		"no retention":                   {short, []settings{forever, forever}, forever},
+		"a shorter retention":            {long, []settings{short, short, short}, long},
+		"one long of three is outvoted":  {short, []settings{long, short, short}, short},
+		"one long of two may not be":     {short, []settings{long, short}, long},
+		"an archive that one reads":      {forever, []settings{forever, forever, lake}, onlyReading},
+		"one of two reads an archive":    {forever, []settings{forever, lake}, onlyReading},
+		"only that one answers":          {forever, []settings{lake}, onlyReading},
+		"an archive that all have left":  {lake, []settings{forever, forever, forever}, forever},
+		"an archive that most have left": {lake, []settings{forever, lake, forever}, onlyReading},
+		"an archive that is being left":  {lake, []settings{leaving, leaving, lake}, leaving},
+		"one of two lacks the archive":   {lake, []settings{forever, lake}, lake},
+		"its own file lacks the archive": {forever, []settings{lake, lake}, lake},
+		"the archive that most read":     {vault, []settings{lake, vault, lake}, lake},
+		"one wrong archive":              {lake, []settings{vault, lake}, lake},
+		"its own time to keep days":      {leaving, []settings{lake, lake}, leaving},
 	} {
 		if got := c.own.joining(c.replicas); got != c.want {
 			t.Errorf("%s: it runs with %v, want %v", name, got, c.want)
