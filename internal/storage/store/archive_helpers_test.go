@@ -30,6 +30,8 @@ type testArchive struct {
 	versions int
 	delay    time.Duration
 	isDown   atomic.Bool
+	// checkedBytes counts the chunks that were read from any DayFiles.
+	checkedBytes atomic.Int64
 }
 
 func newTestArchive(ledgerBytes int64) *testArchive {
@@ -100,12 +102,22 @@ func (d publishedDay) index() DayIndex {
 	}
 }
 
-// files reads the chunks by a client of its own, as an archiver does. So the testArchive counts only the stubs' reads.
+// files reads the chunks by a client of its own, as an archiver does. So they count as checkedBytes, and not as Requests.
 func (d publishedDay) files() DayFiles {
 	if d.in == nil {
 		return DayFiles{}
 	}
-	return DayFiles{d.index(), d.in.checks.Sequence(context.Background(), readAheadBytes)}
+	return DayFiles{d.index(), countedChunks{d.in.checks.Sequence(context.Background(), readAheadBytes), &d.in.checkedBytes}}
+}
+
+type countedChunks struct {
+	remote.Reader
+	bytes *atomic.Int64
+}
+
+func (c countedChunks) Read(b remote.Block) ([]byte, error) {
+	c.bytes.Add(int64(b.Size))
+	return c.Reader.Read(b)
 }
 
 // archive backs up so many days from the epoch on, and archives them in some stores.

@@ -28,6 +28,8 @@ func TestTheArchivesModelCatchesMutants(t *testing.T) {
 			"verdict/attachment.go", "c.day == at.day", "c.day == at.day+1"},
 		"a damaged chunk takes a sound one's place": {"TestADayStaysIfAChunkOfItsBackupIsDamaged",
 			"archive.go", "err == nil && !isPresent", "err == nil && isPresent"},
+		"every chunk is checked again": {"TestANewBackupTakesLateSamplesWithoutAFetch",
+			"archive.go", "err == nil && !isPresent", "err == nil || isPresent"},
 		"any backup mends a stub": {"TestABackupWithOtherSamplesMendsNoStub",
 			"mend_stub.go", " && r.found.Summarize() == want", ""},
 	} {

@@ -93,9 +93,32 @@ func TestANewBackupTakesLateSamplesWithoutAFetch(t *testing.T) {
 	a := newArchivedStore(t, 20, 1, 1<<30)
 	saveOne(a.model, epoch+1, 5, false, a.Store)
 	a.objects.Clear()
-	before := a.Requests.Load()
+	before, checked := a.Requests.Load(), a.checkedBytes.Load()
 	if a.archive(t, a.model, 1, a.Store); a.Requests.Load() > before || len(a.Archived().Sources) != 1 {
 		t.Errorf("it has made %d requests, and reads %v", a.Requests.Load()-before, a.Archived().Sources)
+	}
+	if read := a.checkedBytes.Load() - checked; read != a.Archived().Bytes {
+		t.Errorf("it has read %d bytes to check a new file of %d", read, a.Archived().Bytes)
+	}
+	holds(t, a.Store, a.model)
+
+	// A backup that only adds a patch has nothing else read, by either client.
+	whole := a.backUp(a.model, epoch, 1)
+	check(t, a.Archive(t.Context(), whole.ArchivedDay, whole.files()))
+	saveOne(a.model, epoch+2, 5, false, a.Store)
+	patched := a.backUp(a.model, epoch, len(whole.series))
+	var patchBytes int64
+	for i, one := range whole.series {
+		if one.Total() == patched.series[i].Total() {
+			patched.series[i] = one
+		} else {
+			patchBytes += patched.series[i].Fragments[0].Object.Size
+		}
+	}
+	before = a.Bytes.Load() + a.checkedBytes.Load()
+	check(t, a.Archive(t.Context(), patched.ArchivedDay, patched.files()))
+	if read := a.Bytes.Load() + a.checkedBytes.Load() - before; read != patchBytes {
+		t.Errorf("it has read %d bytes for a patch of %d", read, patchBytes)
 	}
 	holds(t, a.Store, a.model)
 }
