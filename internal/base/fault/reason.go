@@ -38,6 +38,8 @@ const (
 	Split Reason = "split"
 	// DeletedSince refuses an attachment that might undo a deletion which has come after it was asked for.
 	DeletedSince Reason = "deleted_since"
+	// Unwithdrawn means that a server has taken a request without an answer, and may still carry it out.
+	Unwithdrawn Reason = "unwithdrawn"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
 	ArchiveUnreadable Reason = "archive_unreadable"
 	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.

@@ -57,7 +57,7 @@ func (c *Client) change(ctx context.Context, try func(server, name string, hasOt
 		if err != nil && unanswered {
 			return fault.New(fault.From(err).Code,
 				"%s took a request and gave no answer, so it may still carry it out; "+
-					"run this again once that server answers, or has been restarted (%v)", server, err)
+					"run this again once that server answers, or has been restarted (%v)", server, err).Because(fault.Unwithdrawn)
 		} else if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,22 +53,36 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 
 // attach has the cluster read days from its archive, the newest first. It returns the days that must
 // be written as well, because the cluster has other samples for some series, a file is lost, or the token is not the admin's.
+// Once the client's retries have run out, it returns all further days too: writes get past a stream of deletions,
+// a leader without the bucket, and nodes of two releases, and they fail soon if the cluster is down.
 func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
+	var hasGivenUp atomic.Bool
+	leave := func(day catalog.Day) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		left = slices.Insert(left, 0, day)
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(attachedAtOnce)
 	for _, day := range slices.Backward(days) {
 		calls.Go(func() error {
+			if hasGivenUp.Load() {
+				leave(day)
+				return nil
+			}
 			counts, err := r.Client.Attach(ctx, catalog.Attachment{Run: r.report.Backup.Run, Day: day})
 			switch {
-			case err != nil && !fault.Is(err, fault.Unauthorized) && !catalog.IsUnusable(err) && !r.lacksFiles(ctx, day):
+			case err != nil && (ctx.Err() != nil || fault.ReasonOf(err) == fault.Unwithdrawn):
 				return fmt.Errorf("attaching %s: %w", catalog.Date(day.Start), err)
+			case err != nil && !fault.Is(err, fault.Unauthorized) && !catalog.IsUnusable(err) && !r.lacksFiles(ctx, day):
+				if leave(day); !hasGivenUp.Swap(true) {
+					r.Notify(fmt.Sprintf("writing the remaining days, which is slower, since %s cannot be attached: %v", catalog.Date(day.Start), err))
+				}
 			case err == nil && counts.Left == 0:
 				r.note(day.Samples, task.Restored{Saved: day.Samples})
 				r.days[day.Start].End()
 			default:
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				left = slices.Insert(left, 0, day)
+				leave(day)
 			}
 			return nil
 		})
