@@ -8,14 +8,17 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
-// openArchive returns the zero Bucket in a cluster without an archive.
+// openArchive begins to answer for the disks that the node has set aside. It returns the zero Bucket in a cluster without an archive.
 func (n *node) openArchive() archive.Bucket {
 	if !n.Topology.Archive.IsOn() {
 		return archive.Bucket{}
 	}
-	return archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
+	bucket := archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
+	bucket.ServeOverridden(n.network, n.dataDir().OverriddenSources)
+	return bucket
 }
 
 // startArchiver returns the function that describes the replica's archived days.
@@ -26,6 +29,7 @@ func (n *node) startArchiver(ctx context.Context, bucket archive.Bucket, r *repl
 	if !n.Topology.Archive.IsOn() {
 		return func() status.Archived { return describeArchived(r, 0, checkArchive(n.Topology, r)) }
 	}
+	cfg.Hold = func(ctx context.Context) error { return repository.HoldForCopy(ctx, n.Topology) }
 	a := archive.New(cfg)
 	go a.Run(ctx)
 

@@ -105,6 +105,7 @@ func newSpare(n *node) (role, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.openArchive()
 	status.New(status.Config{
 		Topology: n.topology, Self: n.Self, Network: n.network,
 		Report: func() status.Report { return status.Report{Node: n.state()} },

@@ -10,7 +10,7 @@ import (
 const (
 	ArchivePath = "/api/v1/archive"              // GET an Archive
 	HeldPath    = "/api/v1/archive/held"         // GET the names of the lists whose files it reads
-	MarksPath   = "/api/v1/archive/marks"        // GET the Marks that some storage nodes read there now
+	MarksPath   = "/api/v1/archive/marks"        // GET the Marks that all replicas read there now, or none
 	AttachPath  = "/api/v1/admin/archive/attach" // POST an Attachment, for an Attached
 )
 

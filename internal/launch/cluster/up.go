@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
 // Options say what Up starts.
@@ -101,7 +102,7 @@ func Up(ctx context.Context, opts Options) (_ *State, failure error) {
 	if err != nil {
 		return nil, errors.Join(err, f.stop(context.WithoutCancel(ctx), state))
 	}
-	if err := holdArchive(ctx, t); err != nil {
+	if err := repository.HoldForCopy(ctx, t); err != nil {
 		opts.Warn(fmt.Errorf("the archive may not keep this cluster's files, until it is started or backed up with the right to write there: %w", err))
 	}
 	return state, nil

@@ -31,7 +31,7 @@ type Replica interface {
 	// ReadyStore fails while the store may be far behind or about to be replaced, or a peer could not read a stub.
 	ReadyStore() (*store.Store, error)
 	Archived() store.Archived
-	// SetLacksArchive says whether the replica has archived days that it may be unable to read.
+	// SetLacksArchive says whether the replica may be unable to read archived days, or to attach any.
 	SetLacksArchive(bool)
 	// SetAudited says why the stubs of a store keep the replica from being ready, or with nil that they don't.
 	SetAudited(*store.Store, error)
@@ -50,6 +50,8 @@ type Config struct {
 	Network  wire.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// Hold, if set, has the catalog keep its present files for the cluster.
+	Hold func(context.Context) error
 }
 
 // firstLocal returns the start of the first day that belongs on the disk.
@@ -85,7 +87,8 @@ type occasion struct {
 func New(cfg Config) *Archiver {
 	a := &Archiver{Config: cfg}
 	a.seen.Store(new(sighting))
-	wire.HandleJSON(cfg.Network, heldCall, a.answerHeld)
+	wire.HandleJSON(cfg.Network, appliedCall, a.answerApplied)
+	cfg.Network.Handle(heldCall, a.answerHeld)
 	cfg.Network.Handle(markCall, a.answerMark)
 	cfg.Network.Handle(attachCall, a.answerAttach)
 	return a

@@ -154,12 +154,22 @@ func (a *Archiver) answerAttach(ctx context.Context, _ *topology.Node, encoded [
 	case request.LastEdit == nil:
 		return json.Marshal(attachReply{LastEdit: lastEdit})
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // or a disk that hangs meanwhile would hold the restore up
+		defer cancel()
+		for leads := true; leads && timing.Sleep(ctx, attachPause); {
+			_, leads = a.Replica.Leads(request.Shard)
+		}
+	}()
 	counts, err := a.attach(ctx, request)
 	switch withdrawn, is := errors.AsType[*WithdrawnError](err); {
 	case is && request.Attempt.IsBefore(withdrawn.Epoch):
 		counts = catalog.Attached{Epoch: withdrawn.Epoch}
 	case is:
 		return nil, fault.New(fault.BadRequest, "%v", err)
+	case err != nil && ctx.Err() != nil:
+		return json.Marshal(nil)
 	case err != nil:
 		return nil, catalog.MarkLost(err)
 	}

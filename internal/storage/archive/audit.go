@@ -8,7 +8,10 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
@@ -22,6 +25,8 @@ const (
 	unreadyPause, readyPause = 100 * time.Millisecond, time.Second
 	// peersTimeout bounds the question what the peers read.
 	peersTimeout = 2 * time.Second
+	// findsAtOnce days are looked for side by side, since readiness may wait for years of them.
+	findsAtOnce = 32
 )
 
 // An Auditor sees to it that a replica which is ready has no stub whose files are gone.
@@ -120,19 +125,28 @@ func (a *Auditor) findAll(ctx context.Context, sources map[string]int64) error {
 		return err
 	}
 	firstLocal := a.firstLocal(time.Now())
+	var mu sync.Mutex
+	finds, ctx := errgroup.WithContext(ctx)
+	finds.SetLimit(findsAtOnce)
 	for source, start := range sources {
-		var err error
-		if start >= firstLocal || !slices.Contains(a.latest.lists, source) { // otherwise it is what the peers read too
-			err = a.find(ctx, source, start)
-		}
-		// The catalog has just been read. So a denial is what a store says of a missing file to one who may not list.
-		if err != nil && !catalog.IsUnusable(err) && s3.ClassOf(err) != s3.Denied {
-			return err
-		}
-		a.isThere[source] = err == nil
+		finds.Go(func() (err error) {
+			if start >= firstLocal || !slices.Contains(a.latest.lists, source) { // otherwise it is what the peers read too
+				err = a.find(ctx, source, start)
+			}
+			if err != nil && !isGone(err) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			a.isThere[source] = err == nil
+			return nil
+		})
 	}
-	return nil
+	return finds.Wait()
 }
+
+// isGone is for a read that follows one of the catalog. A denial is then what a store says of a missing file to one who may not list.
+func isGone(err error) bool { return catalog.IsUnusable(err) || s3.ClassOf(err) == s3.Denied }
 
 // ErrNoArchive is the failure of a replica that has stubs, on a node without an archive.
 var ErrNoArchive = errors.New(`it has archived days, and cannot read them, since its topology file has no "archive"`)

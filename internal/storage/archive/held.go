@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,13 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 const (
-	heldCall = "archive.held" // nothing → the names of lists
+	heldCall    = "archive.held"    // heldRequest → the names of lists
+	appliedCall = "archive.applied" // nothing → the last index that the store has applied
 	// Each answer has 60 bytes for a day.
 	heldCallsAtOnce, heldTimeout = 8, 10 * time.Second
 )
@@ -29,17 +34,45 @@ func (u *underWay) hold(days ...catalog.Day) (release func()) {
 	return func() { u.days.Delete(&days) }
 }
 
-func (a *Archiver) answerHeld(*topology.Node, struct{}) (lists []string, _ error) {
+// A heldRequest has a replica answer only once it has applied its log up to an index.
+type heldRequest struct {
+	Applied uint64 `json:",omitzero"`
+}
+
+func (a *Archiver) answerApplied(*topology.Node, struct{}) (uint64, error) {
+	s, err := a.Replica.ReadyStore()
+	if err != nil {
+		return 0, err
+	}
+	return s.Applied(), nil
+}
+
+func (a *Archiver) answerHeld(ctx context.Context, _ *topology.Node, encoded []byte) ([]byte, error) {
+	var request heldRequest
+	if err := json.Unmarshal(encoded, &request); err != nil {
+		return nil, fault.New(fault.BadRequest, "%s: %v", heldCall, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, heldTimeout/2)
+	defer cancel()
+	s, err := a.Replica.ReadyStore()
+	for ; err == nil && s.Applied() < request.Applied; s, err = a.Replica.ReadyStore() {
+		if !timing.Sleep(ctx, unreadyPause) {
+			return nil, fault.New(fault.Unavailable, "it is behind its peers")
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(a.lists(s))
+}
+
+func (a *Archiver) lists(s *store.Store) (lists []string) {
 	for days := range a.underWay.days.Range { // first, since a day may move from here to the store meanwhile
 		for _, day := range *days.(*[]catalog.Day) {
 			lists = append(lists, day.List)
 		}
 	}
-	s, err := a.Replica.ReadyStore()
-	if err != nil {
-		return nil, err
-	}
-	return slices.AppendSeq(lists, maps.Keys(s.Archived().Sources)), nil
+	return slices.AppendSeq(lists, maps.Keys(s.Archived().Sources))
 }
 
 // Held returns the lists whose files the cluster reads, or may be about to. It fails unless every replica is
@@ -49,26 +82,53 @@ func Held(ctx context.Context, t *topology.Topology, network wire.Network) ([]st
 	held := make(map[string]bool)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(heldCallsAtOnce)
-	for _, node := range t.Nodes {
-		if node.Role != topology.Storage || node.IsSpare() {
-			continue
-		}
+	gather := func(ask func(context.Context) ([]string, error)) {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, heldTimeout)
 			defer cancel()
-			lists, err := wire.CallJSON[[]string](ctx, network, node, heldCall, struct{}{})
-			if err != nil {
-				return fmt.Errorf("%s does not say what it reads of the archive: %w", node.Name, err)
-			}
+			lists, err := ask(ctx)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, list := range lists {
 				held[list] = true
 			}
-			return nil
+			return err
 		})
+	}
+	for shard := range t.Shards {
+		gather(func(ctx context.Context) ([]string, error) { return heldByShard(ctx, network, t.Replicas(shard)) })
+	}
+	for _, node := range t.Nodes {
+		if node.Role == topology.Storage {
+			gather(func(ctx context.Context) ([]string, error) { return heldByOverridden(ctx, network, node) })
+		}
 	}
 	err := calls.Wait()
 	delete(held, "") // of a day that is fetched back
 	return slices.Sorted(maps.Keys(held)), err
+}
+
+// heldByShard has each replica first apply what any has. One that lags, whether it knows so or not,
+// may have an attachment before it whose day the others have fetched since.
+func heldByShard(ctx context.Context, network wire.Network, replicas [topology.Replicas]*topology.Node) (held []string, _ error) {
+	var request heldRequest
+	for _, node := range replicas {
+		applied, err := wire.CallJSON[uint64](ctx, network, node, appliedCall, struct{}{})
+		if err != nil && fault.ReasonOf(err) != fault.Unserved { // release cbf88cf3 knows only the next call
+			return nil, untold(node, err)
+		}
+		request.Applied = max(request.Applied, applied)
+	}
+	for _, node := range replicas {
+		lists, err := wire.CallJSON[[]string](ctx, network, node, heldCall, request)
+		if err != nil {
+			return nil, untold(node, err)
+		}
+		held = append(held, lists...)
+	}
+	return held, nil
+}
+
+func untold(node *topology.Node, err error) error {
+	return fmt.Errorf("%s does not say what it reads of the archive: %w", node.Name, err)
 }

@@ -3,17 +3,24 @@ package archive
 import (
 	"context"
 	"encoding/json"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-const markCall = "archive.mark" // nothing → catalog.Mark
+const (
+	markCall        = "archive.mark" // nothing → catalog.Mark
+	markCallsAtOnce = 256
+)
 
 func (cfg Config) answerMark(ctx context.Context, _ *topology.Node, _ []byte) ([]byte, error) {
 	if !cfg.Topology.Archive.IsOn() {
+		if len(cfg.Replica.Archived().Sources) > 0 { // they may lie anywhere
+			return nil, ErrNoArchive
+		}
 		return json.Marshal(catalog.Mark{})
 	}
 	head, err := readHead(ctx, cfg.Catalog)
@@ -23,23 +30,24 @@ func (cfg Config) answerMark(ctx context.Context, _ *topology.Node, _ []byte) ([
 	return json.Marshal(head.Mark())
 }
 
-// Marks has one shard's replicas read the archive's head now, with their own settings. It leaves out those that fail.
-func Marks(ctx context.Context, t *topology.Topology, network wire.Network) (marks []catalog.Mark) {
+// Marks has every replica read the archive's head now, with its own settings.
+// It returns none unless all answer, since the one that is silent may be the one that reads a place.
+func Marks(ctx context.Context, t *topology.Topology, network wire.Network) []catalog.Mark {
 	ctx, cancel := context.WithTimeout(ctx, heldTimeout)
 	defer cancel()
-	var (
-		mu    sync.Mutex
-		calls sync.WaitGroup
-	)
-	for _, node := range t.Replicas(0) {
-		calls.Go(func() {
-			if mark, err := wire.CallJSON[catalog.Mark](ctx, network, node, markCall, struct{}{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				marks = append(marks, mark)
-			}
-		})
+	marks := make([]catalog.Mark, t.Shards*topology.Replicas)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(markCallsAtOnce)
+	for shard := range t.Shards {
+		for i, node := range t.Replicas(shard) {
+			calls.Go(func() (err error) {
+				marks[shard*topology.Replicas+i], err = wire.CallJSON[catalog.Mark](ctx, network, node, markCall, struct{}{})
+				return err
+			})
+		}
 	}
-	calls.Wait()
+	if calls.Wait() != nil {
+		return nil
+	}
 	return marks
 }

@@ -26,8 +26,11 @@ func (a *Archiver) watch(ctx context.Context) {
 	for ticks := time.Tick(pollEvery); ; {
 		sources := a.Replica.Archived().Sources // first, so that the head is newer than these stubs
 		seen := a.look(ctx, sources)
+		if errors.Is(seen.failure, errNotHeld) && a.Hold != nil && a.Hold(ctx) == nil { // otherwise the failure says what to do
+			seen = a.look(ctx, sources)
+		}
 		a.seen.Store(&seen)
-		a.Replica.SetLacksArchive(len(sources) > 0 && seen.failure != nil)
+		a.Replica.SetLacksArchive(seen.failure != nil)
 		select {
 		case <-ticks:
 		case <-ctx.Done():

@@ -88,7 +88,7 @@ func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().S
 func (r *Replica) Leads(shard int) (wire.Edit, bool) {
 	s := r.session.Load()
 	v := s.view.Load()
-	return v.edit(s.store.Load().LastEdit()), v.leader == r.self && shard == r.cfg.Self.Shard
+	return v.edit(s.store.Load().LastEdit()), v.leader == r.self && shard == r.cfg.Self.Shard && !s.isStalled() // a stalled loop's view is old
 }
 
 // Attach implements archive.Replica. It takes some series of an archived day through the log, on a write's conditions.

@@ -9,10 +9,10 @@ import (
 	"kestrelgrid.example/sluice/internal/format/catalog"
 )
 
-// removeRun removes the lists and the day files that a run has written, as --keep does.
-func (s *shard) removeRun(run int) {
+// removeFirstRun removes the lists and the day files that the first run has written, as --keep does.
+func (s *shard) removeFirstRun() {
 	for name := range s.bucket.objects.Range {
-		if of, _ := catalog.RunOf(name.(string)); of == run {
+		if of, _ := catalog.RunOf(name.(string)); of == 1 {
 			s.bucket.objects.Delete(name)
 		}
 	}
@@ -38,7 +38,7 @@ func (s *shard) attachAndFetch() map[point]float64 {
 	s.must(err)
 	s.awaitArchivedDays(0)
 	s.publish(nil)
-	s.removeRun(1)
+	s.removeFirstRun()
 	return values
 }
 
@@ -104,7 +104,7 @@ func TestAnOldDiskMendsAStubWhoseFilesAreGone(t *testing.T) {
 		old, late := s.backup(A), point{"meter", daysAgo(5) + 5}
 		s.publish(map[point]float64{first: 1, second: 2})
 		s.awaitArchivedDays(3)
-		s.removeRun(1)
+		s.removeFirstRun()
 		s.crash(A)
 		s.saveWithRetries(late.with(3))
 		s.restore(A, old)
@@ -131,7 +131,7 @@ func TestAShardThatHasLostAnArchivedDaySaysSo(t *testing.T) {
 		s.publish(values)
 		s.awaitArchivedDays(3)
 		s.publish(nil)
-		s.removeRun(1)
+		s.removeFirstRun()
 		s.awaitArchivedDays(3)
 		for _, replica := range []int{A, B, C} {
 			if status := s.status(replica); status.Ready || !strings.Contains(status.Waiting, catalog.Date(old.time)) {
@@ -141,6 +141,28 @@ func TestAShardThatHasLostAnArchivedDaySaysSo(t *testing.T) {
 		s.publish(values)
 		for _, replica := range []int{A, B, C} {
 			s.requireReadsOnceReady(replica, values)
+		}
+	})
+}
+
+func TestAStartLooksForManyDaysAtOnce(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		const days = 40
+		values := make(map[point]float64)
+		for ago := range days {
+			p := point{"meter", daysAgo(5) - int64(ago)*day.Milliseconds()}
+			s.save(p.with(1))
+			values[p] = 1
+		}
+		s.publish(values)
+		s.awaitArchivedDays(3 * days)
+		s.publish(nil) // so that no list is the latest backup's
+		s.crash(A)
+		s.bucket.onRead.Store(new(func(string) { time.Sleep(time.Second / 4) }))
+		began := time.Now()
+		s.start(A)
+		if s.awaitReady(A); time.Since(began) > 10*time.Second {
+			s.t.Errorf("it is ready after %v", time.Since(began))
 		}
 	})
 }

@@ -20,6 +20,13 @@ func TestTheArchiveCatchesMutants(t *testing.T) {
 		"an attachment passes no gate":   {"TestALateAttachmentUndoesNoDeletion", "archive.go", ", request: gate}", "}"},
 		"a server learns of any edit":    {"TestALateAttachmentUndoesNoDeletion", "../archive/attach.go", "time.Now().After(learnBy)", "learnBy.IsZero()"},
 		"an attachment names no attempt": {"TestAWithdrawnAttachmentAddsNothing", "../archive/attach.go", "{r.Attempt}", "{}"},
+
+		"a replica that lags answers":    {"TestNothingIsReleasedWhileAReplicaHasYetToApplyAnAttachment", "../archive/held.go", "s.Applied() < request.Applied", "false"},
+		"overridden stores hold nothing": {"TestAnOverriddenStoreHoldsTheFilesThatAreLeft", "../archive/overridden.go", "return reply.Lists, nil", "return nil, nil"},
+		"silence is a mark":              {"TestOneSilentReplicaLeavesOpenWhereTheArchiveIs", "../archive/marks.go", "calls.Wait() != nil", "calls.Wait() != nil && false"},
+		"a stalled replica leads":        {"TestALeaderWhoseDiskHangsHoldsUpNoAttachment", "archive.go", " && !s.isStalled()", ""},
+		"only stubs need the archive":    {"TestALeaderThatCannotAttachHandsOver", "../archive/watch.go", "(seen.failure != nil)", "(len(sources) > 0 && seen.failure != nil)"},
+		"days are looked for in turn":    {"TestAStartLooksForManyDaysAtOnce", "../archive/audit.go", "findsAtOnce = 32", "findsAtOnce = 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

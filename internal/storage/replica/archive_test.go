@@ -171,3 +171,28 @@ func TestAttachingLeavesTheFirstValue(t *testing.T) {
 		s.awaitArchivedDays(3) // the recent one has been fetched
 	})
 }
+
+func TestALeaderThatCannotAttachHandsOver(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		day := s.publish(map[point]float64{{"meter", daysAgo(5)}: 1}).Days[0]
+		leader, _, _ := s.leader()
+		s.bucket.barred.Store(s.topology.Replicas(0)[leader].Name)
+		time.Sleep(time.Minute)
+		_, err := s.attachDay(day)
+		s.must(err)
+	})
+}
+
+func TestALeaderWhoseDiskHangsHoldsUpNoAttachment(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		day := s.publish(map[point]float64{{"meter", daysAgo(5)}: 1}).Days[0]
+		leader, _, _ := s.leader()
+		s.machines[leader].hang()
+		resuming := time.AfterFunc(30*time.Second, s.machines[leader].resume)
+		s.await("the day is attached", func() bool { _, err := s.attachDay(day); return err == nil })
+		if !resuming.Stop() {
+			s.t.Error("the attachment has waited for the disk")
+		}
+		s.machines[leader].resume()
+	})
+}

@@ -1,6 +1,11 @@
 package store
 
 import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -111,9 +116,27 @@ type Archived struct {
 }
 
 // Archived returns what the store reads from the archive.
-func (s *Store) Archived() Archived {
+func (s *Store) Archived() Archived { return archivedOf(s.view.Load().Segments) }
+
+// ReadArchived is Archived for a folder that is not open. One that has no store which could be opened reads nothing.
+func ReadArchived(fs vfs.FS, dir string) (Archived, error) {
+	f := folder{fs, dir}
+	if _, err := fs.Stat(f.path(manifestName)); errors.Is(err, os.ErrNotExist) {
+		return Archived{}, nil
+	}
+	data, err := f.readManifest()
+	if err != nil {
+		return Archived{}, err
+	}
+	if m, err := decodeManifest(f.path(manifestName), data); err == nil {
+		return archivedOf(m.Segments), nil
+	}
+	return Archived{}, nil
+}
+
+func archivedOf(segments []*segmentFile) Archived {
 	a := Archived{Sources: make(map[string]int64)}
-	for _, f := range where(s.view.Load().Segments, (*segmentFile).isStub) {
+	for _, f := range where(segments, (*segmentFile).isStub) {
 		a.Sources[f.Stub.Source], a.Bytes = chunk.WindowStart(f.Times.Start), a.Bytes+f.RemoteBytes
 	}
 	return a

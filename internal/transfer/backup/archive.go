@@ -41,6 +41,20 @@ func (r *backupRun) findArchive(ctx context.Context) error {
 	return fault.New(fault.BadRequest, "--release %s names this very cluster, and %v may be its archive %s by another name", own.Holder, r.To, own.URL)
 }
 
+// holdForCopy has the archive keep the files of a copy that may not back up there. Its nodes may lack the right to do so.
+func (r *backupRun) holdForCopy(ctx context.Context) {
+	if r.cluster.Copy == "" {
+		return
+	}
+	holder, err := r.Client.ArchiveHolder(ctx, r.To)
+	if holder != "" {
+		err = r.To.Hold(ctx, holder)
+	}
+	if err != nil {
+		r.Notify(fmt.Sprintf("warning: the archive may not keep this cluster's files: %v", err))
+	}
+}
+
 // heldFiles returns the names of a day's lists and files that any replica reads. It is asked only after a backup has been published.
 func (a archive) heldFiles(ctx context.Context, day int64) (map[string]bool, error) {
 	names, err := a.heldLists()

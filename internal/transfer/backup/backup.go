@@ -95,6 +95,7 @@ func (j Job) runOnce(ctx context.Context) (report Report, err error) {
 	}
 	defer r.runner.Close(ctx) // its tasks change nothing in the cluster
 	if err := r.begin(ctx); err != nil {
+		r.holdForCopy(ctx)
 		return report, err
 	}
 	if err := r.findArchive(ctx); err != nil {

@@ -2,8 +2,12 @@ package bucket_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -212,6 +216,22 @@ func TestANewClusterAttachesTheArchive(t *testing.T) {
 	attached.RequireHolds(0, saved.With(earlier))
 }
 
+func TestDaysThatCannotBeAttachedAreWritten(t *testing.T) {
+	r, _, saved := newArchive(t)
+	r.archiving(e2e.New(t), "--shards", "1")
+	root, err := url.Parse(r.URL)
+	must(t, err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(root))
+	routes.HandleFunc(catalog.AttachPath, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":{"code":"unavailable","message":"nothing serves \"archive.attach\" here"}}`, http.StatusServiceUnavailable)
+	})
+	earlierRoot := httptest.NewServer(routes)
+	defer earlierRoot.Close()
+	r.run("restore", "--server", earlierRoot.URL, "--from", r.url("backup"), "--retry-for", "5s").Exited(0, "cannot be attached")
+	r.RequireHolds(0, saved)
+}
+
 // newCopy returns two stopped clusters with the same stubs. The rig has the original.
 func newCopy(t *testing.T) (_ *rig, copied *e2e.Cluster, _ e2e.Samples) {
 	r, _, saved := newArchive(t)
@@ -246,6 +266,38 @@ func TestACopyOfAFolderKeepsItsDaysFromItsFirstStart(t *testing.T) {
 	copied.Up()
 	r.abandonFiles().Succeeded()
 	copied.RequireHolds(0, saved)
+}
+
+func TestTheNodesOfACopyKeepItsDaysByThemselves(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	r.intercept(func(w http.ResponseWriter, request *http.Request, pass func()) {
+		if request.Method == http.MethodPut {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			pass()
+		}
+	})
+	copied.Up() // which records nothing, as on several machines
+	r.stopIntercepting()
+	copied.Restart("storage-0-a")
+	e2e.Eventually(t, func() error {
+		if copied.Metric("storage-1-a", "sluice_archive_failing") != 0 {
+			return errors.New("the catalog keeps no files for the copy")
+		}
+		return nil
+	})
+	r.abandonFiles().Exited(0, "another cluster may read them")
+	copied.RequireHolds(0, saved)
+}
+
+func TestARefusedBackupKeepsTheDaysOfACopyThatMayNotWrite(t *testing.T) {
+	r, copied, _ := newCopy(t)
+	denying := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer denying.Close()
+	copied.Environment = append(slices.Clip(copied.Environment), "AWS_ENDPOINT_URL="+denying.URL)
+	copied.Up()
+	r.backUp("--server", copied.URL).Exited(1, "another copy of this cluster")
+	r.abandonFiles().Exited(0, "another cluster may read them")
 }
 
 func TestACopyThatGetsNewerDisksKeepsTheirDays(t *testing.T) {
