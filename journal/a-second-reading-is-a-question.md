@@ -62,6 +62,8 @@ Ten scripts broke the first version, six of them by faults that it had brought. 
 
 The repairs prefer a column's place to its name: before the readings or after them, next to the hour, or beside a column with a like name. A daily `T04:00-05:00` is now a question after all, since one corrected row of ranges looks the same.
 
+A third tester [broke those repairs too](bugs/imports-second-repair-misread-plain-tables.md). The rule since: a table that a release read rightly is read the same, or asked about if it has two readings. A new rule may ask, and never picks another reading.
+
 ## What no file shows
 
 - Hourly rows that were sorted the other way are, time by time, a download in that order.

@@ -8,7 +8,7 @@
 
 **Cause.** Columns were times of day only if there were enough of them.
 
-**Fix.** Names that can be nothing else, such as `12:00` and `HE17`, are times in any number. If all the readings have names that would be times in a whole day, such as `17` or `0015`, import asks.
+**Fix.** If all the readings have names that would be times in a whole day, such as `12:00`, `HE17` or `0015`, import asks. Taking the first two for times unasked was [undone](imports-second-repair-misread-plain-tables.md).
 
 **Test.** `TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout` in `internal/transfer/upload`.
 

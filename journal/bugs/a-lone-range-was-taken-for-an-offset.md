@@ -12,4 +12,4 @@
 
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/fragments`; `TestAMadeUpTableIsReadExactlyOrAskedAbout` in `internal/transfer/upload`, which now has tables of one hour.
 
-**Cost.** Daily times with a western offset and no seconds, such as `2027-01-14 00:00-05:00`, need the flag. After a T, only a range that is one of a day's equal parts raises the question. `T00:00-04:00` stays an offset, since programs write dates so; a lone first block of that spelling is still misread.
+**Cost.** Daily times with a western offset and no seconds, such as `2027-01-14 00:00-05:00`, need the flag. After a T, only a range that is one of a day's equal parts raises the question. `T00:00-04:00` on several days stays an offset, since programs write dates so. That is [still open](a-part-of-a-table-is-read-unlike-the-whole.md).

@@ -8,6 +8,6 @@
 
 **Cause.** The row of units used to be taken for the header, which gave the right zone by accident. Once it was skipped, nothing read it.
 
-**Fix.** Whatever stands between the name of a column of times and its first time counts as a part of the name. That is done in the mapping, so it holds however the header was found.
+**Fix.** A zone above the first time counts, if it stands alone in its cell or in a row of units. That is done in the mapping, so it holds however the header was found.
 
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/fragments`; `TestAMadeUpTableIsReadExactlyOrAskedAbout` in `internal/transfer/upload`.

@@ -8,7 +8,7 @@
 
 **Cause.** The new rules went by names alone.
 
-**Fix.** They now use places too. A label before the readings, with only places beside it, names the device. `state` there is no status. Round numbers right after `hour` are minutes. A line with a date, or above the name of a column of text, is a title. Without `--replace`, the command that overwrites comes last, and says so.
+**Fix.** They now use places too. A label before the readings, with only places beside it, names the device. `state` there is no status. Round numbers right after `hour` are minutes. A line with a date is a title. Without `--replace`, the command that overwrites comes last, and says so.
 
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/fragments`; `TestACorrectionReplacesWhatItCorrectsOrStops` in `internal/dev/e2e/planners`.
 

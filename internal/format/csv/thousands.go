@@ -2,6 +2,7 @@ package csv
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -13,13 +14,13 @@ type cutNumbers struct {
 	// line and text are of the first such number.
 	line int64
 	text string
-	// isSuspect says that another row has no cell too many, or that a second part begins with a zero.
+	// isSuspect says that another row of numbers has no cell too many, or that a second part begins with a zero.
 	isSuspect bool
 }
 
 func (n *cutNumbers) add(h header, cells []string, line int64) {
 	if len(cells) <= len(h.names) || h.delimiter != ',' || !blank(cells[len(h.names):]) {
-		n.isSuspect = n.isSuspect || len(cells) == len(h.names)
+		n.isSuspect = n.isSuspect || len(cells) == len(h.names) && slices.ContainsFunc(cells, cell.IsNumber)
 		return
 	}
 	for i := 1; i < len(h.names); i++ {

@@ -47,7 +47,7 @@ func chooseOfTwo(lines []header, lower header, row []string) (header, error) {
 	case namesAll && areUnits && !lowerNamesTime && (upperNamesTime || isUnderName && !mayBeTitle):
 		return chooseOfTwo(lines, upper, row)
 	case hasTwins:
-	case lowerNamesTime && (!upperNamesTime || mayBeTitle || upper.isTitleOver(lower, row)), mayBeTitle && !isUnderName, upper.line < lower.line-1:
+	case lowerNamesTime && (!upperNamesTime || mayBeTitle || upper.hasDate()), mayBeTitle && !isUnderName, upper.line < lower.line-1:
 		return lower, nil
 	}
 	var joined []string
@@ -55,19 +55,12 @@ func chooseOfTwo(lines []header, lower header, row []string) (header, error) {
 		joined = append(joined, strings.TrimSpace(upper.name(i)+" "+lower.name(i)))
 	}
 	return lower, fmt.Errorf("lines %d and %d both seem to name the columns; make them one line, or add --skip-untimed "+
-		"and give --header names like %.200q", upper.line, lower.line, strings.Join(joined, ","))
+		"and give --header names like %.200q, or the lower names if the upper line is a title", upper.line, lower.line, strings.Join(joined, ","))
 }
 
-// isTitleOver reports whether h has a date among its cells, or lower names a column of text, which has no unit.
-func (h header) isTitleOver(lower header, row []string) bool {
-	for i, text := range row {
-		isDate := cell.IsTime(h.name(i)) && !cell.IsNumber(h.name(i))
-		isText := !cell.IsAbsent(text) && !cell.IsNumber(text) && !cell.IsTime(text) && !cell.IsClock(text)
-		if isDate || isText && !unitSpelling().MatchString(lower.name(i)) {
-			return true
-		}
-	}
-	return false
+// hasDate tells a title from a line of names.
+func (h header) hasDate() bool {
+	return slices.ContainsFunc(h.names, func(name string) bool { return cell.IsTime(name) && !cell.IsNumber(name) })
 }
 
 // namesTimes reports whether the cell above a column of times is its name, and not its zone or its format.

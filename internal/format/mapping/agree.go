@@ -121,7 +121,7 @@ func (roles *Roles) checkSubject(table string, l *layout) error {
 		key := fmt.Sprintf("%q%q", c.name, labels)
 		if other, ok := roles.titled[key]; ok && other.subject != l.subject {
 			return fmt.Errorf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-				"import each with its own --label", l.subject, other.table, other.subject)
+				"import each by itself, with its own --label if they are of different things", l.subject, other.table, other.subject)
 		}
 		roles.titled[key] = titledTable{table, l.subject}
 	}

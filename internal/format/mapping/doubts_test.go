@@ -140,6 +140,7 @@ func TestPeriodsAreComparedWithTheZonesOfTheirRows(t *testing.T) {
 func TestLabelsAreWatchedAfterTheFirstRows(t *testing.T) {
 	text := crowded("site,time,kw", "north,2027-05-14 06:00,1.5")
 	expectLast(t, text+"m,south,2027-05-14 07:00,2.5", settings{}, "14T07:00 2.5")
+	expectLast(t, text+"n,OK,2027-05-14 07:00,2.5", settings{}, "14T07:00 2.5")
 	expectLast(t, text+"m,,2027-05-14 07:00,2.5", settings{}, "14T07:00 2.5")
 	expectLast(t, text+"m,fault,2027-05-14 07:00,2.5", settings{}, "!may belong to another series")
 	expectLast(t, text+",north,2027-05-14 07:00,2.5", settings{}, "!may belong to another series")

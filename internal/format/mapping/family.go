@@ -67,10 +67,9 @@ func families(columns []*column) (all []*family) {
 	return all
 }
 
-// These stems say that a number is an hour of the day, that it is some hour, and that it is an hour or a period.
+// These stems say that a number is an hour, and that it is an hour or a period.
 const (
-	clockStems  = "he hourending hourbeginning"
-	hourStems   = clockStems + " hr hour stunde uhr heure hora uur"
+	hourStems   = "he hr hour hourending hourbeginning stunde uhr heure hora uur"
 	periodStems = hourStems + " h hh p period"
 )
 
@@ -82,10 +81,10 @@ func (f *family) mayHoldTimesOfDay(toldPeriod bool) bool {
 		return false
 	case !slices.ContainsFunc(f.columns, func(c *column) bool { return c.content != text }): // a flag for each reading
 		return false
+	case n < 2:
+		return toldPeriod && f.clocks == nil && f.stem.is(periodStems)
 	case f.clocks != nil:
 		return f.stem == "" || n >= fewestHours
-	case n < 2:
-		return f.holdsHours()
 	case !f.hasFractions() && len(slices.Compact(slices.Sorted(slices.Values(f.numbers)))) < n: // as in 1-1 and 1-2
 		return false
 	case toldPeriod || f.timesOfDay() != nil || f.holdsHours():
@@ -109,7 +108,8 @@ func (f *family) mayBePartOfDay() bool {
 			return false
 		}
 	}
-	return f.stem == "" || f.stem.is(hourStems)
+	// H1 to H20 may be houses, and any few like P3 are tariffs.
+	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && !slices.Contains(f.numbers, 1)
 }
 
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }
@@ -118,7 +118,7 @@ func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "
 func (f *family) holdsHours() bool {
 	n := len(f.numbers)
 	return !f.hasFractions() && slices.Max(f.numbers) <= 24 &&
-		(n == 24 && (f.stem == "" || f.stem.is(periodStems)) || n > 12 && n < 24 && f.stem.is(hourStems) || n < 24 && f.stem.is(clockStems))
+		(n == 24 && (f.stem == "" || f.stem.is(periodStems)) || n > 12 && n < 24 && f.stem.is(hourStems))
 }
 
 // countsPeriods reports whether a day has as many usual periods as there are numbers. An hour's worth may be

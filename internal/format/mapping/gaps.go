@@ -22,8 +22,9 @@ func (a *assigner) checkEmptyLabels() error {
 		if !c.changesWithin(slices.DeleteFunc(slices.Clone(a.labels), c.sharesGapsWith)) {
 			continue
 		}
+		first := a.firstTimedRow()
 		for row, text := range c.cells {
-			if text == "" && slices.ContainsFunc(a.values, func(v *column) bool { return !a.isAbsent(v.cells[row]) }) && a.hasTime(row) {
+			if row > first && text == "" && slices.ContainsFunc(a.values, func(v *column) bool { return !a.isAbsent(v.cells[row]) }) && a.hasTime(row) {
 				return &Question{
 					Reason:  fmt.Sprintf("the column %s is empty in some rows; if they belong to the row above, as merged cells do, fill them in", list(c)),
 					Choices: []Choice{{"those rows as series without that label", flagWords(labelFlag, a.labels...)}},
@@ -45,7 +46,8 @@ func (m *mapper) checkWatched(row int) error {
 	namesDevice := func(c *column) bool { return m.text(c, row) != "" && c.namesDevice() }
 	for _, w := range m.watched {
 		text := m.text(w.column, row)
-		if w.hasNoStatus && isStatusWord(text) || w.isFilled && text == "" && w.namesDevice() && !slices.ContainsFunc(m.labels, namesDevice) {
+		isStatus := w.hasNoStatus && isStatusWord(text) && text != "OK" // which is also Oklahoma
+		if isStatus || w.isFilled && text == "" && w.namesDevice() && !slices.ContainsFunc(m.labels, namesDevice) {
 			return &Question{
 				Reason:  fmt.Sprintf("the column %s has %.40q, unlike in the first rows, so the row may belong to another series", list(w.column), text),
 				Choices: []Choice{{"such rows as series of their own", flagWords(labelFlag, m.labels...)}},

@@ -44,23 +44,28 @@ func (c *column) holdsRanges(isTime bool, afterDash string) bool {
 	if count > 0 && (isISO(c.sample[0]) || !strings.Contains(c.sample[0], ":")) {
 		regular = regular && (len(ends) > 2 || len(ends) == 2 && !isISO(c.sample[0])) // summer time makes two offsets
 	}
-	switch {
-	case 2*count <= len(c.sample):
+	if 2*count <= len(c.sample) {
 		return false
-	case afterDash != "":
-		return afterDash == dashEnd
 	}
-	hasNoOffsets := c.all(func(text string) bool { return !cell.IsTime(text) && !cell.IsClock(text) })
-	return regular || forward && (links > 1 || hasNoOffsets) || latest > 12*hourMillis
+	return regular || forward && (links > 1 || c.lacksOffsets()) || latest > 12*hourMillis || afterDash == dashEnd && c.hasUnclearDash()
+}
+
+// lacksOffsets reports whether no cell can be read as a time with an offset.
+func (c *column) lacksOffsets() bool {
+	return c.all(func(text string) bool { return !cell.IsTime(text) && !cell.IsClock(text) })
 }
 
 // isISO reports whether a T stands between the date and the time, as programs write it.
 func isISO(text string) bool { return spellings().isoBreak.MatchString(text) }
 
+const dashAdvice = "write an offset after the seconds, as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00"
+
 // checkRanges asks about cells that are not plainly ranges, unless they are plainly none.
+// The answer may be meant for another table, so it changes none that is read without it.
 func (a *assigner) checkRanges(columns ...*column) error {
 	for _, c := range without(columns, nil) {
-		if a.AfterDash == "" && !c.ranges && c.mayHoldRanges() {
+		switch {
+		case a.AfterDash == "" && !c.ranges && c.hasUnclearDash():
 			return &Question{
 				Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges", list(c), c.sample[0]),
 				Choices: []Choice{
@@ -68,9 +73,33 @@ func (a *assigner) checkRanges(columns ...*column) error {
 					{"times with an offset from UTC", []string{dashFlag, dashOffset}},
 				},
 			}
+		case a.AfterDash == dashEnd && !c.ranges && c.mayHoldRanges(),
+			a.AfterDash == dashOffset && c.ranges && c.mayShareOffset() && !c.lacksOffsets():
+			return fmt.Errorf("the column %s has cells like %.40q, which are read otherwise without %s; %s",
+				list(c), c.sample[0], dashFlag, dashAdvice)
 		}
 	}
 	return nil
+}
+
+// hasUnclearDash reports whether ranges are as likely as offsets. By ISO 8601 a time ends in an offset. To raise a doubt
+// there, a range must be one of a day's equal parts, and not the midnights by which programs in America write dates.
+func (c *column) hasUnclearDash() bool {
+	if !c.mayHoldRanges() {
+		return false
+	}
+	isLone := c.distinct() == 1
+	return c.all(func(text string) bool {
+		from, to, ok := cutRange(text)
+		length := sinceMidnight(to - from)
+		return !ok || !isISO(text) || cell.DayMillis%length == 0 && from%length == 0 && (from > 0 || length < 3*hourMillis || isLone)
+	})
+}
+
+// mayShareOffset reports whether the ranges all have one end, which is early enough for an offset.
+func (c *column) mayShareOffset() bool {
+	_, end, _ := cutRange(c.sample[0])
+	return end <= 12*hourMillis && c.all(func(text string) bool { _, to, _ := cutRange(text); return to == end })
 }
 
 // mayHoldRanges reports whether the cells may be parts of a day. Those have up to 12 hours, and do not overlap.
@@ -83,7 +112,7 @@ func (c *column) mayHoldRanges() bool {
 		}
 		length := sinceMidnight(to - from)
 		if !ok || length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length ||
-			cell.IsTime(text) && !cell.IsTime(rangeStart(text)) || isISO(text) && !rivalsISO(from, length) {
+			cell.IsTime(text) && !cell.IsTime(rangeStart(text)) {
 			return false
 		}
 		lengths[from] = length
@@ -95,12 +124,6 @@ func (c *column) mayHoldRanges() bool {
 		}
 	}
 	return len(starts) > 0
-}
-
-// rivalsISO reports whether a range is likely enough to doubt ISO 8601, by which it ends in an offset.
-// It must be one of a day's equal parts, and not the midnight by which programs in America write a date.
-func rivalsISO(from, length int64) bool {
-	return cell.DayMillis%length == 0 && from%length == 0 && (from > 0 || length < 3*hourMillis)
 }
 
 func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }
@@ -124,17 +147,14 @@ func (c *column) timeText(text string) string {
 // with other starts, it was an offset.
 func (a *assigner) guardRanges(columns ...*column) {
 	for _, c := range columns {
-		if c == nil || !c.ranges || a.AfterDash != "" {
+		if c == nil || !c.ranges || !c.mayShareOffset() {
 			continue
 		}
-		start, end, _ := cutRange(c.sample[0])
-		if end > 12*hourMillis || !c.all(func(text string) bool { _, to, _ := cutRange(text); return to == end }) {
-			continue
-		}
+		start, _, _ := cutRange(c.sample[0])
 		suffix := c.sample[0][strings.LastIndexByte(c.sample[0], '-')+1:]
 		a.guards = append(a.guards, guard{c, func(text string) bool {
 			from, _, _ := cutRange(text)
 			return !strings.HasSuffix(text, suffix) || from == start
-		}, fmt.Sprintf("unlike in the first rows, so -%s may be an offset or the end of a range; say which with %s", suffix, dashFlag)})
+		}, fmt.Sprintf("unlike in the first rows, so -%s may be an offset or the end of a range; %s", suffix, dashAdvice)})
 	}
 }

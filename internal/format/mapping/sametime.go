@@ -43,7 +43,7 @@ func (a *assigner) markLeadingLabels() {
 
 // saysWhose reports whether an unknown label is all that can name the table's device, as pump does beside site.
 func (l *layout) saysWhose(c *column) bool {
-	isRival := func(other *column) bool { return other != c && !other.namesPlace() }
+	isRival := func(other *column) bool { return other != c && (!other.namesPlace() || c.word.isStatus()) }
 	return !slices.ContainsFunc(l.labels, isRival) && (c.leads || c.all(hasDigit)) && !c.word.has("read reading")
 }
 

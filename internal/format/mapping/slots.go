@@ -64,11 +64,16 @@ func (a *assigner) checkPartOfDay(all []*family) error {
 		// Columns 1, 2, 3 with nothing beside them number the things.
 		numbersThings := f.stem == "" && slices.Contains(f.numbers, 1) && len(f.columns) == len(a.free)
 		if a.holdsPlainDates() && f.mayBePartOfDay() && !numbersThings && len(readings) > 0 && len(without(readings, f.columns...)) == 0 {
-			return &Question{
+			q := &Question{
 				Reason: fmt.Sprintf("the columns %s may be some times of day of one series; "+
 					"if so, keep the day's other columns too, and leave their cells empty", list(f.columns...)),
 				Choices: []Choice{{"a series each", flagWords(valueFlag, readings...)}},
 			}
+			if len(readings) == 1 && (a.Labels[metricName] != "" || slices.ContainsFunc(a.columns, called(metricName))) {
+				// The command would put the reading at midnight of the whole day's series.
+				q.Choices, q.Hint = nil, "If it holds the reading of the whole day, name it with "+valueFlag+"."
+			}
+			return q
 		}
 	}
 	return nil

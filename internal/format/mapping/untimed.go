@@ -49,12 +49,33 @@ func subjectOf(lines ...string) string {
 		words := nameOf(line).words()
 		isNamed := len(words) > 1 && len(words) < mostWords || len(words) == mostWords && hasDigit(line)
 		if isNamed && isAmong(things+" "+measuredThings, words[0]) && words[0] != "unit" {
-			found = append(found, strings.Join(strings.Fields(line), " "))
+			found = append(found, withoutDates(line))
 		} else {
 			found = append(found, numberedThings(line)...)
 		}
 	}
 	return strings.Join(found, "; ")
+}
+
+// withoutDates drops a title's dates and months, in which the files of one thing differ.
+func withoutDates(line string) string {
+	var kept []string
+	followsMonth := false
+	for field := range strings.FieldsSeq(line) {
+		isMonth := !hasDigit(field) && cell.IsTime("1 "+strings.TrimRight(field, ",;")+" 2000")
+		isYear := followsMonth && len(field) == len("2000") && cell.IsNumber(field)
+		if !isMonth && !isYear && !isFullDate(field) {
+			kept = append(kept, field)
+		}
+		followsMonth = isMonth
+	}
+	return strings.Join(kept, " ")
+}
+
+// isFullDate is false for what may be an id, such as 2104-01.
+func isFullDate(field string) bool {
+	field = strings.TrimRight(field, ",;")
+	return len(field) > len("12-03-14") && cell.IsTime(field) && !cell.IsNumber(field)
 }
 
 // numberedThings returns the likes of "meter number: 12-345", wherever they stand in a line.
@@ -69,7 +90,7 @@ func numberedThings(line string) (found []string) {
 		for end < len(fields) && (nameOf(fields[end]) == "" || nameOf(fields[end]).is(idWords)) {
 			end++
 		}
-		if end < len(fields) && hasDigit(fields[end]) {
+		if end < len(fields) && hasDigit(fields[end]) && !isFullDate(fields[end]) {
 			found = append(found, strings.TrimRight(strings.Join(fields[i:end+1], " "), ",;"))
 		}
 	}
@@ -83,6 +104,14 @@ func (l *layout) hasTime(row int) bool { return hasDigit(l.times.all()[0].cells[
 func (l *layout) firstTimedRow() int {
 	c := l.times.all()[0]
 	return max(0, slices.IndexFunc(c.cells, func(text string) bool { return hasDigit(text) && !describesTimes(c.timeText(text)) }))
+}
+
+// holdsUnits reports whether a row between the header and the first time has a cell over every number.
+func (a *assigner) holdsUnits(row int) bool {
+	first := a.firstTimedRow()
+	return a.hasHeader && !slices.ContainsFunc(a.columns, func(c *column) bool {
+		return c.cells[row] == "" && (c.isNumeric() || cell.IsNumber(c.cells[first]))
+	})
 }
 
 // describesTimes tells what stands under the name of a column of times, such as its zone or its format, from a time.

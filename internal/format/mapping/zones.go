@@ -113,11 +113,14 @@ func (a *assigner) findZone() error {
 	t := &a.times
 	for _, c := range t.all() {
 		a.takeZone(c)
-		for _, unit := range c.cells[:a.firstTimedRow()] {
+		for row, unit := range c.cells[:a.firstTimedRow()] {
+			if _, isZone := parseZone(strings.Trim(unit, "([])")); !isZone && !a.holdsUnits(row) {
+				continue // the zone in a title or a remark may be that of any time
+			}
 			if strings.IndexAny(unit, "+-") == 0 && hasDigit(unit) {
 				unit = "UTC" + unit
 			}
-			a.takeZone(&column{name: c.name + " " + unit})
+			a.takeZone(&column{name: unit})
 		}
 	}
 	isZone := func(text string) bool { _, ok := parseZone(text); return ok }

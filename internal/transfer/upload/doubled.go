@@ -17,6 +17,8 @@ type doubling struct {
 	// inPlace is nil until a series of the input is found saved under its own labels.
 	// It then has the labels of all such series, with "" where they differ.
 	inPlace map[string]string
+	// hasNew says that some series is neither saved nor doubled, so that nothing shows which labels it should have.
+	hasNew bool
 }
 
 func (d *doubling) add(s *comparedSeries) {
@@ -25,6 +27,7 @@ func (d *doubling) add(s *comparedSeries) {
 	}
 	switch {
 	case !slices.Contains(s.found, inKin):
+		d.hasNew = d.hasNew || !s.isSaved
 	case d.first == nil:
 		d.first, d.isUniform = s, !s.hasOtherKin
 	default:
@@ -48,6 +51,8 @@ func (d *doubling) remedy() map[string]string {
 	wanted := d.first.changesToKin()
 	for name, value := range wanted {
 		if held, ok := d.inPlace[name]; d.inPlace != nil && (held != value || ok && value == "") {
+			return nil
+		} else if d.hasNew && name != mapping.ColumnLabel {
 			return nil
 		}
 	}
@@ -83,22 +88,45 @@ func (c *comparison) askAboutKin() error {
 	case remedy == nil:
 		q.Hint = "No flag takes every row to its saved series. To correct those, import their rows apart from the others, " +
 			"or first remove the old readings with `sluice delete`."
-	case c.overlaps && !c.Replace: // nothing says that it is a correction, so what overwrites comes last
-		q.Choices = append(q.Choices, mapping.Choice{
-			Meaning: "into the saved series, overwriting their readings", Flags: append(c.labelFlags(remedy), "--replace"),
-		})
+	case c.undoesFlag(remedy):
+		q.Hint = "To correct the saved series, give no --label that they lack."
+	case c.overlaps && (!c.Replace || c.renames(remedy)): // it may be no correction, so what overwrites comes last
+		flags := labelFlags(remedy)
+		if !c.Replace {
+			flags = append(flags, "--replace")
+		}
+		q.Choices = append(q.Choices, mapping.Choice{Meaning: "into the saved series, overwriting their readings", Flags: flags})
 	default:
-		q.Choices = slices.Insert(q.Choices, 0, mapping.Choice{Meaning: "into the saved series", Flags: c.labelFlags(remedy)})
+		q.Choices = slices.Insert(q.Choices, 0, mapping.Choice{Meaning: "into the saved series", Flags: labelFlags(remedy)})
 	}
 	return q
 }
 
+func (c *comparison) undoesFlag(changed map[string]string) bool {
+	for name := range changed {
+		if c.Mapping.Labels[name] != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// renames reports whether the changes overrule a column that may name things, as fuel does.
+func (c *comparison) renames(changed map[string]string) bool {
+	for name := range changed {
+		if c.roles.IsUnknown(name) && !c.roles.LooksLikeStatus(name) {
+			return true
+		}
+	}
+	return false
+}
+
 // labelFlags spells changes of labels.
-func (j *importJob) labelFlags(changed map[string]string) (flags []string) {
+func labelFlags(changed map[string]string) (flags []string) {
 	for _, name := range slices.Sorted(maps.Keys(changed)) {
-		if changed[name] == "" && j.Mapping.Labels[name] == "" {
+		if changed[name] == "" {
 			flags = append(flags, "--drop-label", name)
-		} else { // only a later --label undoes an earlier one
+		} else {
 			flags = append(flags, "--label", name+"="+changed[name])
 		}
 	}

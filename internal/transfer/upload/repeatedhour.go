@@ -88,7 +88,7 @@ func (r *resolver) settleHour() error {
 func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) error {
 	first := *rows[0]
 	upper, lower := cutTwins(rows)
-	second, ok := secondPass(previous, rows, next, r.hour.shift)
+	second, ok := r.secondPass(previous, rows, next)
 	switch {
 	case ok || !slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent }):
 	case r.RepeatedHour == Last:
@@ -127,10 +127,8 @@ func cutTwins(rows []*mapping.Sample) (upper, lower []*mapping.Sample) {
 }
 
 // secondPass returns the rows that follow the clocks' step back, if their order shows it.
-func secondPass(
-	previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample, shift int64,
-) (_ []*mapping.Sample, ok bool) {
-	if !sortOldestFirst(previous, rows, next) {
+func (r *resolver) secondPass(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) (_ []*mapping.Sample, ok bool) {
+	if !r.sortOldestFirst(previous, rows, next) {
 		return nil, false
 	}
 	var steps []int
@@ -145,13 +143,13 @@ func secondPass(
 	case len(steps) > 1: // a sort by local time keeps the order that two rows of one time had, which nothing shows
 		return nil, false
 	case next == nil: // the file ends before the step
-		return nil, previous != nil && rows[0].Time-previous.Time <= shift
+		return nil, previous != nil && rows[0].Time-previous.Time <= r.hour.shift
 	}
-	return rows, previous == nil && next.Time-rows[len(rows)-1].Time <= 2*shift // or it begins after the step
+	return rows, previous == nil && next.Time-rows[len(rows)-1].Time <= 2*r.hour.shift // or it begins after the step
 }
 
 // sortOldestFirst reverses rows if their file has the newest first. It fails if the file is in neither order.
-func sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) (ok bool) {
+func (r *resolver) sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) (ok bool) {
 	from, to := rows[0].Line, rows[len(rows)-1].Line
 	rising := (previous == nil || previous.Line <= from) && (next == nil || next.Line >= to)
 	falling := (previous == nil || previous.Line >= to) && (next == nil || next.Line <= from)
@@ -160,7 +158,9 @@ func sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sample, next *map
 		for i := 1; i < len(rows); i++ {
 			order += cmp.Compare(rows[i-1].Time, rows[i].Time)
 		}
-		order = cmp.Or(order, cmp.Compare(rows[len(rows)-1].Time, rows[0].Time)) // of two steps, it is the longer
+		if order == 0 && rows[0].Time != rows[len(rows)-1].Time { // either step may be that one, so the user must say
+			order = map[string]int{First: -1, Last: 1}[r.RepeatedHour]
+		}
 		rising, falling = order < 0 || len(rows) == 1, order > 0
 	}
 	if !rising && falling {
