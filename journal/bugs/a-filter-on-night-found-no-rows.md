@@ -15,7 +15,7 @@
 
 The same copy mends an old table from its own files, also for nights that neither `--out` nor the cluster still has. The next job does that after its own days. A mark in a manifest's name says which nights are done. A property of the table would not do: the last release would carry it along, and still add nights without the column.
 
-**Cost.** On a disk, a table now takes as much room as its nights, where it had hard links. In exchange, each copy there is checked against its CRC. A file under 5 MiB passes through the client, since S3 takes no smaller first part. Snapshots from before the mending lack the column until they expire, and keep their files so long.
+**Cost.** On a disk, a table now takes as much room as its nights, where it had hard links. A night of 300,000 generated series and 916 MiB then took 2.57 s in place of 2.14 s (medians of three turns, on one machine with 32 cores). Buckets were not timed again. In exchange, each copy there is checked against its CRC. A file under 5 MiB passes through the client, since S3 takes no smaller first part. Snapshots from before the mending lack the column until they expire, and keep their files so long.
 
 **Test.** `TestEveryFilterFindsItsRowsWithAnyColumns` tries eleven filters with four choices of columns, in pyiceberg and Polars. `TestAJobMendsAllNightsOfATableOfTheLastRelease` first shows the fault on a table that the last release has written. `TestTheStoreCopiesALargeFileIntoTheTable`. All are in `internal/dev/e2e/bucket`.
 
