@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -49,8 +51,25 @@ func padded(i, size int) series.Key {
 	return fmt.Appendf(nil, "__name__\x00m\x00id\x00%s\x00text\x00%s\x00", id, strings.Repeat(id, size/len(id)))
 }
 
+// hasExactHeap reports whether collections stop the world. If not, it runs the test in a process where they do.
+// A concurrent collection counts as live all that the store's jobs allocate meanwhile, which can be megabytes of garbage.
+func hasExactHeap(t *testing.T) bool {
+	const setting = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") == setting {
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", fmt.Sprint("-scale=", *scale))
+	child.Env = append(os.Environ(), "GODEBUG="+setting)
+	output, err := child.CombinedOutput()
+	t.Logf("%s", output)
+	check(t, err)
+	return false
+}
+
 func TestMemoryIsBounded(t *testing.T) {
-	large(t)
+	if large(t); !hasExactHeap(t) {
+		return
+	}
 	const memory = 12 << 20 // two thirds of what a node of 64 MiB gives its store
 	one := numbered(1)
 	for _, c := range []struct {
