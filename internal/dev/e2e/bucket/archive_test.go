@@ -294,7 +294,7 @@ func TestARefusedBackupKeepsTheDaysOfACopyThatMayNotWrite(t *testing.T) {
 	r, copied, _ := newCopy(t)
 	denying := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
 	defer denying.Close()
-	copied.Environment = append(slices.Clip(copied.Environment), "AWS_ENDPOINT_URL="+denying.URL)
+	copied.Environment = append(slices.Clip(copied.Environment), "AWS_ENDPOINT_URL_S3="+denying.URL)
 	copied.Up()
 	r.backUp("--server", copied.URL).Exited(1, "another copy of this cluster")
 	r.abandonFiles().Exited(0, "another cluster may read them")
