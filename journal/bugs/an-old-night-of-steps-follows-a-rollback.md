@@ -1,0 +1,13 @@
+# An old night of steps follows a rollback
+
+**Class:** loss. **State:** open.
+
+**Found by** the model that fixed the bugs around it, by reading.
+
+**How it showed.** cbf88cf3 exports a night with steps, without `--if-changed`. The cluster is upgraded, and goes back to older disks. A refresh replaces the night by one with other values.
+
+**Cause.** That night [records no log](../proving-continuity.md), so a rollback looks like a correction.
+
+**Fix.** None was tried. Refusing every such refresh would need an operator for each stale night after the upgrade.
+
+**Test.** No test yet.

@@ -1,0 +1,17 @@
+# Waits that the design still has
+
+**Class:** hang. **State:** open.
+
+**Found by** a model that listed what the manual and the journal admit.
+
+**How it showed, and why.**
+
+- A peer dies during a refill. The shard stops until the copy ends, since the refilled replica [acknowledges nothing](../acknowledging-during-a-copy.md).
+- An override of damage [freezes its shard for the copy](../one-replica-salvages.md).
+- [An idle leader's hung store](an-idle-leader-whose-store-hung-stopped-reads.md) goes unnoticed until a write comes, if the scrub rests.
+- Shards [split in turn](../splitting-a-shard.md), and a growth cannot be called off. `backup --keep` removes nothing meanwhile.
+- Named tokens get 503 after 30 s without the map, so that a revocation holds.
+
+**Fix.** None was tried. The entries above say why.
+
+**Test.** No test yet.
