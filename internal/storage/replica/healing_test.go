@@ -133,7 +133,9 @@ func TestAVoterMakesWayOnlyForALearnerThatIsSound(t *testing.T) {
 		c.damageSamples(B)
 		c.must(c.give(heal.Drain, C))
 		c.awaitMoves("a damaged copy", func() bool { return c.status(G).DamagedFiles > 0 })
-		c.pass(time.Minute)
+		if c.pass(time.Minute); c.holders(0)[C] != C {
+			c.t.Fatal("the only sound voter has made way")
+		}
 		lift()
 		c.awaitHolders(A, B, G)
 	})
