@@ -301,3 +301,13 @@ func TestOneFailedCallLongAgoReplacesNoPlacer(t *testing.T) {
 		}
 	})
 }
+
+func TestRivalsWithSlowRoundsLetEachOtherFinish(t *testing.T) {
+	const round = 3 * time.Second
+	for attempt := 1; attempt < attempts; attempt++ {
+		one, other := pauseAfter(attempt, round, uint64(4*time.Second)), pauseAfter(attempt, round, uint64(5*time.Second))
+		if min(one, other) < round || one == other {
+			t.Errorf("after attempt %d, two rivals wait %v and %v", attempt, one, other)
+		}
+	}
+}

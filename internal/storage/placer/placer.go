@@ -367,12 +367,20 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err
 		}
-		// The first failure usually only shows the latest ballot. After that, a rival needs time for all of its round.
-		pause := time.Duration(p.cfg.Random() % uint64(max(time.Since(began), time.Microsecond)*(1<<attempt-1)*3+1))
-		if !timing.Sleep(ctx, min(pause, 2*time.Second)) {
+		if !timing.Sleep(ctx, pauseAfter(attempt, time.Since(began), p.cfg.Random())) {
 			return o, ctx.Err()
 		}
 	}
+}
+
+// pauseAfter returns how long to wait after an attempt that was overtaken. The first failure usually only shows the
+// latest ballot. After that, a rival needs time for all of its round, and the rest is random so that the two fall out of step.
+func pauseAfter(attempt int, took time.Duration, random uint64) time.Duration {
+	if attempt == 0 {
+		return 0
+	}
+	spread := min(max(took, time.Microsecond)*(1<<attempt-1)*3, max(2*time.Second, 2*took))
+	return took + time.Duration(random%uint64(spread))
 }
 
 func (p *Placer) attempt(ctx context.Context, c register.Change) (register.Value, error) {
