@@ -240,6 +240,7 @@ func TestARefilledStoreTakesNoRoomThatItHasPromisedToWrites(t *testing.T) {
 		s.awaitReady(C)
 		promised := s.storeOf(C).SpareBytes()
 		s.save(x.with(1))
+		time.Sleep(time.Second) // until C has it too
 		s.flush(C)
 		if taken := promised - s.storeOf(C).SpareBytes(); taken > 20<<10 {
 			s.t.Errorf("one sample has taken %d bytes", taken)
