@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. Only that day should fail, with exit status 1.
 
-**Test.** No test yet.
+**Test.** `TestAClockChangeFailsOnlyItsOwnNight`, expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. It should count heirs too.
 
-**Test.** No test yet.
+**Test.** `TestADrainOfAnHeirNeedsASpare`, expected to fail.

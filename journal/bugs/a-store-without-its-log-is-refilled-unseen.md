@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. The store would have to record its own place in the history.
 
-**Test.** No test yet.
+**Test.** `TestAStoreWithLostWritesIsKeptWithoutItsLog`, expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. Refusing every such refresh would need an operator for each stale night after the upgrade.
 
-**Test.** No test yet.
+**Test.** `TestAnExportWithoutAHistoryKeepsItsValuesAfterARollback`, expected to fail.

@@ -11,4 +11,4 @@
 
 **Fix.** None was tried. Both commands should read the certificates that are in the folder.
 
-**Test.** No test yet.
+**Test.** `TestAnAddedRootHasTheAlias`, `TestAnAuthorityStaysWhileAnAddedNodeNeedsIt`, expected to fail.

@@ -12,4 +12,4 @@
 
 **Fix.** None was tried. The scheduler should judge a seat by its replica's health, and a copy by its progress.
 
-**Test.** No test yet.
+**Test.** `TestAHungDiskIsReplacedByASpare`, expected to fail. The other cases have no test yet.

@@ -14,4 +14,4 @@
 
 **Fix.** None was tried. Each case needs its own.
 
-**Test.** No test yet.
+**Test.** `TestADamagedInodeCountsAsDamage`, `TestACutManifestIsReadFromItsFirstCopy`, expected to fail. The other cases have no test yet.
