@@ -13,4 +13,4 @@ Our first version only compared the totals. That cannot see a flipped letter in 
 
 **Test.** `TestDamagedMetadataCostsATableNoNight` in `internal/transfer/lake`, with and without checksums.
 
-A second tester found that one lost manifest then stopped all other nights. A missing name now counts against the list only if an unlisted manifest has its length.
+A second tester found that one lost manifest then stopped all other nights. A missing name now counts against the list only if an unlisted manifest has its length, and its date or digest. The length alone was not enough, as a third tester showed: any replaced manifest could have it.

@@ -4,9 +4,9 @@
 
 **Found by** the simulations, and by the developers (models) in long runs.
 
-**How it showed.** Each was seen in long runs, and none can be forced.
+**How it showed.** All but the first were seen only in long runs.
 
-- With an archive, `backup --keep` exits with 1 beside a replica that is down. It keeps the files, so nothing is lost.
+- With an archive, `backup --keep` exits with 1 beside a replica that is down. It does so too beside an idle spare whose disk has died, since that cannot say what its `overridden` folder holds; stopping the spare ends that. It keeps the files, so nothing is lost.
 - 11 of 47,500 schedules of `TestHealing` failed, and 1 of 49,500 of `TestGrowing`. Healing's seeds 558, 2033564 and 2033897, and Growing's 1096257, ended "never whole". Seed 2020646 is unexplained, and nine failures were not read, so they could be losses. The simulations have changed since, and those seeds may now run other schedules.
 - One schedule of healing lost a write after the map had gone back. A change to the simulation that forbade that order of faults was never reviewed, and is left out.
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. One benchmark of backups hung. One replica's excerpts were still due after 90 s.

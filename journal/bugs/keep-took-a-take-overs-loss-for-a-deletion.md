@@ -15,3 +15,5 @@ Refusing the take-over would leave the new site without backups. Making a gap of
 **Test.** `TestKeepSparesWhatATakeOverCouldNotRestore` in `internal/dev/e2e/backup`, with three mutants.
 
 **Cost.** While a gap lasts, each run warns, and deleted samples stay in what it spares. The catalog has two new fields, which a client of cbf88cf3 would drop.
+
+A further tester (a model) put the lost file back after the take-over. `--keep` then removed the backups that listed it, since we had spared only those with *another* state of the day. The last one that lists it now stays too: `TestKeepSparesABackupWhoseLostFileMayComeBack`.

@@ -76,12 +76,11 @@ type Restore struct {
 }
 
 // A Gap is a day that was damaged in the last backup before a take-over. What later backups lack of it may never
-// have been deleted. So its objects of the runs up to Through stay, as do the backups that have it in another state.
+// have been deleted. So its objects of the runs up to Through stay, as does a backup for each of its states.
 type Gap struct {
 	Start   int64 `json:"start_ms"`
 	Through int   `json:"through_run"`
-	// List and Tally are the day's in that backup, or zero if its manifest is lost.
-	List string `json:"list,omitempty"`
+	// Tally is the day's in that backup, or zero if its manifest is lost.
 	stream.Tally
 }
 

@@ -42,17 +42,19 @@ func (s *story) dropLeaps(replicas ...int) {
 	}
 }
 
-// afterRestarts runs each case twice. Its call of restart pushes all leaps but the first out of the logs' states.
-// The replicas still know them one time, and have forgotten them the other.
+// afterRestarts is forEach for cases whose call of restart pushes all leaps but the first out of the logs' states.
+// In a third run, the replicas have then forgotten them.
 func afterRestarts[Case any](t *testing.T, o options, cases map[string]Case, test func(s *story, c Case, restart func() (forgot bool))) {
 	for name, c := range cases {
-		for _, forgets := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, forgetting %t", name, forgets), func(t *testing.T) {
+		for _, run := range []struct {
+			seed    uint64
+			limits  limits
+			forgets bool
+		}{{0, o.limits, false}, {1, tinyLimits, false}, {0, tinyLimits, true}} {
+			t.Run(fmt.Sprintf("%s, forgetting %t", name, run.forgets), func(t *testing.T) {
 				t.Parallel()
-				o := o
-				if forgets {
-					o.limits = tinyLimits
-				}
+				o, forgets := o, run.forgets
+				o.seed, o.limits = run.seed, run.limits
 				inStory(t, o, func(s *story) {
 					test(s, c, func() bool {
 						if s.restartAll(len(raft.FewLeaps{})); forgets {

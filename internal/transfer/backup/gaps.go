@@ -36,7 +36,7 @@ func (r *backupRun) newGaps(ctx context.Context) (gaps []catalog.Gap, _ error) {
 	slices.Sort(starts)
 	for _, start := range slices.Compact(starts) {
 		day := r.latest.Day(start)
-		gaps = append(gaps, catalog.Gap{Start: start, Through: last.Run, List: day.List, Tally: day.Tally})
+		gaps = append(gaps, catalog.Gap{Start: start, Through: last.Run, Tally: day.Tally})
 	}
 	return gaps, nil
 }

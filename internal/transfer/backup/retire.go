@@ -64,9 +64,9 @@ func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.
 	return retired, nil
 }
 
-// mayFillGap reports whether an old backup may be the last to have an earlier state of a gap's day.
+// mayFillGap reports whether an old backup may be the last to have some state of a gap's day.
 func (r *retirement) mayFillGap(ctx context.Context, gaps []catalog.Gap, old, successor catalog.Backup) (bool, error) {
-	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap catalog.Gap) bool { return gap.Through <= old.Run })
+	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap catalog.Gap) bool { return gap.Through < old.Run })
 	if len(gaps) == 0 {
 		return false, nil
 	}
@@ -81,7 +81,7 @@ func (r *retirement) mayFillGap(ctx context.Context, gaps []catalog.Gap, old, su
 	}
 	return slices.ContainsFunc(gaps, func(gap catalog.Gap) bool {
 		day := was.Day(gap.Start)
-		return day.Samples > 0 && day.List != gap.List && day.List != now.Day(gap.Start).List
+		return day.Samples > 0 && day.List != now.Day(gap.Start).List
 	}), err
 }
 

@@ -75,11 +75,11 @@ func (c *catalog) readNights(ctx context.Context, v *version) (map[string]iceber
 	if err != nil {
 		return nil, err
 	}
-	return nights, c.checkNames(nights, sizes)
+	return nights, c.checkNames(nights, sizes, v.needed())
 }
 
 // checkNames tells a list with a damaged name from a manifest that is lost, which concerns only its own night.
-func (c *catalog) checkNames(nights map[string]iceberg.Listed, sizes map[string]int64) error {
+func (c *catalog) checkNames(nights map[string]iceberg.Listed, sizes map[string]int64, replaced map[string]bool) error {
 	missing := make(map[int64]string) // by length
 	for _, manifest := range nights {
 		name := path.Base(manifest.Path)
@@ -89,7 +89,9 @@ func (c *catalog) checkNames(nights map[string]iceberg.Listed, sizes map[string]
 		delete(sizes, name)
 	}
 	for name, size := range sizes {
-		if listed, isAlike := missing[size]; isAlike && originOf(name).digest != "" {
+		listed, isAsLong := missing[size]
+		a, b := originOf(name), originOf(listed)
+		if isAsLong && !replaced[name] && a.digest != "" && (a.date == b.date || a.digest == b.digest) {
 			return fault.New(fault.BadRequest, "%v is damaged: its list of nights has %.200q in place of %s", c.at, listed, name)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
 func TestDamagedMetadataCostsATableNoNight(t *testing.T) {
@@ -74,5 +76,13 @@ func TestAQuietNightGetsItsLostFilesBack(t *testing.T) {
 				t.Errorf("the table still has %s", name)
 			}
 		}
+	}
+}
+
+func TestALostManifestStopsNoOtherNightOfAListWithoutAChecksum(t *testing.T) {
+	const lost, replaced = "2027-01-02-0-A-01.avro", "2027-01-03-1-B-02.avro"
+	nights := map[string]iceberg.Listed{"2027-01-02": {Path: "/table/metadata/" + lost, Length: 7}}
+	if err := new(catalog).checkNames(nights, map[string]int64{replaced: 7}, nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -310,3 +310,20 @@ func TestKeepSparesWhatATakeOverCouldNotRestore(t *testing.T) {
 		heir.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
 	}
 }
+
+func TestKeepSparesABackupWhoseLostFileMayComeBack(t *testing.T) {
+	t.Parallel()
+	old, heir, dir := up(t), up(t), t.TempDir()
+	saved := lettered("ab").With(sample("a", midnight+day))
+	old.Save(saved)
+	old.Sluice("backup", "--to", dir).Succeeded()
+	age(t, dir, 40)
+	file, away := objects(t, dir, ".day")[0], filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(file, away))
+	heir.Sluice("restore", "--from", dir).Exited(1)
+	heir.Sluice("backup", "--to", dir, "--take-over").Succeeded()
+	heir.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	must(t, os.Rename(away, file))
+	heir.Sluice("restore", "--from", dir, "--as-of", "-35d").Succeeded()
+	heir.RequireHolds(0, saved)
+}
