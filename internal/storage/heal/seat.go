@@ -24,6 +24,9 @@ const (
 // askEvery is how often a node asks to leave a seat, and how often one that has never heard from the map asks that.
 const askEvery = time.Second
 
+// checkSeatEvery is how often a node that has moved looks for its seatNote.
+const checkSeatEvery = 10 * time.Second
+
 // A seatRecord is the seatNote.
 type seatRecord struct {
 	Cluster, Node string
@@ -125,6 +128,9 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		var retry <-chan time.Time
 		if !hasAsked || wanted != t.Self.Seat() {
 			retry = time.After(askEvery)
+		} else if filed := now.File().Node(t.Self.Name); filed != nil && filed.Seat() != wanted {
+			t.restoreSeat(now.Cluster)
+			retry = time.After(checkSeatEvery)
 		}
 		select {
 		case <-changed:
@@ -132,6 +138,14 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		case <-ctx.Done():
 			return topology.Seat{}, false
 		}
+	}
+}
+
+// restoreSeat writes the seatNote again if it is gone, since the node could not start without it.
+func (t *Tenant) restoreSeat(cluster string) {
+	if !t.Dir.MayHave(seatNote) {
+		err := t.Dir.SaveNote(seatNote, seatRecord{cluster, t.Self.Name, t.Self.Seat()})
+		t.Dir.Log.Warn("a note is gone, and is written again", "path", t.Dir.Path(seatNote), "error", err)
 	}
 }
 

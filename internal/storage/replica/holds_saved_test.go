@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -59,6 +60,21 @@ func TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites(t *testing.T) {
 				s.t.Errorf("a scan of %s gets %v", letter(i), err)
 			}
 		}
+	})
+}
+
+func TestAQuietServerReadsAShardThatHasForgottenItsLeaps(t *testing.T) {
+	knownbug.Expect(t, "has gone on without writes", func(t *testing.T) {
+		inStory(t, options{limits: tinyLimits}, func(s *story) {
+			s.restartAll(1)
+			confirmed := map[int]stream.Entry{0: stream.Entry(s.raftStatus(A).Commit)}
+			s.restartAll(manyRestarts)
+			s.write("since", 200, A, B, C)
+			s.dropLeaps(A, B, C)
+			s.restartAll(1)
+			_, err := s.standingFor(A, confirmed)
+			s.must(err)
+		})
 	})
 }
 

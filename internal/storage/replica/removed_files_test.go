@@ -9,6 +9,29 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
+func TestARemovedSeatNoteIsWrittenAgain(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.replace(C)
+		c.must(c.machines[G].disk.Remove("/data/seat"))
+		if c.pass(time.Minute); !c.has(G, "seat") {
+			c.t.Fatal("the note is still gone")
+		}
+		c.stop(G)
+		c.start(G)
+		c.awaitReady(G)
+	})
+}
+
+func TestRemovedLeapsAreWrittenAgain(t *testing.T) {
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restartAll(manyRestarts)
+		s.must(s.machines[A].disk.Remove("/data/log/leaps"))
+		if time.Sleep(time.Minute); !s.has(A, "log/leaps") {
+			s.t.Error("the file is still gone")
+		}
+	})
+}
+
 func TestFilesThatGoBadUnderRunningReplicasInTurnAreWrittenAgain(t *testing.T) {
 	remove := func(pattern string) func(*shard, int) {
 		return func(s *shard, i int) {

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io"
+	"os"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -26,6 +27,18 @@ func (l *Log) saveLeaps(leaps raft.Leaps) error {
 		return nil
 	}
 	return err
+}
+
+// restoreLeaps writes the file again if it has been removed. A restart would forget what it had.
+func (l *Log) restoreLeaps() error {
+	if l.savedLeaps == (raft.Leaps{}) {
+		return nil
+	}
+	if _, err := l.opts.FS.Stat(l.opts.FS.PathJoin(l.opts.Dir, leapsName)); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	l.savedLeaps = raft.Leaps{}
+	return l.saveLeaps(l.state.Raft.Leaps)
 }
 
 // readLeaps completes those of the state. If the file is gone or damaged, they say that some are forgotten,

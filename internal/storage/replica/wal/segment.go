@@ -160,5 +160,5 @@ func (l *Log) CheckNames() error {
 			return disk.ReadError(path, err)
 		}
 	}
-	return nil
+	return l.restoreLeaps()
 }
