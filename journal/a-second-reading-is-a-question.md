@@ -64,6 +64,12 @@ The repairs prefer a column's place to its name: before the readings or after th
 
 A third tester [broke those repairs too](bugs/imports-second-repair-misread-plain-tables.md). The rule since: a table that a release read rightly is read the same, or asked about if it has two readings. A new rule may ask, and never picks another reading.
 
+## Why narrowing keeps failing
+
+Four passes moved one border back and forth. A sound table and a misread one often have the same shape, so a wider question refuses the first, and a narrower one [guesses at the second](bugs/narrower-rules-let-misreadings-back-in.md). What falls outside a rule is read in silence, and each rule was fitted to the last tester's files.
+
+The missing fact is in no file. The next mechanism should be the option rejected above: keep each feed's mapping in the cluster, once a user has confirmed it, and read later files and corrections by it. Questions can then be wide, since each is asked once.
+
 ## What no file shows
 
 - Hourly rows that were sorted the other way are, time by time, a download in that order.

@@ -40,7 +40,7 @@ func TestImportScripts(t *testing.T) {
 				}
 			}
 			out := followImport(t, fmt.Sprintf("sluice import --dry-run %s '%s'", flags, dir), "")
-			return strings.NewReplacer(" "+dir+"\n", "\n", dir+"/", "", os.Args[0]+" import --dry-run", "$").Replace(out)
+			return strings.NewReplacer(" "+dir+"\n", "\n", dir+"/", "", os.Args[0]+" import", "$", " --dry-run", "").Replace(out)
 		})
 	})
 }

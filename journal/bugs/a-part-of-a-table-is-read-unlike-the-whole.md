@@ -10,7 +10,7 @@
 |---|---|---|
 | `time,kw` with `2027-05-14T00:00-02:00`, `T02:00-06:00`, `T06:00-10:00` | the last row | at 16:00 |
 | blocks from `T00:00-04:00` on, for several days | each day's first | at 04:00 |
-| `date,meter,P1` to `P24` | `date,meter,P24`; likewise `H1,H2` | in a new series, at midnight |
+| `date,meter,P1` to `P24` | `date,meter,P24`; likewise `H1,H2`, or `H24` beside another reading | in a new series, at midnight |
 | `date,meter,kwh_0,kwh_1,kwh_2`, with `--period 8h` | `date,meter,kwh_1,kwh_2` | a period early |
 
 Likewise, sort the hourly rows of autumn's long day the other way by local time, and import them with `--tz`. The two readings of the repeated hour are swapped. That has no test, since a sound download has the same bytes.

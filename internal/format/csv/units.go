@@ -50,12 +50,26 @@ func chooseOfTwo(lines []header, lower header, row []string) (header, error) {
 	case lowerNamesTime && (!upperNamesTime || mayBeTitle || upper.hasDate()), mayBeTitle && !isUnderName, upper.line < lower.line-1:
 		return lower, nil
 	}
-	var joined []string
+	two := &TwoHeadersError{upperLine: upper.line, lowerLine: lower.line}
 	for i := range row {
-		joined = append(joined, strings.TrimSpace(upper.name(i)+" "+lower.name(i)))
+		two.Joined = append(two.Joined, strings.TrimSpace(upper.name(i)+" "+lower.name(i)))
+		if lowerNamesTime && !hasTwins {
+			two.Lower = append(two.Lower, lower.name(i))
+		}
 	}
-	return lower, fmt.Errorf("lines %d and %d both seem to name the columns; make them one line, or add --skip-untimed "+
-		"and give --header names like %.200q, or the lower names if the upper line is a title", upper.line, lower.line, strings.Join(joined, ","))
+	return lower, two
+}
+
+// A TwoHeadersError says that either of two lines may name the columns.
+type TwoHeadersError struct {
+	// Joined has the names of both lines. Lower has those of the lower, if the upper may be a title.
+	Joined, Lower        []string
+	upperLine, lowerLine int
+}
+
+func (e *TwoHeadersError) Error() string {
+	return fmt.Sprintf("lines %d and %d both seem to name the columns; make them one line, or add --skip-untimed "+
+		"and give --header names like %.200q, or the lower names if the upper line is a title", e.upperLine, e.lowerLine, strings.Join(e.Joined, ","))
 }
 
 // hasDate tells a title from a line of names.

@@ -112,6 +112,19 @@ func (f *family) mayBePartOfDay() bool {
 	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && !slices.Contains(f.numbers, 1)
 }
 
+// isSpeltAsTime reports whether the names suggest times of day even beside other readings.
+// HE1 may be a heat exchanger, and 24hr a total.
+func (f *family) isSpeltAsTime() bool {
+	return f.clocks != nil && f.stem == "" ||
+		f.stem.is(hourStems) && !slices.Contains(f.numbers, 1) && !hasDigit(f.columns[0].name[:1])
+}
+
+// givesTimesAlone reports whether each name is a clock or an hour. Only the whole day shows what 0015 is.
+func (f *family) givesTimesAlone() bool {
+	isPacked := func(c *column) bool { return len(numberInName().FindStringSubmatch(c.name)[2]) > 2 }
+	return f.clocks != nil || !f.hasFractions() && !f.stem.is("hh period") && !slices.ContainsFunc(f.columns, isPacked)
+}
+
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }
 
 // holdsHours reports whether the numbers are plainly the hours of a day.

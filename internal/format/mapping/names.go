@@ -113,8 +113,8 @@ func (n name) isIDOf(list string) bool {
 // isStatus recognises names like quality and Estimated.
 func (n name) isStatus() bool { return n.has(statusNames) || n.is(statusWords) }
 
-// isLike reports whether two names differ only in the word before a thing, or in a final number or letter,
-// as north_feeder and south_feeder do, or t1 and t2.
+// isLike reports whether two names differ only in their first word, or in a final number or letter,
+// as north_feeder and south_feeder do, or t1 and t2. Beside kw_in or unit_rate, fuel_in or tariff_rate is something else.
 func (n name) isLike(other name) bool {
 	stem := func(n name) string {
 		if at := strings.LastIndexByte(string(n), '_'); at > 0 && at == len(n)-2 {
@@ -123,8 +123,8 @@ func (n name) isLike(other name) bool {
 		return strings.TrimRight(string(n), "_0123456789")
 	}
 	_, rest, _ := strings.Cut(string(n), "_")
-	_, otherRest, _ := strings.Cut(string(other), "_")
-	return rest != "" && rest == otherRest && n.endsIn(things+" "+measuredThings) ||
+	otherFirst, otherRest, _ := strings.Cut(string(other), "_")
+	return rest != "" && rest == otherRest && !isAmong(units+" unit", otherFirst) ||
 		stem(n) == stem(other) && stem(n) != string(n) && stem(other) != string(other)
 }
 

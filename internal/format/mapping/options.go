@@ -20,6 +20,8 @@ const (
 	ColumnLabel = "column"
 
 	dashFlag, dashEnd, dashOffset = "--after-dash", "end", "offset"
+
+	dayStartFlag = "--day-start"
 )
 
 // Options are what the user says about a table. All may be empty.
@@ -34,6 +36,7 @@ type Options struct {
 	// Period, if set, is the length of the periods that a column counts from 1 each day.
 	Period time.Duration
 	// DayStart, if set, is when the day of a row's date begins. Earlier times of day belong to the next date.
+	// It also says that a few columns like 12:00 or HE17 are times of day.
 	DayStart *time.Duration
 	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
 	IntervalEnd bool
@@ -45,6 +48,8 @@ type Options struct {
 	SkipUntimed bool
 	// HasDuplicates says that several rows may be for one series and time.
 	HasDuplicates bool
+	// Replaces says that the samples will replace saved ones.
+	Replaces bool
 	// AmongOthers says that the flags are for several tables, so that one may lack a column of labels or readings.
 	AmongOthers bool
 }

@@ -61,7 +61,7 @@ func isISO(text string) bool { return spellings().isoBreak.MatchString(text) }
 const dashAdvice = "write an offset after the seconds, as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00"
 
 // checkRanges asks about cells that are not plainly ranges, unless they are plainly none.
-// The answer may be meant for another table, so it changes none that is read without it.
+// The answer may be meant for another table, so one whose rows speak against it is an error.
 func (a *assigner) checkRanges(columns ...*column) error {
 	for _, c := range without(columns, nil) {
 		switch {
@@ -73,9 +73,10 @@ func (a *assigner) checkRanges(columns ...*column) error {
 					{"times with an offset from UTC", []string{dashFlag, dashOffset}},
 				},
 			}
-		case a.AfterDash == dashEnd && !c.ranges && c.mayHoldRanges(),
-			a.AfterDash == dashOffset && c.ranges && c.mayShareOffset() && !c.lacksOffsets():
-			return fmt.Errorf("the column %s has cells like %.40q, which are read otherwise without %s; %s",
+		case a.AfterDash == dashEnd && !c.ranges && slices.ContainsFunc(c.sample, isSpeltAsRange),
+			a.AfterDash == dashOffset && c.ranges && !c.lacksOffsets():
+			return fmt.Errorf("the column %s has cells like %.40q, which are read otherwise without %s; "+
+				"if the flag is for another table, import this one by itself; else %s",
 				list(c), c.sample[0], dashFlag, dashAdvice)
 		}
 	}
@@ -111,8 +112,7 @@ func (c *column) mayHoldRanges() bool {
 			continue
 		}
 		length := sinceMidnight(to - from)
-		if !ok || length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length ||
-			cell.IsTime(text) && !cell.IsTime(rangeStart(text)) {
+		if !isSpeltAsRange(text) || length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length {
 			return false
 		}
 		lengths[from] = length
@@ -124,6 +124,11 @@ func (c *column) mayHoldRanges() bool {
 		}
 	}
 	return len(starts) > 0
+}
+
+func isSpeltAsRange(text string) bool {
+	_, _, ok := cutRange(text)
+	return ok && (!cell.IsTime(text) || cell.IsTime(rangeStart(text)))
 }
 
 func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }

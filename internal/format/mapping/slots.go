@@ -28,13 +28,19 @@ const (
 // findSlots recognises a table with a row for each day and a column for each time of day.
 // Each column's name gives its time, wherever it stands.
 func (a *assigner) findSlots() error {
-	if !a.times.mayTakeClock() || a.values != nil {
+	if !a.times.mayTakeClock() {
 		return nil
+	} else if a.values != nil {
+		return a.checkNamedSlot()
 	}
 	all := families(a.find(func(c *column) bool { return !c.renamed && !c.partition }))
 	found := slices.DeleteFunc(slices.Clone(all), func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
 	if len(found) == 0 {
-		return a.checkPartOfDay(all)
+		part, err := a.partOfDay(all)
+		if part == nil {
+			return err
+		}
+		found = append(found, part)
 	}
 	// A few others, such as tariff1 and tariff2, are no second set.
 	slices.SortStableFunc(found, func(f, g *family) int { return len(g.columns) - len(f.columns) })
@@ -52,30 +58,6 @@ func (a *assigner) findSlots() error {
 		return err
 	}
 	a.takeSecondPass()
-	return nil
-}
-
-// checkPartOfDay asks if all the readings beside plain dates may be a few times of day, as in a correction.
-func (a *assigner) checkPartOfDay(all []*family) error {
-	readings := a.find(func(c *column) bool {
-		return c.isNumeric() && !c.namesID() && !c.namesThing() && !c.word.has(statistics)
-	})
-	for _, f := range all {
-		// Columns 1, 2, 3 with nothing beside them number the things.
-		numbersThings := f.stem == "" && slices.Contains(f.numbers, 1) && len(f.columns) == len(a.free)
-		if a.holdsPlainDates() && f.mayBePartOfDay() && !numbersThings && len(readings) > 0 && len(without(readings, f.columns...)) == 0 {
-			q := &Question{
-				Reason: fmt.Sprintf("the columns %s may be some times of day of one series; "+
-					"if so, keep the day's other columns too, and leave their cells empty", list(f.columns...)),
-				Choices: []Choice{{"a series each", flagWords(valueFlag, readings...)}},
-			}
-			if len(readings) == 1 && (a.Labels[metricName] != "" || slices.ContainsFunc(a.columns, called(metricName))) {
-				// The command would put the reading at midnight of the whole day's series.
-				q.Choices, q.Hint = nil, "If it holds the reading of the whole day, name it with "+valueFlag+"."
-			}
-			return q
-		}
-	}
 	return nil
 }
 
@@ -119,7 +101,7 @@ func (a *assigner) checkSlots(f *family, others []*family) error {
 	if !a.holdsPlainDates() {
 		dates = flagWords(timeFlag, a.times.main)
 	}
-	switch isPlain := a.Period != 0 || f.timesOfDay() != nil || f.holdsHours(); {
+	switch isPlain := a.Period != 0 || f.timesOfDay() != nil || f.holdsHours() || a.isToldPart(f); {
 	case len(others) > 0 && 2*len(others[0].columns) > len(f.columns):
 		q.Reason = fmt.Sprintf("the columns like %s seem to be two sets of times of day", list(f.columns[0], others[0].columns[0]))
 		q.Choices = []Choice{
@@ -210,7 +192,7 @@ func (a *assigner) placeClocks(clocks []cell.Time) error {
 func AskForDayStart(reason string, start time.Duration) error {
 	at := time.Time{}.Add(start).Format("15:04")
 	return &Question{Reason: reason, Choices: []Choice{
-		{"times before " + at + " on the next day", []string{"--day-start", at}},
-		{"all times on their rows' dates", []string{"--day-start", "00:00"}},
+		{"times before " + at + " on the next day", []string{dayStartFlag, at}},
+		{"all times on their rows' dates", []string{dayStartFlag, "00:00"}},
 	}}
 }

@@ -2,8 +2,10 @@ package mapping
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -58,25 +60,31 @@ func subjectOf(lines ...string) string {
 }
 
 // withoutDates drops a title's dates and months, in which the files of one thing differ.
+// What directly follows the word for the thing is its name, however it looks.
 func withoutDates(line string) string {
 	var kept []string
-	followsMonth := false
-	for field := range strings.FieldsSeq(line) {
-		isMonth := !hasDigit(field) && cell.IsTime("1 "+strings.TrimRight(field, ",;")+" 2000")
-		isYear := followsMonth && len(field) == len("2000") && cell.IsNumber(field)
-		if !isMonth && !isYear && !isFullDate(field) {
+	followsMonth, followsName := false, false
+	for i, field := range strings.Fields(line) {
+		isMonth := followsName && !hasDigit(field) && cell.IsTime("1 "+strings.TrimRight(field, ",;")+" 2000")
+		isYear := followsMonth && len(field) == len("2000") && recentYear().MatchString(field)
+		if !followsName || !isMonth && !isYear && !isFullDate(field) {
 			kept = append(kept, field)
 		}
-		followsMonth = isMonth
+		followsMonth, followsName = isMonth, followsName || hasDigit(field) || i > 0 && !precedesID(field)
 	}
 	return strings.Join(kept, " ")
 }
 
-// isFullDate is false for what may be an id, such as 2104-01.
+var recentYear = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\b(19|20)\d\d\b`) })
+
+// isFullDate is false for what may be an id, such as 2104-01 or 4711-01-02.
 func isFullDate(field string) bool {
 	field = strings.TrimRight(field, ",;")
-	return len(field) > len("12-03-14") && cell.IsTime(field) && !cell.IsNumber(field)
+	return len(field) > len("12-03-14") && cell.IsTime(field) && !cell.IsNumber(field) && recentYear().MatchString(field)
 }
+
+// precedesID recognises the likes of "no." and "#".
+func precedesID(field string) bool { return nameOf(field) == "" || nameOf(field).is(idWords) }
 
 // numberedThings returns the likes of "meter number: 12-345", wherever they stand in a line.
 func numberedThings(line string) (found []string) {
@@ -87,10 +95,11 @@ func numberedThings(line string) (found []string) {
 			continue
 		}
 		end := i + 1
-		for end < len(fields) && (nameOf(fields[end]) == "" || nameOf(fields[end]).is(idWords)) {
+		for end < len(fields) && precedesID(fields[end]) {
 			end++
 		}
-		if end < len(fields) && hasDigit(fields[end]) && !isFullDate(fields[end]) {
+		namesOne := i == 0 || !nameOf(fields[i-1]).is("by per each every pro je") // unlike in "load by site 14.05.2027"
+		if end < len(fields) && hasDigit(fields[end]) && (namesOne || !isFullDate(fields[end])) {
 			found = append(found, strings.TrimRight(strings.Join(fields[i:end+1], " "), ",;"))
 		}
 	}
@@ -104,14 +113,6 @@ func (l *layout) hasTime(row int) bool { return hasDigit(l.times.all()[0].cells[
 func (l *layout) firstTimedRow() int {
 	c := l.times.all()[0]
 	return max(0, slices.IndexFunc(c.cells, func(text string) bool { return hasDigit(text) && !describesTimes(c.timeText(text)) }))
-}
-
-// holdsUnits reports whether a row between the header and the first time has a cell over every number.
-func (a *assigner) holdsUnits(row int) bool {
-	first := a.firstTimedRow()
-	return a.hasHeader && !slices.ContainsFunc(a.columns, func(c *column) bool {
-		return c.cells[row] == "" && (c.isNumeric() || cell.IsNumber(c.cells[first]))
-	})
 }
 
 // describesTimes tells what stands under the name of a column of times, such as its zone or its format, from a time.

@@ -23,10 +23,10 @@ var zoneInName = sync.OnceValue(func() *regexp.Regexp {
 
 // zoneWords suggest a zone wherever they stand in a name, and lastZoneWords only at its end.
 const (
-	zoneWords = "est edt ept cst cdt cpt mst mdt pst pdt ppt akst akdt hst eastern central mountain pacific " +
+	zoneWords = "est edt ept cst cdt cpt mst mdt pst pdt ppt akst akdt hst " +
 		"cet cest mez mesz eet eest bst msk jst kst sgt hkt sast brt aest aedt acst acdt awst nzst nzdt " +
-		"nst ndt ast adt wib wita pkt ict npt irst awdt " +
-		"africa america asia australia europe"
+		"nst ndt ast adt wib wita pkt ict npt irst awdt " + regionWords
+	regionWords   = "eastern central mountain pacific africa america asia australia europe"
 	lastZoneWords = "et ct mt pt ist"
 )
 
@@ -113,14 +113,10 @@ func (a *assigner) findZone() error {
 	t := &a.times
 	for _, c := range t.all() {
 		a.takeZone(c)
-		for row, unit := range c.cells[:a.firstTimedRow()] {
-			if _, isZone := parseZone(strings.Trim(unit, "([])")); !isZone && !a.holdsUnits(row) {
-				continue // the zone in a title or a remark may be that of any time
+		for _, text := range c.cells[:a.firstTimedRow()] {
+			if err := a.takeZoneAbove(text); err != nil {
+				return err
 			}
-			if strings.IndexAny(unit, "+-") == 0 && hasDigit(unit) {
-				unit = "UTC" + unit
-			}
-			a.takeZone(&column{name: unit})
 		}
 	}
 	isZone := func(text string) bool { _, ok := parseZone(text); return ok }

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,10 @@ func TestEveryPartOfATableIsReadAsTheWholeIs(t *testing.T) {
 		"a column like P24": {
 			whole: "date,meter," + hours + "|2027-05-14,m," + strings.Repeat("1.5,", 23) + "9.5",
 			part:  "date,meter,P24|2027-05-14,m,9.5",
+		},
+		"a column like H24 beside another reading": {
+			whole: "date,meter," + strings.ReplaceAll(hours, "P", "H") + "|2027-05-14,m," + strings.Repeat("1.5,", 23) + "9.5",
+			part:  "date,meter,was,H24|2027-05-14,m,1.5,9.5",
 		},
 		"periods from 0": {
 			whole:  "date,meter,kwh_0,kwh_1,kwh_2|2027-05-14,m,1.5,1.5,9.5",
@@ -67,4 +72,44 @@ func TestNoColumnGetsAWrongRoleInSilence(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIDsInLongTitlesKeepFilesApart(t *testing.T) {
+	knownbug.Expect(t, "the feeders merge", func(t *testing.T) {
+		if got := readTogether(t, underTitles("Load of feeder MAR 1101", "Load of feeder MAR 1102")); got[0] != '!' {
+			t.Errorf("the feeders merge into %s", got)
+		}
+	})
+}
+
+func TestSoundTablesNeedNoFlag(t *testing.T) {
+	for name, tables := range map[string][]string{
+		"a title with a word for times": {"Interval,15 min,Unit,kWh|time,meter,kwh|2027-05-14 06:00,m1,1.5"},
+		"daily hydrogen":                {"date,site,H2|2027-05-14,x,1.5"},
+		"numbered feeders":              {"date,11,12,14|2027-05-14,1.5,2.5,3.5"},
+		"one midnight in New York":      {"time,meter,kwh|2027-05-14T00:00-04:00,a,1.5"},
+		"weekly titles":                 underTitles("Meter readings week 46", "Meter readings week 47"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "it is refused", func(t *testing.T) {
+				if got := readTogether(t, tables); got[0] == '!' {
+					t.Errorf("it is refused: %s", got)
+				}
+			})
+		})
+	}
+}
+
+func underTitles(first, second string) []string {
+	return []string{first + "|time,kw|2027-05-14 06:00,1.5", second + "|time,kw|2027-05-21 06:00,2.5"}
+}
+
+// readTogether is readWithBars for the files of one run.
+func readTogether(t *testing.T, tables []string) string {
+	texts := make(map[string]string)
+	for i, table := range tables {
+		texts[fmt.Sprint(i, ".csv")] = strings.ReplaceAll(table, "|", "\n")
+	}
+	got, _ := delivered(t, Config{Paths: []string{write(t, texts)}})
+	return got
 }

@@ -42,7 +42,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		"min is the minute":          {here, madeUp, mapping + "/findtimes.go", "c.dividesSixty() ||", "true ||"},
 		"a lone range is an offset":  {here, madeUp, mapping + "/ranges.go", "return len(starts) > 0", "return false"},
 		"units have no zone":         {here, madeUp, mapping + "/zones.go", "a.firstTimedRow()", "0"},
-		"few times are no times":     {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/slots.go", "f.mayBePartOfDay()", "false"},
+		"few times are no times":     {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/partofday.go", "f.mayBePartOfDay()", "false"},
 		"a remedy moves any series":  {planners, "TestNoPrintedCorrectionMovesOtherSeries", here + "/doubled.go", "if s.isSaved", "if false"},
 		"no read waits for a shard":  {here, "TestTheComparisonIsRetried", here + "/saved.go", "< j.Cluster.RetryFor()", "< 0"},
 		"a refusal is success":       {planners, "TestTheClusterRefusesAConflictThatIsNotCompared", "cli/import.go", "err = fault.New(fault.BadRequest, \"the cluster", "err, _ = nil, fault.New(fault.BadRequest, \"the cluster"},

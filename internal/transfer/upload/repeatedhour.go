@@ -84,12 +84,18 @@ func (r *resolver) settleHour() error {
 	return nil
 }
 
+const offsetAdvice = "write those times with their offsets, as in 02:15:00+01:00"
+
 // settleRows moves those of one file's rows that belong to the second pass.
 func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) error {
 	first := *rows[0]
 	upper, lower := cutTwins(rows)
 	second, ok := r.secondPass(previous, rows, next)
+	isSplitByOrderAlone := ok && previous == nil && next == nil && lower == nil && second != nil
 	switch {
+	case isSplitByOrderAlone && (r.RepeatedHour == First || r.RepeatedHour == Last):
+		return fmt.Errorf("%s: by their order, the rows of %v are from both passes of the hour that happens twice, "+
+			"and by --repeated-hour from one; %s", r.origins.place(first.Line), r.key, offsetAdvice)
 	case ok || !slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent }):
 	case r.RepeatedHour == Last:
 		second = upper
@@ -104,6 +110,7 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 				{Meaning: "a time's only row, or its upper one, is the earlier", Flags: []string{"--repeated-hour", First}},
 				{Meaning: "it is the later", Flags: []string{"--repeated-hour", Last}},
 			},
+			Hint: "If neither holds for all of them, " + offsetAdvice + ".",
 		}
 	}
 	for _, s := range second {
@@ -157,9 +164,6 @@ func (r *resolver) sortOldestFirst(previous *mapping.Sample, rows []*mapping.Sam
 		order := 0 // one step goes against the others, where the clocks go back
 		for i := 1; i < len(rows); i++ {
 			order += cmp.Compare(rows[i-1].Time, rows[i].Time)
-		}
-		if order == 0 && rows[0].Time != rows[len(rows)-1].Time { // either step may be that one, so the user must say
-			order = map[string]int{First: -1, Last: 1}[r.RepeatedHour]
 		}
 		rising, falling = order < 0 || len(rows) == 1, order > 0
 	}

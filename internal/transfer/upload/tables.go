@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
+	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -46,7 +48,7 @@ func (j *importJob) spoolTable(ctx context.Context, in *input) error {
 func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 	source, err := j.table(r)
 	if err != nil {
-		return err
+		return j.askForHeader(err)
 	}
 	rows, err := mapping.NewReader(source, j.Mapping)
 	if err != nil {
@@ -83,6 +85,27 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) e
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// askForHeader offers commands for a header of two lines, unless --header would rename other tables' columns too.
+func (j *importJob) askForHeader(err error) error {
+	two, ok := errors.AsType[*csv.TwoHeadersError](err)
+	if !ok || len(j.inputs) > 1 {
+		return err
+	}
+	q := &mapping.Question{Reason: err.Error()}
+	var skip []string
+	if !j.Mapping.SkipUntimed {
+		skip = []string{"--skip-untimed"}
+	}
+	offer := func(meaning string, names []string) {
+		if names != nil && !strings.ContainsAny(strings.Join(names, ""), ",\"\n") {
+			q.Choices = append(q.Choices, mapping.Choice{Meaning: meaning, Flags: append(skip, "--header", strings.Join(names, ","))})
+		}
+	}
+	offer("the upper line as a title; add --tz if it gives a zone", two.Lower)
+	offer("both lines as names", two.Joined)
+	return q
 }
 
 // coverTables makes the commands that a question offers fit all the tables, and not only the one that raised it.

@@ -134,6 +134,7 @@ func (j *importJob) checkInput(ctx context.Context) error {
 	if err := j.findInputs(ctx); err != nil {
 		return err
 	}
+	j.Mapping.Replaces = j.Replace
 	j.Mapping.AmongOthers, j.Mapping.HasDuplicates = len(j.inputs) > 1, j.Duplicates == First || j.Duplicates == Last
 	for _, in := range j.inputs {
 		if err := j.inspect(ctx, in); err != nil {

@@ -1,0 +1,21 @@
+# Import stops at some sound tables
+
+**Class:** outage. **State:** open.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** cbf88cf3 saves each of these. Import now stops, and saves nothing.
+
+- `time,meter,kwh` under the title `Interval,15 min,Unit,kWh`, `Period,November 2026,Site,North` or `Time series export,North,v2`.
+- Daily decimals under `date,site,H2`, likewise `24h` or `H0`, or under `date,11,12,14`.
+- `time,meter,kwh` whose only time is `2026-10-16T00:00-04:00`.
+- Two files of `time,kw` in one run, titled `Meter readings` with `2026-11` and `2026-12`, `2025` and `2026`, `Q3 2026` and `Q4 2026`, or `week 46` and `week 47`; or `Zähler Oktober 2026` and `Zähler Dezember 2026`.
+- The second of two runs with the same times: `time,region,state,mw` for CA and then NV, or `time,kw,fuel` for Wind and then Solar.
+- `time,meter,kw`, and then other values with `--replace --label scenario=high`.
+- `time,meter,power` with one meter 4711, a row of units, and `--skip-untimed`.
+
+**Cause.** Each has the shape of a table that was misread.
+
+**Fix.** None. Narrower questions [let misreadings back in](narrower-rules-let-misreadings-back-in.md). Follow the printed command, or import each file by itself.
+
+**Test.** `TestSoundTablesNeedNoFlag` in `internal/transfer/upload`, expected to fail, has cases of the first four.
