@@ -1,6 +1,6 @@
 # A cancelled job keeps the scans of a frozen worker for 8 s
 
-**Class:** promise. **State:** fixed.
+**Class:** promise. **State:** open. It is fixed but for the case that is named below.
 
 **Found by** a model that tested the nightly export independently.
 
@@ -16,3 +16,4 @@ The id is the attempt's, and not the job's: the driver also hangs up on an attem
 **Limit.** If the relaying root is frozen, nobody learns that the client is dead, and the tasks end when their links time out. So they do on a worker of the last release.
 
 **Test.** `TestACancelledJobFreesTheScansOfAFrozenWorker` in `internal/dev/e2e/bucket`, and `TestACancelledTaskIsFreedPastItsFrozenWorker` in `internal/dev/treesim`, with a mutant.
+`TestACancelledQueryIsFreedPastItsFrozenRoot` has that case, and is expected to fail.

@@ -1,6 +1,6 @@
 # A plain HTTP export that resumes with only `after` can change its cutoff or calendar
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** open. It is fixed but for the case that is named below.
 
 **Found by** the model that led the fixes, by comparing them with the last release's manual.
 
@@ -23,3 +23,4 @@ The refusal was first put off, because it also failed the `sluice export` of the
 **Limit.** If an operator raises retention between two requests, so far that the second meets no cutoff, it is answered, and may count more days than the first.
 
 **Test.** `TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays` in `internal/dev/e2e/retention` and `TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar` in `internal/dev/e2e/bucket`.
+`TestAPlainResumeAfterRetentionWasRaisedCountsTheSameDays` has that case, and is expected to fail.

@@ -1,6 +1,6 @@
 # A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** open. It is fixed but for the case that is named below.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
@@ -21,3 +21,4 @@ The leaf now [reads those two in turn](../asking-the-third-replica.md#without-a-
 **Limit.** The sample still shows if the third cannot decide and one of the other two is behind or fails as well. Nothing then tells it from a write that is on its way.
 
 **Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported`, `TestAnOddSampleIsLeftOutWhileAReplicaIsDown` and the others in `internal/dev/treesim/third_test.go`, with mutants, and those in `internal/dev/e2e/replicas/odd_test.go`.
+`TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind` has that case, and is expected to fail.

@@ -105,7 +105,7 @@ func (n nameReader) Series(visit func(series.Key) error) error {
 	defer source.Close()
 	for record, err := range backend.Records(n.ctx, source) {
 		if err == nil && record.Kind() == stream.Name {
-			err = visit(record.Key())
+			err = cmp.Or(visit(record.Key()), n.ctx.Err()) // the visits of one frame can take a minute
 		}
 		if err != nil {
 			return cmp.Or(context.Cause(n.ctx), err)

@@ -5,6 +5,7 @@ package task
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -74,11 +76,13 @@ func Register(mux *http.ServeMux, config Config) {
 	}
 	s.registerInventory(mux)
 	for _, path := range []string{task.WorkersPath, task.RestoreWorkersPath} {
-		mux.HandleFunc("POST "+path, s.serve(native.HeartbeatInterval, offerCall, s.findWorkers))
+		mux.HandleFunc("POST "+path, s.serve(native.HeartbeatInterval, offerCall, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+			return s.findWorkers(r.Context(), worker, message)
+		}))
 	}
 	for path, method := range map[string]string{task.RunPath: runCall, task.RestorePath: restoreCall, task.PollPath: pollCall} {
-		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, method, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
-			to := s.Topology.Snapshot().Node(worker)
+		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, method, func(r *http.Request, worker string, message []byte) ([]byte, error) {
+			ctx, to := r.Context(), s.Topology.Snapshot().Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
 			}
@@ -89,6 +93,9 @@ func Register(mux *http.ServeMux, config Config) {
 				}
 				defer leave()
 				message = signed
+			}
+			if method == restoreCall {
+				s.noteReplacement(r, message)
 			}
 			answer, err := s.call(ctx, to, method, message)
 			if method == runCall && err != nil && ctx.Err() != nil && !to.Is(s.Self) {
@@ -101,7 +108,7 @@ func Register(mux *http.ServeMux, config Config) {
 
 // serve returns the handler of a path whose answer comes from ask.
 func (s *server) serve(heartbeats time.Duration, method string,
-	ask func(ctx context.Context, worker string, message []byte) ([]byte, error),
+	ask func(r *http.Request, worker string, message []byte) ([]byte, error),
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.ReadUpTo(maxFormBytes, w, r, s.Ledger)
@@ -122,7 +129,7 @@ func (s *server) serve(heartbeats time.Duration, method string,
 		var excess *flow.Reservation
 		defer func() { excess.Release() }()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
-			answer, err := ask(r.Context(), worker, []byte(message))
+			answer, err := ask(r, worker, []byte(message))
 			// An outcome with gaps can be much larger than that, and the encoder copies it.
 			excess = s.Ledger.Charge(flow.Background, max(0, 2*int64(len(answer))-answerBytes))
 			return json.RawMessage(answer), err
@@ -135,6 +142,22 @@ func (s *server) call(ctx context.Context, to *topology.Node, method string, mes
 		return s.calls[method](ctx, to, message)
 	}
 	return s.Network.Call(ctx, to, method, message)
+}
+
+// noteReplacement logs and counts a task that replaces samples. Its worker does not know the client.
+func (s *server) noteReplacement(r *http.Request, message []byte) {
+	var t struct {
+		Job string
+		Day struct{ Action task.Action }
+	}
+	if json.Unmarshal(message, &t) != nil || t.Day.Action != task.Replace {
+		return
+	}
+	if account := token.SenderOf(r.Context()).Account; account != nil {
+		account.Edits.Add(1)
+	}
+	s.Log.Warn("an operator has a worker replace samples from a backup",
+		"client", r.RemoteAddr, "token", token.NameOf(r.Context()), "id", fmt.Sprintf("%.64s", t.Job))
 }
 
 // abandon frees what a task holds on other nodes after its driver has hung up, in case its worker is frozen.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math"
 	"net"
+	"net/netip"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -26,9 +28,16 @@ type Machine struct {
 	Memory   int64  `json:"memory,omitempty"`
 }
 
+// The map repeats a machine's texts for each of its nodes, so they are bounded.
+const maxNameBytes, maxPathBytes = 255, 1024
+
+var hostName = regexp.MustCompile(`^\w[\w.-]*$`)
+
 func (machine Machine) check(t *topology.Topology) error {
-	switch _, _, err := net.SplitHostPort(machine.Host); {
-	case err == nil || machine.Host == "":
+	switch _, err := netip.ParseAddr(machine.Host); {
+	case len(machine.Host) > maxNameBytes || len(machine.Rack) > maxNameBytes || len(machine.DataDir) > maxPathBytes:
+		return fault.New(fault.BadRequest, "a machine's name and its rack's may have %d bytes, and its folder's path %d", maxNameBytes, maxPathBytes)
+	case err != nil && !hostName.MatchString(machine.Host):
 		return fault.New(fault.BadRequest, "machine %q must be a host name or an IP address, without a port", machine.Host)
 	case !machine.AreUpTo(math.MaxUint8):
 		return fault.New(fault.BadRequest, "a machine has at least one node, and at most %d of each role", math.MaxUint8)

@@ -303,13 +303,22 @@ func TestALearnerWithoutRoomGivesWayToAnotherSpare(t *testing.T) {
 }
 
 func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
+	requireOldFoundersIdle(t, func(c *cluster) {
+		c.setDistance(c.machines[A].node, 100*time.Millisecond) // the map answers after the roots
+	})
+}
+
+const foundersServe = "retired founders answer for the shard"
+
+// requireOldFoundersIdle drains a shard's founders, and starts them on disks of version 4.
+func requireOldFoundersIdle(t *testing.T, hinder func(*cluster)) {
 	inCluster(t, func(c *cluster) {
 		c.machines[H].isGone, c.machines[I].isGone = false, false
 		c.start(H, I)
 		c.must(c.give(heal.Drain, D, E, F))
 		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(1)) == G && c.isWhole(1) })
 		c.crash(D, E, F)
-		c.setDistance(c.machines[A].node, 100*time.Millisecond) // the map answers after the roots
+		hinder(c)
 		for i := D; i <= F; i++ {
 			m, kept := c.machines[i], c.backup(i)
 			c.wipe(i)
@@ -321,7 +330,7 @@ func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
 		for range 1000 {
 			time.Sleep(10 * time.Millisecond)
 			if a, b := c.read(D, 0), c.read(E, 0); a != nil && b != nil && mayUnite(A, B, a.standing, b.standing) {
-				c.t.Fatalf("they show %v", a.values)
+				c.t.Fatalf("%s, with %v", foundersServe, a.values)
 			}
 		}
 	})

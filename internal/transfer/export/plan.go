@@ -68,7 +68,10 @@ func (p Plan) Save(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	return envelope.WriteFile(path, planVersion, p)
+	if err := envelope.WriteFile(path, planVersion, p); err != nil {
+		return err
+	}
+	return ospath.SyncDir(filepath.Dir(path)) // or a power cut could bring the last plan back
 }
 
 // Parts returns the number of parts.

@@ -1,0 +1,23 @@
+package bucket_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestARestoreThatReplacesNamesItsClientAndToken(t *testing.T) {
+	r := newRig(t, "--secure")
+	r.environment = append(r.environment, r.token("admin"))
+	r.save(meterDays(today()-oneDay, 1, 1, 1))
+	r.backUp().Succeeded()
+	secret := r.run("token", "add", "fixer", "--can", "admin").Succeeded().Stdout
+	r.environment = append(r.environment, "SLUICE_TOKEN="+strings.TrimSpace(secret))
+	r.restore(r.Cluster, "--replace").Succeeded()
+	_, rest, _ := strings.Cut(r.Log("root-0"), "has a worker replace samples")
+	if line, _, _ := strings.Cut(rest, "\n"); !strings.Contains(line, "fixer") || !strings.Contains(line, "127.0.0.1:") {
+		t.Errorf("the root logs %q", line)
+	}
+	if r.Metric("root-0", `sluice_token_edits_total{token="fixer"}`) == 0 {
+		t.Error("the token has no edit")
+	}
+}
