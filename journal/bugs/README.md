@@ -1,60 +1,130 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 14 are open in whole or in part, and 621 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 61 are open in whole or in part, and 723 are fixed or closed.
 
 ## Open
 
 - [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
+- [A late admin request undoes its successor](a-late-admin-request-undoes-its-successor.md) (loss)
+- [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
+- [A store without its log is refilled unseen](a-store-without-its-log-is-refilled-unseen.md) (loss)
+- [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
+- [An override of damage drops sound samples](an-override-of-damage-drops-sound-samples.md) (loss)
+- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
+- [Stale settings can still reach a shard](stale-settings-can-still-reach-a-shard.md) (loss)
+- [A bucket takes an export inside another](a-bucket-takes-an-export-inside-another.md) (wrong answer)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
+- [A night stays fresh across a changed engine](a-night-stays-fresh-across-a-changed-engine.md) (wrong answer)
+- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
+- [A refreshed night records no removal](a-refreshed-night-records-no-removal.md) (wrong answer)
+- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
+- [Gaps in the guards of histories](gaps-in-the-new-guards-of-histories.md) (wrong answer)
+- [Ids in long titles are missed](ids-in-long-titles-are-missed.md) (wrong answer)
+- [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
+- [Part of a remembered range lacks its warning](part-of-a-remembered-range-lacks-its-warning.md) (wrong answer)
+- [Prometheus counts twice behind a proxy](prometheus-counts-twice-behind-a-proxy.md) (wrong answer)
+- [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
+- [An archive can exhaust a small replica](an-archive-can-exhaust-a-small-replica.md) (crash)
+- [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
-- [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
+- [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md) (hang)
+- [Certificates miss added machines](certificates-miss-added-machines.md) (hang)
+- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
+- [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
+- [Full disks can stay full](full-disks-can-stay-full.md) (hang)
+- [Healing judges a node by its answers alone](healing-judges-a-node-by-its-answers-alone.md) (hang)
+- [One cut chunk makes a growth wait for the bucket](one-cut-chunk-makes-a-growth-wait-for-the-bucket.md) (hang)
+- [One cut-off server fails a job](one-cut-off-server-fails-a-job.md) (hang)
+- [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md) (hang)
+- [Small disk faults cost too much](small-disk-faults-cost-too-much.md) (hang)
+- [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md) (hang)
+- [Two calls of the client wait too long](two-calls-of-the-client-wait-too-long.md) (hang)
+- [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
-- [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md) (promise)
+- [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
+- [An upgrade leaves a quiet root refusing a sound shard](an-upgrade-leaves-a-quiet-root-refusing.md) (outage)
+- [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
+- [A write that got no answer can be saved after its token is revoked](an-undecided-write-outlasts-its-token.md) (security)
+- [Clients can take or see more than their share](clients-can-take-or-see-more-than-their-share.md) (security)
+- [Revoked credentials can still work](revoked-credentials-can-still-work.md) (security)
+- [Strangers can pass for the operator or a node](strangers-can-pass-for-the-operator-or-a-node.md) (security)
+- [Up forgets outside credentials](up-forgets-outside-credentials.md) (security)
+- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md) (promise)
+- [A clock change stops all nights of last](a-clock-change-stops-all-nights-of-last.md) (promise)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
+- [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md) (promise)
+- [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
+- [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
+- [Slow readers use up the memory for archived days](slow-readers-use-up-the-memory-for-archived-days.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
+- [Some work grows faster than its job](some-work-grows-faster-than-its-job.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
 ## Fixed
 
 ### Lost data
 
+- [`--keep 35` removed every backup older than 35 seconds](keep-took-a-bare-number-for-seconds.md)
+- [`--keep 6m` removed six months of backups](keep-took-months-for-minutes.md)
+- [`--keep` forgot the disks in `overridden`](keep-forgot-overridden-disks.md)
+- [`--keep` removed the last copy of what was deleted a moment ago](keep-removed-a-deletion-of-a-moment-ago.md)
+- [`--keep` trusted a replica whose disk hung](keep-trusted-a-replica-whose-disk-hung.md)
+- [`--table-keep 6m` and `--keep-local 6m` meant six minutes](six-months-to-keep-were-six-minutes.md)
+- [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
+- [`init` deleted a running spare's map](init-deleted-a-running-spares-map.md)
+- [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
+- [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
+- [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
+- [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
 - [A backup after the loss of all disks kept the restore from bringing anything back](a-restore-took-a-loss-for-a-deletion.md)
 - [A backup in a bucket never noted the logs at its start](backups-in-buckets-noted-no-start.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
 - [A backup to another kind of URL stayed on the client's disk](a-backup-to-a-url-stayed-on-the-client.md)
+- [A backup was complete without its files](a-backup-was-complete-without-its-files.md)
 - [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
 - [A copied folder's root deleted the original's data](a-copys-root-reached-the-originals-nodes.md)
+- [A copy of the disks took the original's backups](a-copy-of-the-disks-took-the-backups.md)
+- [A copy that got newer disks lost its archived days](a-refreshed-copy-lost-its-archived-days.md)
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
+- [A deposed leader called known series new](a-deposed-leader-called-known-series-new.md)
 - [A disk that had forgotten its fork won when the whole shard started](a-disk-that-forgot-its-fork-won-at-a-start.md)
 - [A disk that was given up returned with a higher era, and undid all later writes](a-disk-that-was-given-up-returned-with-a-higher-era.md)
+- [A failed restore permitted a take-over, and a lost file barred it for good](the-wrong-restores-permitted-a-take-over.md)
+- [A few times of day were taken for series](a-few-times-of-day-were-taken-for-series.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
 - [A folder and its copy that started at once took each other's nodes for their own](two-starts-on-the-same-ports-took-each-others-nodes.md)
 - [A folder that was copied in was not synced](a-copied-folder-was-not-synced.md)
 - [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
 - [A forked map gave a shard to old disks](a-forked-map-gave-a-shard-to-old-disks.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
+- [A job without `--if-changed` replaced an old night by half of it](a-plain-job-shrank-a-night-without-a-history.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
+- [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
 - [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
+- [A printed correction relabelled the whole input](a-printed-correction-relabelled-the-whole-input.md)
 - [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
+- [A refill overwrote the last disk with lost writes](a-refill-overwrote-a-disk-with-lost-writes.md)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
+- [A replayed attachment, or an old disk, pointed at removed files](a-replayed-attachment-pointed-at-removed-files.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
 - [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
@@ -64,6 +134,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
+- [A running copy on several machines lost its archived days](a-copy-on-several-machines-lost-its-days.md)
 - [A second override set aside the store that it was adopting](a-second-override-set-a-mended-store-aside.md)
 - [A shard deleted half of its series on hearsay](a-shard-cut-itself-on-hearsay.md)
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
@@ -75,13 +146,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A table took a night from after a loss](a-table-took-a-night-from-after-a-loss.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
+- [Added machines got stale settings](added-machines-got-stale-settings.md)
+- [After a take-over, `--keep` removed a day's last copy](keep-took-a-take-overs-loss-for-a-deletion.md)
 - [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
 - [After an override, a late call passed once the new log reached its index](a-late-call-met-its-index-after-an-override.md)
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
 - [An adopted store entered its eras again, so an old copy passed for a later one](an-adopted-store-entered-its-eras-again.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
+- [An ended history released an override's replicas](an-ended-history-released-an-overrides-replicas.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
+- [An old release's record of a restore permitted a take-over](an-old-record-permitted-a-take-over.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
@@ -91,14 +166,23 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
+- [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
+- [Common sheets slipped past import's questions](common-sheets-slipped-past-the-questions.md)
+- [Damage in a log passed for a torn write](damage-passed-for-a-torn-write.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
+- [Heirs returned to an archive that the cluster had left](heirs-returned-to-an-abandoned-archive.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
+- [Leaving a seat erased what an override gave up](leaving-a-seat-erased-what-an-override-gave-up.md)
+- [Narrower rules let misreadings back in](narrower-rules-let-misreadings-back-in.md)
+- [Nothing noticed removed files, or a damaged map](nothing-noticed-removed-files-or-a-damaged-map.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
 - [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
+- [One bad bit in a table's metadata made the next job drop or delete sound nights](damaged-metadata-cost-a-table-its-nights.md)
 - [One day's export replaces a backup of all time](a-day-replaces-a-backup-of-all-time.md)
+- [One lost file kept sound ones out of a restore](one-lost-file-took-sound-ones-along.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
 - [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
@@ -108,6 +192,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
 - [Telegraf lost samples with the manual's settings](telegraf-lost-samples-with-the-manuals-settings.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
+- [The archive was known by its spelling](the-archive-was-known-by-its-spelling.md)
 - [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -118,25 +203,31 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The upgrade from format 1 finished a store that an earlier release had made without one disk](the-conversion-finished-a-store-that-lacked-a-disk.md)
 - [The upgrade from format 1 took one replica's cutoff, and deleted the rest](the-conversion-takes-one-replicas-cutoff.md)
 - [The upgrade from format 1 trusted the fence on an old disk](the-conversion-trusts-an-old-fence.md)
+- [Three sound replicas gave way to a damaged file](three-sound-replicas-gave-way-to-a-damaged-file.md)
 - [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md)
 - [Two disks went back in time, and only a mid or a leaf knew what they had lost](a-loss-that-only-a-leaf-knew-of.md)
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
+- [Two replicas said for all where the archive is](two-replicas-spoke-for-the-whole-archive.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
-- [`--keep 35` removed every backup older than 35 seconds](keep-took-a-bare-number-for-seconds.md)
-- [`--keep 6m` removed six months of backups](keep-took-months-for-minutes.md)
-- [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
-- [`init` made an old copy of a replacement disk](init-formatted-a-replacement-disk.md)
-- [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
-- [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
-- [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
 
 ### Wrong answers
 
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
-- [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
+- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
+- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [`--agg sum` ended with a short step, unmarked](a-sum-ended-with-a-short-step.md)
+- [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
+- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
+- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
+- [`aggregate=sum` was ignored, and the export was `complete`](a-misspelt-parameter-was-ignored.md)
+- [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
+- [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
+- [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
+- [`verify` joined parts of two cutoffs if one named none](verify-joined-a-part-without-a-cutoff.md)
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
@@ -149,7 +240,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A column of numbered zones was not compared with `--tz`](a-numbered-zone-was-not-compared.md)
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A complete query export counted an expired day for some series only](a-query-counted-an-expired-day-for-some-series.md)
+- [A correction of one column made a second series](a-correction-of-one-column-made-a-second-series.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
+- [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
 - [A daily reading lost its time of day beside a local midnight](a-daily-readings-time-was-left-out.md)
 - [A daily table's samples moved to its `peak_time` or `runtime`](a-days-peak-time-moved-its-sample.md)
 - [A date written as midnight in UTC overruled `--tz`](a-date-in-utc-overruled-the-zone.md)
@@ -160,8 +253,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A deletion on a full disk, and then an override, brought a replaced value back](an-override-uncovered-a-replaced-value-after-a-full-disk.md)
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
+- [A filter on `night` found no rows in pyiceberg](a-filter-on-night-found-no-rows.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
 - [A follower took another history from an old disk, and then vouched for it](a-follower-took-another-history-from-an-old-disk.md)
+- [A frozen patch made a restore undo corrections](a-frozen-patch-made-a-restore-undo-corrections.md)
 - [A gap counted as the start of a read, so a partial result had expired samples](a-gap-counted-as-the-start-of-a-read.md)
 - [A gap from before a growth was fetched only in part](an-old-gap-was-fetched-in-part.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
@@ -171,37 +266,54 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
+- [A late attachment undid a deletion](a-late-attachment-undid-a-deletion.md)
 - [A list showed a value whose samples were deleted](a-list-showed-a-value-whose-samples-were-deleted.md)
 - [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
+- [A minimum was taken for the minute](a-minimum-was-taken-for-the-minute.md)
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
+- [A night whose look-back passed the retention was never refreshed](a-long-look-back-froze-every-night.md)
 - [A part that met no cutoff vouched for later ones that record none](a-part-that-met-no-cutoff-vouched-for-later-ones.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)
 - [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
-- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md)
 - [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
+- [A power cut brought back the last plan](a-power-cut-brought-back-the-last-plan.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
 - [A published night stayed wrong after late readings and corrections](a-published-night-stays-stale.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
+- [A reader on a disk mixed two exports of one night](a-reader-on-a-disk-mixed-two-exports.md)
 - [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
+- [A refresh and a table overlooked three changed flags](changed-flags-were-overlooked.md)
+- [A refresh doubled or dropped a sample that a resumed export had misfiled](a-refresh-trusted-a-misfiled-range.md)
+- [A renamed label column became readings](a-renamed-label-column-became-readings.md)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
+- [A restore that attached a damaged file exited with 0](an-attaching-restore-missed-damage.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
+- [A resumed export exited with 0 after an override](a-resumed-export-hid-an-override.md)
 - [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
 - [A resumed join and a partial result missed duplicates](parts-and-partial-results-missed-duplicates.md)
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md)
+- [A root served a history without the writes that it had confirmed](a-root-served-a-history-without-its-own-writes.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
-- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md)
+- [A row of units replaced the header](a-row-of-units-replaced-the-header.md)
+- [A run that found a night fresh left an older run to publish deleted readings](a-fresh-verdict-left-an-older-run-to-publish.md)
+- [A second column for the repeated hour was dropped](a-second-column-for-the-repeated-hour-was-dropped.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
 - [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
+- [A slow job took a table's night back to an older export](a-slow-job-took-a-tables-night-back.md)
+- [A sorted sheet swapped the repeated hour](a-sorted-sheet-swapped-the-repeated-hour.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
+- [A status made a correction count twice](a-status-doubled-a-correction.md)
 - [A store of another branch was mixed with the shard's log](a-store-of-another-branch-was-mixed-with-the-shards-log.md)
+- [A time after a dash, and a folder of a day, were dropped](a-time-after-a-dash-was-dropped.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
+- [A zone in the row of units was dropped](a-zone-in-the-row-of-units-was-dropped.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [After an override had adopted a mended store, a merge changed a saved value](a-merge-after-an-override-changed-a-saved-value.md)
 - [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md)
@@ -209,6 +321,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An id for each row made a series of each sample](a-row-id-made-a-series-of-each-sample.md)
+- [An import that stopped left wrong samples](a-stopped-import-left-wrong-samples.md)
 - [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old disk mended a peer with samples that had been given up](an-old-disk-mended-a-peer-with-what-was-given-up.md)
@@ -224,6 +337,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override's loss went unsaid on some routes](a-loss-went-unsaid-on-some-routes.md)
 - [An unset variable widened a restore](an-empty-flag-widened-a-restore.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
+- [Asked again, a query with `step()` gave 0 for its newest point](a-remembered-range-gave-step-as-zero.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
 - [Columns of hours beside a local midnight became 24 series](hours-beside-a-local-midnight-became-series.md)
@@ -235,43 +349,58 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Edits of other series let an odd replica's value pass](edits-let-an-odd-value-pass.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
 - [Exports named no gap after an override](exports-name-no-gap-after-an-override.md)
+- [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
+- [Five kinds of correction counted twice](five-kinds-of-correction-counted-twice.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
+- [Import believed names and types](import-believed-names-and-types.md)
 - [Import exited with 0 for one part of two, and when every sample had expired](import-exited-0-for-a-part.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
 - [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
+- [Import's second repair misread plain tables](imports-second-repair-misread-plain-tables.md)
 - [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
+- [Nothing checked a table's files](nothing-checked-a-tables-files.md)
 - [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
 - [One shard's retention cutoff cut PromQL and remote read for all shards](one-shards-cutoff-cut-queries.md)
+- [Overlapping downloads swapped the repeated hour](overlapping-downloads-swapped-the-repeated-hour.md)
+- [Parquet's types changed ids and zones](parquet-types-changed-ids-and-zones.md)
 - [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
 - [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md)
+- [Printed answers moved other data](printed-answers-moved-other-data.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
+- [Ranges of hours were taken for offsets](ranges-of-hours-were-taken-for-offsets.md)
+- [Readings were taken for a spreadsheet's days](readings-were-taken-for-a-spreadsheets-days.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Retired founders served from disks of version 4](retired-founders-served-from-disks-of-version-4.md)
 - [Retired placers began a second map beside the true one](retired-placers-began-a-second-map.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
+- [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
-- [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
 - [The days of typed instants were those of UTC](typed-instants-had-the-days-of-utc.md)
 - [The empty rows of an outage hid the numbers of devices](an-outages-rows-hid-the-numbers-of-devices.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
+- [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
+- [The Go client stopped a write at its first refused sample](the-go-client-stopped-at-a-refused-sample.md)
+- [The Go client's days began at 00:43 if a query had no start](the-go-clients-days-began-at-odd-times.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
 - [The numbers of panels that report in turn became readings](numbers-of-panels-became-readings.md)
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
+- [The wrong columns gave the time](the-wrong-columns-gave-the-time.md)
+- [Three small corrections missed their readings](three-small-corrections-missed-their-readings.md)
 - [Times on a placeholder day were missed in some files, and taken in others](placeholder-days-were-missed-and-misjudged.md)
 - [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
 - [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
@@ -285,24 +414,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
 - [Verify took last week's part for one of this week's job](verify-joined-parts-of-two-plans.md)
 - [Where two replicas held different values, an export took either](an-export-took-either-of-two-values.md)
+- [Whole readings became labels](whole-readings-became-labels.md)
 - [Whole readings or a large fleet hid the periods beside local midnights](whole-readings-or-a-fleet-hid-the-periods-of-a-day.md)
 - [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
 - [With `--period`, a row's offset or zone was ignored](periods-ignored-the-zone-of-their-row.md)
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
-- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
-- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
-- [`--agg sum` ended with a short step, unmarked](a-sum-ended-with-a-short-step.md)
-- [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
-- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
-- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
-- [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
-- [`aggregate=sum` was ignored, and the export was `complete`](a-misspelt-parameter-was-ignored.md)
-- [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
-- [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
-- [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
-- [`verify` joined parts of two cutoffs if one named none](verify-joined-a-part-without-a-cutoff.md)
-- [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
+- [With TLS, nginx passed a cut export on as whole](tls-hid-a-cut-response-from-nginx.md)
 
 ### Crashes
 
@@ -319,6 +437,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
+- [Machine add took any text](machine-add-took-any-text.md)
+- [One task with the read token killed any query server](one-task-killed-a-query-server.md)
 - [Remote read parsed its patterns with nothing reserved](remote-read-parsed-without-memory.md)
 - [Replacements on very many days grew the manifest until nodes were killed](replaced-days-grew-the-manifest.md)
 - [Requests for a frozen or slow node outlived their query, and the OS killed servers](requests-for-a-frozen-node-outlive-their-query.md)
@@ -333,6 +453,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup failed on a root that had not heard of a growth](a-backup-failed-on-a-root-that-lagged.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
+- [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
@@ -353,12 +474,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
+- [A patch just under the limit of memory stopped all backups](a-patch-just-under-the-limit-stopped-backups.md)
 - [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
+- [A removed seat note went unnoticed](a-removed-seat-note-went-unnoticed.md)
 - [A replaced machine forked the map](a-replaced-machine-forked-the-map.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
@@ -369,6 +492,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A seal could take the space that was kept for deletions](a-seal-could-take-the-space-that-was-kept-for-deletions.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
+- [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
 - [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
@@ -383,7 +507,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
 - [An empty log made sound disks pass for old](an-empty-log-made-sound-disks-pass-for-old.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
-- [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override failed when empty disks learned their founding](an-override-failed-when-empty-disks-learned-their-founding.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
@@ -392,10 +515,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
-- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
+- [Import's comparison gave up too soon](the-comparison-gave-up-too-soon.md)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
@@ -405,13 +528,19 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [One lost archived file stopped all backups](one-lost-archived-file-stopped-all-backups.md)
+- [One lost or frozen manifest stopped `--keep`](one-bad-manifest-stopped-keep.md)
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
+- [One sick leader stopped a restore from the archive](one-sick-leader-stopped-an-attaching-restore.md)
+- [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
+- [The manual's nginx had two mistakes](the-manuals-nginx-had-two-mistakes.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
+- [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
+- [Two placers overtook each other in step](two-placers-overtook-each-other-in-step.md)
 - [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
 - [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
 - [Withdrawals used up the room that full disks keep for deletions](withdrawals-used-up-a-full-disks-reserve.md)
@@ -420,23 +549,41 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Security
 
+- [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
 - [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
 - [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
+- [A restore replaced without a trace of its client](a-restore-replaced-without-a-trace-of-its-client.md)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md)
+- [A revoked token still wrote, deleted, and added an admin token](a-revoked-token-finished-its-requests.md)
 - [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
 - [The manual's command could grant the empty token](the-empty-token-could-be-granted.md)
-- [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
 
 ### Other broken promises
 
-- [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
+- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
+- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
+- [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
+- [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
+- [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
+- [`delete` said nothing of stores that were set aside](deleted-samples-stayed-in-stores-set-aside.md)
+- [`increase` took time in the square of its range](a-long-range-took-quadratic-time.md)
+- [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
+- [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
+- [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
+- [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
+- [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
+- [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
+- [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
 - [A backup or a restore could fail just because one of its tasks had succeeded](a-losing-attempt-failed-its-backup.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
-- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
+- [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A copy of a cluster took over its original's backups](a-copy-took-its-originals-backups.md)
+- [A cut, frozen or denied file ended a backup or a restore](a-cut-or-frozen-file-ended-backups-and-restores.md)
+- [A day's third patch stopped all backups on small servers](a-third-patch-stopped-a-small-servers-backups.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
@@ -458,6 +605,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A parked list of labels did its work again for each frame](a-parked-list-of-labels-began-again.md)
+- [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
 - [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
 - [A placer was ready with an old map](a-placer-was-ready-with-an-old-map.md)
@@ -473,6 +621,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that had been frozen said ready while it was fenced](a-thawed-replica-said-ready-while-fenced.md)
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
+- [A restore that could not attach saved nothing](a-restore-that-could-not-attach-saved-nothing.md)
 - [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
 - [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md)
@@ -485,18 +634,25 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md)
 - [A shard awaited another node than the layout's, and stayed a pair](a-shard-awaited-another-node-than-the-layouts.md)
 - [A shard that saved nothing showed a quorum](a-shard-that-saved-nothing-showed-a-quorum.md)
+- [A signal could reach a process that had reused a node's id](a-signal-could-reach-a-reused-process-id.md)
+- [A silence that nobody had observed counted as long](a-silence-that-nobody-had-observed-counted-as-long.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
 - [A slow leader deposed its own successor](a-slow-leader-deposed-its-successor.md)
+- [A small correction read a whole region](a-small-correction-read-a-whole-region.md)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md)
 - [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
+- [A start looked for each archived day in turn](a-start-looked-for-each-archived-day-in-turn.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
+- [A store that throttled failed reads of archived days](a-throttling-store-failed-archived-reads.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
 - [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
+- [A time of day like 001500 could not be imported](six-digits-were-no-time-of-day.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A voter emptied its disk on an old release](a-voter-emptied-its-disk-on-an-old-release.md)
+- [A whole object was refused as the answer to a range that covers it](a-whole-object-for-a-whole-range-was-refused.md)
 - [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
@@ -523,17 +679,22 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
+- [Cancelled statistics ran on](cancelled-statistics-ran-on.md)
 - [Ceph refused an export at its end, since its upload had a part that the list left out](ceph-refused-uploads-with-a-spare-part.md)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
+- [Deleted samples stayed in the backups if their series had gained as many](new-samples-hid-a-deletion-from-the-backups.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md)
 - [Empty old days failed a minimum that was set later](empty-old-days-failed-a-later-minimum.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
+- [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
+- [Four plain tables were refused](four-plain-tables-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
+- [Ids like 2104-01 were taken for dates](ids-were-taken-for-dates.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
@@ -609,23 +770,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
+- [With TLS, a cancelled export held its memory for 5.5 s](cancellation-took-five-seconds-with-tls.md)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md)
-- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
-- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
-- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
-- [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
-- [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
-- [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
-- [`delete` said nothing of stores that were set aside](deleted-samples-stayed-in-stores-set-aside.md)
-- [`increase` took time in the square of its range](a-long-range-took-quadratic-time.md)
-- [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
-- [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
-- [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
-- [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
-- [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
-- [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
-- [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
-- [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 
 ### Flaky tests
 
@@ -641,6 +787,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test of a copy from VictoriaMetrics met that program's cache](a-test-of-a-copy-met-its-sources-cache.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of crowds depended on who answered first](a-test-of-crowds-depended-on-who-answered-first.md)
+- [A test of recorded jobs failed once they were twelve hours old](a-test-of-recorded-jobs-aged.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
@@ -650,6 +797,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Mutants were caught by chance](mutants-were-caught-by-chance.md)
 - [Tests depended on the machine's speed and on the hour](tests-depended-on-the-machines-speed-and-the-hour.md)
+- [Tests failed by chance on a busy machine](tests-failed-by-chance-on-a-busy-machine.md)
 - [Tests of cancellation took the replicas' comparison for a query's memory](tests-of-cancellation-met-the-replicas-comparison.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
 - [The benchmark mistook the form of a peer's block](the-benchmark-mistook-the-form-of-a-peers-block.md)

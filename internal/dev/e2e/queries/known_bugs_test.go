@@ -17,14 +17,14 @@ func TestPartOfARememberedRangeKeepsItsLookBackWarning(t *testing.T) {
 	knownbug.Expect(t, silent, func(t *testing.T) {
 		const first, minute, day = 1767225600, 60, 24 * 60 * 60
 		c, samples := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0"), e2e.Samples{}
-		for at := int64(0); at < 4*day; at += minute {
+		for at := int64(0); at < 6*day; at += minute {
 			if at < 2*day || at%(15*minute) == 7*minute {
 				samples[e2e.Point{Name: "kw", Time: (first + at) * 1000}] = 1
 			}
 		}
 		c.Save(samples)
 		warns := func(query string, start int) bool {
-			path := fmt.Sprintf("/api/v1/query_range?query=%s&step=1h&start=%d&end=%d", query, start, first+4*day)
+			path := fmt.Sprintf("/api/v1/query_range?query=%s&step=1h&start=%d&end=%d", query, start, first+6*day)
 			return strings.Contains(e2e.Post(t, c.URL+path, nil, nil).Text, `"warnings"`)
 		}
 		if !warns("max(kw)", first+3*day) {
