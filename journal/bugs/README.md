@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 61 are open in whole or in part, and 723 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 62 are open in whole or in part, and 723 are fixed or closed.
 
 ## Open
 
@@ -15,6 +15,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override of damage drops sound samples](an-override-of-damage-drops-sound-samples.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Stale settings can still reach a shard](stale-settings-can-still-reach-a-shard.md) (loss)
+- [The proofs of continuity have holes](the-proofs-of-continuity-have-holes.md) (loss)
 - [A bucket takes an export inside another](a-bucket-takes-an-export-inside-another.md) (wrong answer)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [A night stays fresh across a changed engine](a-night-stays-fresh-across-a-changed-engine.md) (wrong answer)

@@ -1,6 +1,6 @@
 # A cancelled job keeps the scans of a frozen worker for 8 s
 
-**Class:** promise. **State:** open. It is fixed but for the case that is named below.
+**Class:** promise. **State:** open, in the case that is named below.
 
 **Found by** a model that tested the nightly export independently.
 

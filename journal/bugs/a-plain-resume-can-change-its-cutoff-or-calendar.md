@@ -1,6 +1,6 @@
 # A plain HTTP export that resumes with only `after` can change its cutoff or calendar
 
-**Class:** wrong answer. **State:** open. It is fixed but for the case that is named below.
+**Class:** wrong answer. **State:** open, in the case that is named below.
 
 **Found by** the model that led the fixes, by comparing them with the last release's manual.
 

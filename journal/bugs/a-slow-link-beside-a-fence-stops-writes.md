@@ -1,6 +1,6 @@
 # A slow link beside a fence stops writes
 
-**Class:** hang. **State:** open on busy machines and slow disks; otherwise fixed, to a few seconds.
+**Class:** hang. **State:** open on busy machines and slow disks. Elsewhere it lasts a few seconds.
 
 **Found by** a model that stressed the store with shaped links. A fleet had shown a like stall.
 

@@ -1,6 +1,6 @@
 # An idle leader whose store hung stopped reads
 
-**Class:** hang. **State:** open. It is fixed but for the case that is named below.
+**Class:** hang. **State:** open, in the case that is named below.
 
 **Found by** the simulation, once in about 50,000 schedules.
 

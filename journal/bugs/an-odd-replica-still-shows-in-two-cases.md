@@ -1,6 +1,6 @@
 # A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** open. It is fixed but for the case that is named below.
+**Class:** wrong answer. **State:** open, in the case that is named below.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 

@@ -1,6 +1,6 @@
 # A deletion or replacement that names no attempt can land after its client has given up
 
-**Class:** loss. **State:** open. It is fixed where the server is the delay, and open where a proxy or the network is.
+**Class:** loss. **State:** open, where a proxy or the network is the delay.
 
 **Found by** a model that read the project's own journal, and then reproduced it.
 

@@ -1,6 +1,6 @@
 # Disks that fill far ahead of their stores stop reads
 
-**Class:** hang. **State:** open. It is fixed but for the case that is named below.
+**Class:** hang. **State:** open, in the case that is named below.
 
 **Found by** a model that tested the replicas' fixes independently, in a simulated shard.
 
