@@ -21,3 +21,5 @@
 **Test.** `TestImportScripts` in `internal/cli`, with `testdata/import/doubts` and `fragments`.
 
 **Cost.** A run that mixes ranges and offsets, and needs `--after-dash`, must be split. Three lone rows from both passes of the repeated hour need offsets. With `--day-start`, daily feeders `11,12,14` are hours.
+
+The next tester (a model) found two mistakes in this fix. A `--day-start` that one file of a folder needed turned another's feeders `11,12,14` into hours; it now answers that question only for a single table. And `time,site,H2` with quarter-hourly rows was asked about; only rows that may be days are. Both are cases in `internal/cli/testdata/import/doubts`. A text column `voltage_level` beside `water_level` is still asked about.

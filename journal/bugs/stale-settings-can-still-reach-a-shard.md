@@ -11,3 +11,5 @@
 **Fix.** None was tried. The map would have to hold the settings.
 
 **Test.** No test yet.
+
+An independent tester (a model) showed one more way. A seated spare whose folder is emptied while it runs writes its `seat` again, but not its `settings`. After a restart it goes by its own stale file, and two such spares move the shard's cutoff.

@@ -15,7 +15,7 @@ func (a *assigner) partOfDay(all []*family) (part *family, err error) {
 		// Columns 1, 2, 3 with nothing beside them number the things.
 		numbersThings := f.stem == "" && slices.Contains(f.numbers, 1) && len(f.columns) == len(a.free)
 		others := len(without(readings, f.columns...))
-		return f.mayBePartOfDay() && !numbersThings && others < len(readings) && (others == 0 || f.isSpeltAsTime())
+		return f.mayBePartOfDay() && !numbersThings && others < len(readings) && (others == 0 && a.mayHoldDays() || f.isSpeltAsTime())
 	})
 	if at >= 0 && a.isToldPart(all[at]) {
 		part = all[at]
@@ -25,14 +25,21 @@ func (a *assigner) partOfDay(all []*family) (part *family, err error) {
 	return part, err
 }
 
+// mayHoldDays reports whether each row may stand for a day.
+func (a *assigner) mayHoldDays() bool {
+	t := &a.times
+	return !t.hasTimeOfDay || t.areMidnights && !t.main.word.is(timeNames)
+}
+
 // isToldPart reports whether DayStart says that f has times of day, though too few to show it.
+// Among several tables, that flag may be meant for another.
 func (a *assigner) isToldPart(f *family) bool {
-	return a.DayStart != nil && f.givesTimesAlone() && !f.mayHoldTimesOfDay(false)
+	return a.DayStart != nil && !a.AmongOthers && f.givesTimesAlone() && !f.mayHoldTimesOfDay(false)
 }
 
 func (a *assigner) askAboutPart(f *family, readings []*column) error {
 	q := &Question{Reason: fmt.Sprintf("the columns %s may be some times of day of one series", list(f.columns...))}
-	if f.givesTimesAlone() && a.Period == 0 {
+	if f.givesTimesAlone() && a.Period == 0 && !a.AmongOthers {
 		flags := []string{dayStartFlag, "00:00"}
 		if !a.holdsPlainDates() {
 			flags = append(flags, flagWords(timeFlag, a.times.main)...)
