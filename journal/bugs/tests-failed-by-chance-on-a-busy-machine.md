@@ -26,3 +26,6 @@ Tests of real processes now wait for a midnight that is up to 18 minutes away in
 **Left as it is.** `TestShortRun` requires a saved write a second. At a load of 300 it had 160 in 215 s, with every promise kept: most of its writers hang up within half a second, and 629 got no answer. The writers run for only 30 s or so, while the rest of the run grows with the load. At a load of 190 it has four times what it needs. A lower bar would ease a fault test.
 `TestAReplicaThatMissedEditsRevivesNothing/frozen` failed once, when replacing a frozen leader took over 3 s, after which a deletion fails as documented.
 `TestAnOperatorChoosesBetweenTwoFoundings` once failed for an unknown reason, and repeating it has not shown that again.
+
+Two more mutants survived one run of CI. The story for "damage is no loss" caught it in only 2 of 14 runs: in the others the disk was kept for another reason, which we did not trace. That rule now has a case of its own.
+"An override freezes replicas that are about to restart" was caught only by seed 0, in 7 of 8 runs. Its test now runs that seed eleven times, and still needs a scripted case.

@@ -63,7 +63,9 @@ func TestAnOverrideFailsUntilAFoundingIsChosen(t *testing.T) {
 // Until then their requests must not overtake the rebuilding.
 func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	const repeats = 10 // of seed 0, whose override races with the restarts, and does not meet them in every run
+	for run := range uint64(repeats + 12) {
+		seed := max(run, repeats) - repeats
 		inStory(t, options{seed: seed, syncTime: time.Second}, func(s *story) {
 			s.setMaxDelay(30 * time.Millisecond)
 			for range 2 {

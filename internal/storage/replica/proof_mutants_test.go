@@ -17,7 +17,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a voter holds any log": {"TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat", "proof.go",
 			"verdict := voter.Holds(i.Line)", "verdict := continuity.Held"},
 		"only what is committed counts": {"TestAVoterHoldsOnlyWhatItCanShow", "proof.go", ", mayLeapWithin(voter, sure, i.reach())", ""},
-		"damage is no loss":             {"TestARetiredDiskIsKeptIfItsShardHasGivenUpDamage", "proof.go", " losses > i.Losses,", ""},
+		"damage is no loss":             {"TestAVoterThatHasSinceGivenUpDamageHoldsNoDisk", "proof.go", " losses > i.Losses,", ""},
 		"what cannot be opened is held": {"TestADrainKeepsWhatCouldNotBeOpenedOnlyAfterALoss", "datadir/dispose.go", " && folder != DamagedDir", ""},
 		"one voter's word is a proof":   {"TestADiskIsKeptIfOnlyOneVoterCanTell", "proof.go", "len(answers) < raft.Size-1", "len(answers) == 0"},
 		"a parent speaks for its child": {split, "proof.go", "ShardsOf(p.disk.Series)", "ShardsOf(p.disk.Series)[:1]"},
