@@ -38,5 +38,3 @@ To infer gaps from the terms alone was dropped too: 1,024 elections between two 
 - A root holds all shards' outlines at once, so they share 65,536 leaps: 81 cold starts for each of 800 shards. A night from before that many is refused, never replaced.
 - Two histories whose leaps end in the same term pass for each other: about one pair in 65,536, times the elections since.
 - A disk that has lost its log has no position to compare. Its store is refilled as before.
-
-Testers have since found [holes in these proofs](bugs/the-proofs-of-continuity-have-holes.md).

@@ -1,0 +1,13 @@
+# Both sides of an override answer until they meet
+
+**Class:** wrong answer. **State:** open.
+
+**Found by** the model that fixed the bugs around it, by reading.
+
+**How it showed.** An operator overrides a shard whose voters are only cut off. Each side answers alone, until the two meet and halt.
+
+**Cause.** Neither side can hear of the other. The override is the word of an operator that the absent nodes are dead.
+
+**Fix.** None yet.
+
+**Test.** None yet.
