@@ -2,11 +2,17 @@ package operator
 
 import (
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 func must(t *testing.T, err error) {
@@ -29,25 +35,90 @@ func draw(t *testing.T, dir string) *Token {
 	return load(t, dir, "cluster")
 }
 
-// sentTo returns the token that a request for path would carry to a server.
-func sentTo(t *testing.T, server http.Handler, path string) (string, error) {
+const form = "match[]=meter&end=5"
+
+// sentTo returns a request for path as it would go to a server.
+func sentTo(t *testing.T, server http.Handler, path string) (*http.Request, error) {
 	t.Helper()
 	running := httptest.NewServer(server)
 	defer running.Close()
-	r := httptest.NewRequest(http.MethodPost, running.URL+path, nil)
-	err := Prove(r, running.Client().Transport)
-	return r.Header.Get(Header), err
+	r := httptest.NewRequest(http.MethodPost, running.URL+path, strings.NewReader(form))
+	return r, Prove(r, running.Client().Transport)
 }
 
-func TestATokenGoesOnlyToItsCluster(t *testing.T) {
+func saying(d description) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(d) }
+}
+
+// receive checks a request and reads its body, as a node does.
+func receive(token *Token, r *http.Request) error {
+	err := token.CheckSignature(r)
+	if err == nil && r.ContentLength >= 0 {
+		_, err = io.ReadFull(r.Body, make([]byte, r.ContentLength))
+	} else if err == nil {
+		_, err = io.ReadAll(r.Body)
+	}
+	return err
+}
+
+func TestAProgramThatRepeatsTheHashGetsNoToken(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	own := draw(t, t.TempDir())
+	lastRelease := own.describe()
+	lastRelease.Challenge = ""
+	for _, said := range []description{own.describe(), lastRelease} {
+		sent, err := sentTo(t, saying(said), adminPath+"x")
+		if must(t, err); strings.Contains(fmt.Sprint(sent.Header), own.secret) {
+			t.Errorf("a stranger who says %+v gets the token", said)
+		}
+	}
+}
+
+func TestASignatureIsGoodForOneRequest(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	own := draw(t, t.TempDir())
+	withBody := func(text string, length int) func(*http.Request) {
+		return func(r *http.Request) { r.Body, r.ContentLength = io.NopCloser(strings.NewReader(text)), int64(length) }
+	}
+	for what, change := range map[string]func(*http.Request){
+		"another method":    func(r *http.Request) { r.Method = http.MethodPut },
+		"another route":     func(r *http.Request) { r.URL.Path = adminPath + "y" },
+		"a profile's route": func(r *http.Request) { r.URL.Path = "/debug/pprof" + r.URL.Path },
+		"another query":     func(r *http.Request) { r.URL.RawQuery = "match[]=all" },
+		"another type":      func(r *http.Request) { r.Header.Set("Content-Type", "text/plain") },
+		"no body":           withBody("", 0),
+		"half the body":     withBody(form[:13], 13),
+		"a longer body":     withBody(form+"0", -1),
+	} {
+		sent, err := sentTo(t, own, adminPath+"x")
+		must(t, err)
+		if change(sent); !fault.Is(receive(own, sent), fault.Unauthorized) {
+			t.Errorf("it passes with %s", what)
+		}
+	}
+}
+
+func TestASignatureDoesNotKeep(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	own := draw(t, t.TempDir())
+	said := own.describe()
+	for _, said.Challenge = range []string{own.challenge(time.Now().Add(-challengeLife)), fmt.Sprint(time.Now().Unix(), ".made-up")} {
+		sent, err := sentTo(t, saying(said), adminPath+"x")
+		if must(t, err); !fault.Is(receive(own, sent), fault.Unavailable) {
+			t.Errorf("the client is not told to send it again, after the challenge %s", said.Challenge)
+		}
+	}
+}
+
+func TestARequestIsSignedOnlyForItsCluster(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	must(t, CreateUserToken())
 	own, other := draw(t, t.TempDir()), draw(t, t.TempDir())
-	if sent, err := sentTo(t, own, adminPath+"x"); err != nil || !own.Admits(sent) || other.Admits(sent) {
-		t.Errorf("its cluster gets %q, %v", sent, err)
+	if sent, err := sentTo(t, own, adminPath+"x"); err != nil || other.CheckSignature(sent) == nil || receive(own, sent) != nil {
+		t.Errorf("its cluster gets %q, %v", sent.Header, err)
 	}
-	if sent, err := sentTo(t, own, "/api/v1/export"); err != nil || sent != "" {
-		t.Errorf("an export carries %q, %v", sent, err)
+	if sent, err := sentTo(t, own, "/api/v1/export"); err != nil || len(sent.Header) > 0 {
+		t.Errorf("an export carries %q, %v", sent.Header, err)
 	}
 
 	password := filepath.Join(t.TempDir(), "password")
@@ -55,13 +126,12 @@ func TestATokenGoesOnlyToItsCluster(t *testing.T) {
 	for who, wanted := range map[string]description{
 		"another program":         {},
 		"one that knows the file": {File: own.File},
-		"a copy of the cluster":   describe(own.File, other.secret),
-		"one that guesses a file": describe(password, "guess"),
-		"one that names a folder": describe(filepath.Dir(own.File), ""),
+		"a copy of the cluster":   (&Token{File: own.File, secret: other.secret}).describe(),
+		"one that guesses a file": (&Token{File: password, secret: "guess"}).describe(),
+		"one that names a folder": (&Token{File: filepath.Dir(own.File)}).describe(),
 	} {
-		stranger := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(wanted) })
-		if sent, err := sentTo(t, stranger, adminPath+"x"); err != nil || sent != "" {
-			t.Errorf("%s gets %q, %v", who, sent, err)
+		if sent, err := sentTo(t, saying(wanted), adminPath+"x"); err != nil || len(sent.Header) > 0 {
+			t.Errorf("%s gets %q, %v", who, sent.Header, err)
 		}
 	}
 	for _, server := range []string{"http://192.0.2.1", "http://metrics.example", "https://localhost"} {
@@ -91,10 +161,10 @@ func TestEachStartHasItsOwnToken(t *testing.T) {
 	}
 }
 
-func TestNodesThatAreStartedByHandShareATokenAndTakeAnyLink(t *testing.T) {
+func TestNodesThatAreStartedByHandShareAToken(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	first, second, other := load(t, t.TempDir(), "one"), load(t, t.TempDir(), "one"), load(t, t.TempDir(), "two")
-	if !first.Admits(second.secret) || first.Admits(other.secret) || !first.AdmitsLink("a", "") {
+	if !first.Admits(second.secret) || first.Admits(other.secret) || !first.AdmitsLink("a", second.LinkKey("a")) || first.AdmitsLink("a", "") {
 		t.Errorf("the tokens are %+v, %+v and %+v", first, second, other)
 	}
 }
@@ -104,8 +174,8 @@ func TestANodeWithoutACacheCanBeAdministered(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", "")
 	t.Setenv("HOME", "")
 	token := load(t, t.TempDir(), "cluster")
-	if sent, err := sentTo(t, token, adminPath+"x"); err != nil || !token.Admits(sent) {
-		t.Errorf("it gets %q, %v", sent, err)
+	if sent, err := sentTo(t, token, adminPath+"x"); err != nil || receive(token, sent) != nil {
+		t.Errorf("it gets %q, %v", sent.Header, err)
 	}
 }
 

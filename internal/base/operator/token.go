@@ -29,8 +29,8 @@ const (
 type Token struct {
 	// File holds the secret.
 	File string
-	// GuardsLinks says that the file lies beside the topology, so that every node has it, and links need it too.
-	GuardsLinks bool
+	// IsShared says that the file lies beside the topology, so that the nodes of all machines have it.
+	IsShared bool
 
 	secret string
 }
@@ -56,7 +56,7 @@ func Load(dir, cluster string) (*Token, error) {
 		return nil, err
 	}
 	if secret, err := read(file); !errors.Is(err, fs.ErrNotExist) {
-		return &Token{File: file, GuardsLinks: true, secret: secret}, err
+		return &Token{File: file, IsShared: true, secret: secret}, err
 	}
 	if file, err = cacheFile(cluster + "." + FileName); err == nil {
 		err = create(file)
@@ -77,15 +77,16 @@ func (t *Token) Admits(sent string) bool {
 }
 
 // LinkKey returns what opens a link to one node. It is sent to whatever has that node's address, so it opens nothing else.
-func (t *Token) LinkKey(node string) string {
-	mac := hmac.New(sha256.New, []byte(t.secret))
-	mac.Write([]byte(node))
-	return hex.EncodeToString(mac.Sum(nil))
-}
+func (t *Token) LinkKey(node string) string { return t.mac(node) }
 
 // AdmitsLink reports whether a link to the named node may be opened with key.
-func (t *Token) AdmitsLink(node, key string) bool {
-	return !t.GuardsLinks || equal(key, t.LinkKey(node))
+func (t *Token) AdmitsLink(node, key string) bool { return equal(key, t.LinkKey(node)) }
+
+// mac is given a node's name, or else a text whose first line says what it is for.
+func (t *Token) mac(text string) string {
+	mac := hmac.New(sha256.New, []byte(t.secret))
+	mac.Write([]byte(text))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // CreateUserToken gives this user a token for all the user's clusters, unless there is one. Scripts that follow the manual of

@@ -6,6 +6,7 @@
 //	topology.json  the nodes, as they read it
 //	cluster.json   their processes, for other programs to read
 //	operator.token the secret of a cluster without credentials
+//	secured-by     where the credentials of any other are
 //	logs/          a log for each node
 //	run/           a pid file for each node, and the lock that commands take turns by
 package cluster

@@ -82,6 +82,9 @@ func (l *launcher) refresh(ctx context.Context, planned *topology.Node) *Node {
 
 // launch starts a process for each node, and records them in cluster.json.
 func (l *launcher) launch(ctx context.Context, nodes []*Node) error {
+	if err := l.folder.recordCredentials(l.state.Credentials); err != nil {
+		return err
+	}
 	// All ports come first: a process that is being forked holds a copy of any probe.
 	if err := forEach(ctx, nodes, l.requireFreePort); err != nil {
 		return err

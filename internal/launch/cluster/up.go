@@ -55,8 +55,10 @@ func Up(ctx context.Context, opts Options) (_ *State, failure error) {
 	}
 	state, err := ReadState(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		state = &State{Version: stateVersion, Credentials: f.ownCredentials()}
-	} else if err != nil {
+		state = &State{Version: stateVersion}
+		state.Credentials, err = f.recallCredentials()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := f.removeCgroups(ctx, state); err != nil {
@@ -243,17 +245,6 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 		}
 	}
 	return nil
-}
-
-// ownCredentials returns the folder of credentials that lies beside a cluster, if any.
-// So losing the record of the last start does not open a secure cluster to everybody.
-func (f *folder) ownCredentials() string {
-	for _, name := range []string{TopologyFile, credentialsDir} {
-		if _, err := os.Lstat(f.file(name)); errors.Is(err, fs.ErrNotExist) {
-			return ""
-		}
-	}
-	return f.file(credentialsDir)
 }
 
 // drawToken gives a stopped cluster on loopback a new secret, so that its nodes work with no others.

@@ -94,11 +94,11 @@ func TestWithoutTokens(t *testing.T) {
 		trusted               bool
 		allowed               []Access
 	}{
-		{"a local command", local, "127.0.0.1:7700", "", false, []Access{Read, Write, Inspect, Administer, Peer}},
-		{"the status page", "[::1]:5000", "localhost:7700", "same-origin", false, []Access{Read, Write, Inspect, Administer, Peer}},
+		{"a local command", local, "127.0.0.1:7700", "", false, []Access{Read, Write, Inspect, Administer}},
+		{"the status page", "[::1]:5000", "localhost:7700", "same-origin", false, []Access{Read, Write, Inspect, Administer}},
 		{"another site's form", local, "127.0.0.1:7700", "cross-site", false, nil},
 		{"a page on another port", local, "localhost:7700", "same-site", false, nil},
-		{"a name pointed at loopback", local, "other.example:7700", "same-origin", false, []Access{Peer}},
+		{"a name pointed at loopback", local, "other.example:7700", "same-origin", false, nil},
 		{"the same, trusted", local, "other.example:7700", "same-origin", true, []Access{Read, Write, Inspect, Peer}},
 		{"another machine", remote, "192.0.2.2:7700", "", true, []Access{Read, Write, Inspect, Peer}},
 	} {
@@ -133,17 +133,17 @@ func TestAReverseTunnelIsNoOperator(t *testing.T) {
 	token, proof := newOperator(t)
 	g, r := &Guard{Operator: token}, httptest.NewRequest(http.MethodPost, "http://127.0.0.1:7700/", nil)
 	r.RemoteAddr = "127.0.0.1:5000"
-	checkAccess(t, "a tunnel", g, r, Read, Write, Inspect, Peer)
+	checkAccess(t, "a tunnel", g, r, Read, Write, Inspect)
 	r.Header.Set("Authorization", "Bearer "+proof.Get(operator.Header))
-	checkAccess(t, "the operator's browser", g, r, Read, Write, Inspect, Administer, Peer)
+	checkAccess(t, "the operator's browser", g, r, Read, Write, Inspect, Administer)
 	r.Header.Set("X-Forwarded-For", "192.0.2.1")
-	checkAccess(t, "a proxy", g, r, Read, Write, Inspect, Peer)
+	checkAccess(t, "a proxy", g, r, Read, Write, Inspect)
 }
 
 func TestALinkNeedsTheKeyForItsNode(t *testing.T) {
 	token, _ := newOperator(t)
-	token.GuardsLinks = true
-	g := &Guard{Operator: token, Node: "leaf-0"}
+	shared := *token
+	shared.IsShared = true
 	for key, allowed := range map[string][]Access{
 		"":                      {Read, Write, Inspect},
 		token.LinkKey("leaf-1"): {Read, Write, Inspect},
@@ -152,7 +152,8 @@ func TestALinkNeedsTheKeyForItsNode(t *testing.T) {
 		r := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:7700/", nil)
 		r.RemoteAddr = "127.0.0.1:5000"
 		r.Header.Set(operator.Header, key)
-		checkAccess(t, key, g, r, allowed...)
+		checkAccess(t, "with no token beside the topology, "+key, &Guard{Operator: token, Node: "leaf-0"}, r, allowed...)
+		checkAccess(t, key, &Guard{Operator: &shared, Node: "leaf-0", TrustedNetwork: true}, r, allowed...)
 	}
 }
 

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -157,22 +158,51 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 				host)
 		}
 	}
-	return g.checkOperator(r, access)
+	switch access {
+	case Peer:
+		return g.checkLink(r)
+	case Administer:
+		return g.checkOperator(r)
+	default:
+		return nil
+	}
 }
 
-func (g *Guard) checkOperator(r *http.Request, access Access) error {
+// checkLink demands the key. Unless the token is shared, a peer may have another or none: on another
+// machine, which only TrustedNetwork allows, or on this one, where the kernel says who it is.
+func (g *Guard) checkLink(r *http.Request) error {
+	switch {
+	case g.Operator.AdmitsLink(g.Node, r.Header.Get(operator.Header)):
+		return nil
+	case g.Operator.IsShared:
+		return refuse("this node links only to those that have the token in %s, which each `sluice up` draws anew", g.Operator.File)
+	case g.TrustedNetwork || g.Operator.IsOwnNode(endsOf(r)):
+		return nil
+	default:
+		return refuse("this node links only to its user's nodes; put one %s beside the topology of all nodes, and restart them", operator.FileName)
+	}
+}
+
+// endsOf returns the zero address for an end that is unknown.
+func endsOf(r *http.Request) (near, far netip.AddrPort) {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	far, _ = netip.ParseAddrPort(r.RemoteAddr)
+	return local.AddrPort(), far
+}
+
+func (g *Guard) checkOperator(r *http.Request) error {
 	proof := r.Header.Get(operator.Header)
 	if sent, isSent := bearer(r); proof == "" && isSent {
 		proof = sent
 	}
 	switch {
-	case access == Peer && !g.Operator.AdmitsLink(g.Node, proof):
-		return refuse("this node links only to those that have the token in %s, which each `sluice up` draws anew", g.Operator.File)
-	case access == Administer && !g.Operator.Admits(proof):
+	case g.Operator.Admits(proof):
+		return nil
+	case r.Header.Get(operator.SignatureHeader) != "":
+		return g.Operator.CheckSignature(r)
+	default:
 		return refuse("a node without --credentials takes admin requests only from its operator: "+
 			"run `sluice` on its machine, as its user, or send the token in %s as the header %s", g.Operator.File, operator.Header)
-	default:
-		return nil
 	}
 }
 

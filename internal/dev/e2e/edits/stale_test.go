@@ -28,8 +28,9 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 		must(t, err)
 		t.Cleanup(func() { conn.Close() })
-		request, err := http.NewRequest(http.MethodPost, url+deletePath, nil)
+		request, err := http.NewRequest(http.MethodPost, url+deletePath, strings.NewReader(form))
 		must(t, err)
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		must(t, operator.Prove(request, http.DefaultTransport))
 		answers := bufio.NewReader(conn)
 		expect := func(status int) {
@@ -47,7 +48,7 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		}
 		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\nExpect: 100-continue\r\n"+
 			"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n",
-			deletePath, operator.Header, request.Header.Get(operator.Header), len(form))
+			deletePath, operator.SignatureHeader, request.Header.Get(operator.SignatureHeader), len(form))
 		if test.hasBegun {
 			expect(http.StatusContinue)
 			freeze(t, c, "root-1")

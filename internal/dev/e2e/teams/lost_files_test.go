@@ -11,13 +11,11 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
-const runsWithoutTLS = "the cluster runs without TLS"
-
 func (r *rig) requireSecureWithoutTheLastStart() {
 	r.Down()
 	r.must(os.Remove(filepath.Join(r.Dir, "cluster.json")))
 	if r.Up(); !strings.HasPrefix(r.URL, "https:") {
-		r.t.Error(runsWithoutTLS)
+		r.t.Error("the cluster runs without TLS")
 	}
 }
 
@@ -26,14 +24,12 @@ func TestAClusterKeepsItsOwnCredentialsWithoutTheRecordOfItsLastStart(t *testing
 }
 
 func TestAClusterKeepsOutsideCredentialsWithoutTheRecordOfItsLastStart(t *testing.T) {
-	knownbug.Expect(t, runsWithoutTLS, func(t *testing.T) {
-		outside := filepath.Join(t.TempDir(), "credentials")
-		r := up(t)
-		r.Down()
-		r.must(os.Rename(r.path(""), outside))
-		r.Up("--credentials", outside)
-		r.requireSecureWithoutTheLastStart()
-	})
+	outside := filepath.Join(t.TempDir(), "credentials")
+	r := up(t)
+	r.Down()
+	r.must(os.Rename(r.path(""), outside))
+	r.Up("--credentials", outside)
+	r.requireSecureWithoutTheLastStart()
 }
 
 func TestARevocationOutlastsAReturnToCopiesOfAllDisks(t *testing.T) {

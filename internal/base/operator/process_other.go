@@ -1,0 +1,8 @@
+//go:build !linux
+
+package operator
+
+import "net/netip"
+
+// IsOwnNode is false, since only Linux tells which process holds the far end of a connection.
+func (*Token) IsOwnNode(_, _ netip.AddrPort) bool { return false }

@@ -1,0 +1,28 @@
+package upgrade_test
+
+import (
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+)
+
+func TestOperatorsOfEitherReleaseAreKnown(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux vouches for an old root")
+	}
+	t.Parallel()
+	old, current := e2e.Release(t, "cbf88cf3"), e2e.Program(t)
+	for nodes, client := range map[string]string{old: current, current: old} {
+		dir := t.TempDir()
+		t.Cleanup(func() { e2e.Finish(t, exec.Command(nodes, "down", "--dir", dir)) })
+		e2e.Finish(t, exec.Command(nodes, "up", "--dir", dir, "--shards", "1", "--leaves", "0", "--mids", "0")).Succeeded()
+		state, err := cluster.ReadState(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e2e.Finish(t, exec.Command(client, "machine", "hold", "127.0.0.1", "--for", "1h", "--server", state.URL)).Succeeded()
+	}
+}
