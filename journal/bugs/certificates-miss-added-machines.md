@@ -1,14 +1,18 @@
-# Certificates miss added machines
+# Certificates missed added machines
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed, and why.**
+**How it showed.**
 
-- Run `certs --alias NAME`, then `machine add HOST --roots 1 --credentials`. Clients fail their handshake with the new root. `auth.IssueNodes` passes no aliases.
-- Add three machines, and grow. Renew the authority with the first topology file. All steps exit 0, also `--drop-old-authority`, and open links stay. After the root's restart a shard is missing. `Issue` and `DropOldAuthority` look only at the file's nodes.
+- Run `certs --alias NAME`, then `machine add HOST --roots 1 --credentials`. Clients failed their handshake with the new root.
+- Add three machines, and grow. Renew the authority with the first topology file. All steps exited 0, and after the root's restart a shard was missing.
 
-**Fix.** None was tried. Both commands should read the certificates that are in the folder.
+**Cause.** Both commands went by their arguments and the topology file. Only the credentials folder knows the aliases and all the nodes.
 
-**Test.** `TestAnAddedRootHasTheAlias`, `TestAnAuthorityStaysWhileAnAddedNodeNeedsIt`, expected to fail.
+**Fix.** They read the folder's certificates. A new query server gets the names that the roots have beside their own. `--renew` renews every certificate of the cluster that is there, and `--drop-old-authority` checks them all.
+
+**Cost.** A new `--alias` also goes to storage nodes that the topology file lacks, since a certificate does not say its node's role.
+
+**Test.** `TestAnAddedRootHasTheAlias`, `TestAnAddedNodeIsRenewedWithAnOlderTopology` and `TestAnAuthorityStaysWhileAnAddedNodeNeedsIt` in `internal/link/auth`.

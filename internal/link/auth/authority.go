@@ -32,9 +32,12 @@ func DropOldAuthority(dir string, t *topology.Topology) error {
 	if err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
 	}
-	for _, node := range t.Nodes {
-		file := filepath.Join(dir, NodeFile(node.Name))
-		if c, err := tls.LoadX509KeyPair(file, file); err == nil && c.Leaf.CheckSignatureFrom(newest.Leaf) != nil {
+	issued, err := readIssued(dir)
+	if err != nil {
+		return err
+	}
+	for name, c := range issued {
+		if file := filepath.Join(dir, NodeFile(name)); isOf(t, c) && c.CheckSignatureFrom(newest.Leaf) != nil {
 			return fmt.Errorf("%s is of an old authority; first run `sluice certs --renew`, and give every node its new certificate", file)
 		}
 	}

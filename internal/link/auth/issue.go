@@ -35,7 +35,7 @@ const (
 // it replaces the nodes' certificates. Query servers' certificates are also valid
 // for the aliases, such as the name of a load balancer. A certificate that lacks
 // its node's host or an alias, has expired or is of another authority is replaced too,
-// and every replacement keeps the old names.
+// and every replacement keeps the old names. That goes also for the nodes that dir has and t lacks.
 func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) error {
 	return fill(dir, t, t.Nodes, renew, aliases)
 }
@@ -98,35 +98,24 @@ func fill(dir string, t *topology.Topology, nodes []*topology.Node, renew bool, 
 			return err
 		}
 	}
-	for _, node := range nodes {
-		file := filepath.Join(dir, NodeFile(node.Name))
-		hosts := []string{peerName(t), node.Host(), "localhost", "127.0.0.1", "::1"}
-		if node.Role != topology.Storage {
-			hosts = append(hosts, aliases...)
-		}
-		if old, err := tls.LoadX509KeyPair(file, file); err == nil {
-			isMissing := func(host string) bool {
-				return old.Leaf.VerifyHostname(host) != nil && !slices.Contains(old.Leaf.DNSNames, host)
-			}
-			_, invalid := old.Leaf.Verify(x509.VerifyOptions{Roots: trusted})
+	issued, err := readIssued(dir)
+	if err != nil {
+		return err
+	}
+	for name, hosts := range issued.namesFor(t, nodes, aliases) {
+		if old := issued[name]; old != nil {
+			isMissing := func(host string) bool { return old.VerifyHostname(host) != nil && !slices.Contains(old.DNSNames, host) }
+			_, invalid := old.Verify(x509.VerifyOptions{Roots: trusted})
 			if !renew && invalid == nil && !slices.ContainsFunc(hosts, isMissing) {
 				continue
 			}
-			hosts = append(hosts, namesOf(old.Leaf)...)
+			hosts = append(hosts, namesOf(old)...)
 		}
-		if err := issueNode(file, node.Name, hosts, &authority); err != nil {
-			return fmt.Errorf("issue the certificate of %s: %w", node.Name, err)
+		if err := issueNode(filepath.Join(dir, NodeFile(name)), name, hosts, &authority); err != nil {
+			return fmt.Errorf("issue the certificate of %s: %w", name, err)
 		}
 	}
 	return nil
-}
-
-func namesOf(certificate *x509.Certificate) []string {
-	names := slices.Clone(certificate.DNSNames)
-	for _, ip := range certificate.IPAddresses {
-		names = append(names, ip.String())
-	}
-	return names
 }
 
 func absent(file string) bool {
