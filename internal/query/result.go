@@ -53,6 +53,7 @@ type Result struct {
 	id            string
 	req           streamJob
 	who           Client
+	part          token.Part
 	started       time.Time
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
@@ -82,8 +83,8 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	if who.Plan != nil {
 		req.Selectors = who.Plan.Selectors
 	}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, part: partOf(req), started: time.Now()}
 	req.Shards = ShardsOf(t, req)
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
 	if !who.Task {
 		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/token"
 )
 
-// maxJobNames is how many named jobs a server shows. Beyond that, it forgets the one that it heard of longest ago.
+// maxJobNames is how many named jobs a server shows. Beyond that, it forgets the oldest of the token that has the most.
 const maxJobNames = 256
 
 // jobMetrics count the jobs that clients report.
@@ -25,8 +25,10 @@ type jobMetrics struct {
 	lastSuccess *prometheus.GaugeVec
 
 	mu    sync.Mutex
-	names []string // the latest last
+	names []reportedName // the latest last
 }
+
+type reportedName struct{ name, token string }
 
 func newJobMetrics(registerer prometheus.Registerer) *jobMetrics {
 	factory := promauto.With(registerer)
@@ -47,18 +49,27 @@ func newJobMetrics(registerer prometheus.Registerer) *jobMetrics {
 	return m
 }
 
-func (m *jobMetrics) add(job result.Job) {
+func (m *jobMetrics) add(job result.Job, token string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ended.WithLabelValues(job.Outcome).Inc()
 	if lastSuccess := m.lastSuccess.WithLabelValues(job.Name); job.Outcome == "complete" {
 		lastSuccess.SetToCurrentTime()
 	}
-	m.names = append(slices.DeleteFunc(m.names, func(name string) bool { return name == job.Name }), job.Name)
-	if len(m.names) > maxJobNames {
-		m.lastSuccess.DeleteLabelValues(m.names[0])
-		m.names = slices.Delete(m.names, 0, 1)
+	m.names = slices.DeleteFunc(m.names, func(r reportedName) bool { return r.name == job.Name })
+	if m.names = append(m.names, reportedName{job.Name, token}); len(m.names) > maxJobNames {
+		m.forgetOne()
 	}
+}
+
+func (m *jobMetrics) forgetOne() {
+	counts := map[string]int{}
+	for _, r := range m.names {
+		counts[r.token]++
+	}
+	gone := slices.MaxFunc(m.names, func(a, b reportedName) int { return counts[a.token] - counts[b.token] })
+	m.lastSuccess.DeleteLabelValues(gone.name)
+	m.names = slices.DeleteFunc(m.names, func(r reportedName) bool { return r == gone })
 }
 
 // serveJob logs and counts a job that has ended.
@@ -81,7 +92,7 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 	case len(job.Name) > result.MaxJobName:
 		return fault.New(fault.BadRequest, "the job's name has %d bytes; the limit is %d", len(job.Name), result.MaxJobName)
 	}
-	s.jobs.add(job)
+	s.jobs.add(job, token.NameOf(r.Context()))
 	detail := []any{"series", job.Series, "samples", job.Samples}
 	if job.Error != "" {
 		detail = []any{"error", fmt.Sprintf("%.1000s", job.Error)}

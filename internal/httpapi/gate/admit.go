@@ -91,6 +91,8 @@ func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next htt
 		return err
 	}
 	defer leave()
+	c.isAdmitted.Store(true)
+	defer c.isAdmitted.Store(false)
 	g.cfg.Displace(kernelBytes)
 	defer g.cfg.Displace(-kernelBytes)
 	if !g.staysOpen(kind, c) {

@@ -27,6 +27,8 @@ type conn struct {
 	// isMute fails all further writes. As it closes, TLS would otherwise send close_notify, which tells the client
 	// that the response has ended in good order. And it would wait for seconds to do so, if the client has stalled.
 	isMute atomic.Bool
+	// isAdmitted is set while a request for data has its share of the slots, or pays the ledger.
+	isAdmitted atomic.Bool
 
 	// These belong to the goroutine that serves the connection.
 	hasSlot, hasLargeHead bool
@@ -203,6 +205,9 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	if c.isMute.Load() {
 		return 0, net.ErrClosed
+	}
+	if !c.isAdmitted.Load() {
+		defer c.dropIfStalled()()
 	}
 	n, err := c.write(p)
 	if err != nil {

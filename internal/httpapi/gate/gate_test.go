@@ -58,7 +58,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			socket, _, _ := http.NewResponseController(w).Hijack()
 			t.Cleanup(func() { _ = socket.Close() })
 			fmt.Fprintf(socket, "%T\n", socket)
-		case "/bulk":
+		case "/bulk", "/brief-bulk":
 			for block := make([]byte, 1<<20); ; {
 				if _, err := w.Write(block); err != nil {
 					return

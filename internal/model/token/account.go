@@ -25,7 +25,7 @@ func newAccount(t Token) *Account {
 	a := new(Account)
 	a.valid, a.revoke = context.WithCancelCause(context.Background())
 	a.series.token, a.series.origin = &a.token, time.Now()
-	a.queries.token, a.queries.jobs = &a.token, map[string]int{}
+	a.queries.token, a.queries.jobs = &a.token, map[string][]*place{}
 	a.update(t)
 	return a
 }
@@ -76,9 +76,9 @@ func (a *Account) Series() *SeriesQuota {
 	return &a.series
 }
 
-// Queries returns the token's places for large queries, or nil if it needs none.
+// Queries returns the token's places for large queries, or nil if it can have no limit. One may be set while they run.
 func (a *Account) Queries() *QueryQuota {
-	if a == nil || a.token.Load().MaxExports == 0 {
+	if a.Hash() == "" {
 		return nil
 	}
 	return &a.queries

@@ -85,18 +85,18 @@ func TestNoHourHasMoreNewSeriesThanTheLimit(t *testing.T) {
 
 func TestAJobsQueriesShareAPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		quota := newAccount(Token{Limits: Limits{MaxExports: 1}}).Queries()
-		first, second := quota.TryEnter("night"), quota.TryEnter("night")
+		quota := newAccount(Token{Hash: "a", Limits: Limits{MaxExports: 1}}).Queries()
+		first, second := quota.TryEnter("night", Part{}), quota.TryEnter("night", Part{})
 		first()
-		if _, err := quota.Enter(t.Context(), ""); !fault.Is(err, fault.MemoryBudget) {
+		if _, err := quota.Enter(t.Context(), "", Part{}); !fault.Is(err, fault.MemoryBudget) {
 			t.Fatalf("beside the job: %v", err)
 		}
 		time.AfterFunc(placeWait/2+time.Millisecond, func() {
-			if second(); quota.TryEnter("") != nil {
+			if second(); quota.TryEnter("", Part{}) != nil {
 				t.Error("a new query has passed the one that waits")
 			}
 		})
-		if _, err := quota.Enter(t.Context(), ""); err != nil || quota.TryEnter("") != nil {
+		if _, err := quota.Enter(t.Context(), "", Part{}); err != nil || quota.TryEnter("", Part{}) != nil {
 			t.Errorf("after the job, two queries run or none: %v", err)
 		}
 	})

@@ -132,6 +132,12 @@ func TestLargeQueriesAreLimitedAndEndWithTheirToken(t *testing.T) {
 	running := hold(planner)
 	defer running.Close()
 	defer hold(planner).Close()
+	defer hold(planner).Close()
+	fourth, err := night.open(planner, r.URL+large, nil)
+	r.must(err)
+	if fourth.Body.Close(); fourth.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("a job's fourth export of the same series gets %s", fourth.Status)
+	}
 	defer hold(r.add("other", "read", "--max-exports", "1")).Close()
 	for _, path := range []string{large, "/api/v1/query?time=2026-01-01T00:00:00Z&query=" + all} {
 		if reply := r.send(planner, r.URL+path, nil); reply.Status != http.StatusTooManyRequests || !strings.Contains(reply.Text, "planner") {
