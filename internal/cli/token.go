@@ -152,7 +152,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Have every server refuse a token",
 		Long: `Revokes a token for good, and ends its running queries. It returns once every running server
-refuses the token, or else names those that may not, and exits with 3.`,
+refuses the token, or else names those that may not, and exits with 3.
+While a server is down, that takes half a minute.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			unconfirmed, err := postAdmin[admin.Unconfirmed](cmd, &servers, admin.RevokeTokenPath, admin.Revocation{Name: args[0]})

@@ -40,19 +40,53 @@ func reloadCredentials(ctx context.Context, cfg Config, folder *auth.Folder) {
 	}
 }
 
-// guardWith has the node demand tokens and certificates.
-func (n *node) guardWith(folder *auth.Folder) {
-	tokens := token.NewRegistry()
-	if dir := n.dataDir(); n.Self.Role == topology.Storage {
-		if saved := datadir.ReadNote[savedTokens](dir, tokensNote); saved.Cluster == n.Topology.Cluster {
-			tokens.Unite(saved.Tokens)
+// recheckLinks holds the open links to the credentials of each reload, until ctx ends.
+func (n *node) recheckLinks(ctx context.Context, folder *auth.Folder) {
+	for own := folder.Current().Certificate(); ; {
+		select {
+		case <-folder.Reloaded():
+		case <-ctx.Done():
+			return
 		}
-		tokens.Save = func(set token.Set) {
-			if err := dir.SaveNote(tokensNote, savedTokens{n.Topology.Cluster, set}); err != nil {
-				n.Log.Warn("the copy of the tokens cannot be saved", "error", err)
-			}
+		before := own
+		own = folder.Current().Certificate()
+		n.network.Recheck(!own.Equal(before))
+	}
+}
+
+// recallTokens returns a registry with what the node has saved, which saves what it learns.
+func (n *node) recallTokens(revocations auth.Revocations) *token.Registry {
+	tokens, hasDisk := token.NewRegistry(), n.Self.Role == topology.Storage
+	revoked, err := revocations.Read()
+	if err != nil {
+		n.Log.Warn("not all revocations beside the credentials can be read", "error", err)
+	}
+	tokens.Unite(revoked)
+	keepRevocations := func(set token.Set) {
+		if err := revocations.Keep(set); err != nil {
+			n.Log.Warn("revocations cannot be kept beside the credentials, so a return to copies of all disks would undo them", "error", err)
 		}
 	}
+	if hasDisk {
+		if saved := datadir.ReadNote[savedTokens](n.dataDir(), tokensNote); saved.Cluster == n.Topology.Cluster {
+			tokens.Unite(saved.Tokens)
+			keepRevocations(saved.Tokens)
+		}
+	}
+	tokens.Save = func(set token.Set) {
+		if keepRevocations(set); !hasDisk {
+			return
+		}
+		if err := n.dataDir().SaveNote(tokensNote, savedTokens{n.Topology.Cluster, set}); err != nil {
+			n.Log.Warn("the copy of the tokens cannot be saved", "error", err)
+		}
+	}
+	return tokens
+}
+
+// guardWith has the node demand tokens and certificates.
+func (n *node) guardWith(folder *auth.Folder) {
+	tokens := n.recallTokens(folder.Revocations())
 	n.keyring = keyring.New(tokens)
 	n.guard.Credentials, n.guard.Tokens, n.guard.CheckNamed = folder, tokens, n.keyring.Check
 	n.metrics.MustRegister(newTokenMetrics(tokens))

@@ -155,6 +155,9 @@ func run(ctx context.Context, end context.CancelCauseFunc, cfg Config, heap *hea
 	n.network = transport.NewNetwork(transport.Config{Topology: n.topology, Self: cfg.Self, Ledger: n.ledger,
 		TLS: peerTLS, Operator: n.guard.Operator, Log: cfg.Log})
 	defer n.network.Close()
+	if credentials != nil {
+		go n.recheckLinks(ctx, credentials)
+	}
 
 	if cfg.Self.Role == topology.Storage {
 		n.role, err = newStorage(n, budget.store)

@@ -146,18 +146,21 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Admin) }) { // it can profile them
 		takers = append(takers, storage...)
 	}
-	// A node that starts asks the map first, and one of release fd531f7c takes no named token.
-	takers = slices.DeleteFunc(takers, func(n *topology.Node) bool {
-		err := untold[n.Name]
-		return err != nil && (fault.ReasonOf(err) == fault.NotRunning || fault.ReasonOf(err) == fault.Unserved)
-	})
+	// One of release fd531f7c takes no named token.
+	takers = slices.DeleteFunc(takers, func(n *topology.Node) bool { return fault.ReasonOf(untold[n.Name]) == fault.Unserved })
 	timing.Sleep(ctx, keyring.Fresh) // for a root that has been added since this server started
 	told := slices.DeleteFunc(slices.Clone(takers), func(n *topology.Node) bool { return untold[n.Name] != nil })
-	busy := cfg.Placer.AwaitChanges(ctx, told, named)
+	busy, isAnyPortClosed := cfg.Placer.AwaitChanges(ctx, told, named), false
 	for _, n := range takers {
-		if err := cmp.Or(untold[n.Name], busy[n.Name]); err != nil && fault.ReasonOf(err) != fault.NotRunning {
+		if err := cmp.Or(untold[n.Name], busy[n.Name]); fault.ReasonOf(err) == fault.NotRunning {
+			isAnyPortClosed = true
+		} else if err != nil {
 			u.Nodes = append(u.Nodes, fmt.Sprintf("%s (%v)", n.Name, err))
 		}
+	}
+	// A node that is down asks the map as it starts. But a firewall can close the port of one that runs on its lease.
+	if isAnyPortClosed && len(u.Nodes) == 0 {
+		timing.Sleep(ctx, keyring.Lease)
 	}
 	return u, ctx.Err()
 }

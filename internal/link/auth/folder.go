@@ -6,16 +6,18 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A Folder holds a node's Credentials, and can read them again while the node runs.
 // A connection keeps the certificates that it began with.
 type Folder struct {
-	dir     string
-	cluster *topology.Topology
-	node    *topology.Node
-	current atomic.Pointer[Credentials]
+	dir      string
+	cluster  *topology.Topology
+	node     *topology.Node
+	current  atomic.Pointer[Credentials]
+	reloaded chan struct{}
 }
 
 // Open reads a folder that Issue made.
@@ -24,7 +26,7 @@ func Open(dir string, t *topology.Topology, node *topology.Node) (*Folder, error
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir, cluster: t, node: node}
+	f := &Folder{dir: dir, cluster: t, node: node, reloaded: make(chan struct{}, 1)}
 	f.current.Store(c)
 	return f, nil
 }
@@ -39,8 +41,12 @@ func (f *Folder) Reload() error {
 		return fmt.Errorf("%s lists no token", filepath.Join(f.dir, GrantsFile))
 	}
 	f.current.Store(c)
+	flow.Signal(f.reloaded)
 	return nil
 }
+
+// Reloaded tells one goroutine that Current has changed.
+func (f *Folder) Reloaded() <-chan struct{} { return f.reloaded }
 
 // Current returns the credentials that were last read.
 func (f *Folder) Current() *Credentials { return f.current.Load() }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -63,6 +64,7 @@ type link struct {
 	keepalive keepalive
 	stripes   stripes
 	begun     callTally
+	chains    [][]*x509.Certificate // what the peer has presented on each connection
 }
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
@@ -105,7 +107,12 @@ func (l *link) serve(plain net.Conn, first bool) {
 	}
 	socket.RetransmitSooner(plain)
 	socket.SkipLocalPacing(plain)
-	_, isSecure := plain.(*tls.Conn)
+	secured, isSecure := plain.(*tls.Conn)
+	if isSecure && !l.noteCertificate(secured) {
+		l.fail(errDistrusted)
+		_ = plain.Close()
+		return
+	}
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure)) }()

@@ -48,6 +48,7 @@ type Network struct {
 	closed   bool
 	dialled  map[route]*link
 	accepted map[string]*link          // by token
+	retired  map[*link]struct{}        // dialled, and only finishing their exchanges
 	roots    map[string]*topology.Node // those that have dialled, by token
 	moved    map[string]string         // addresses that replace the topology's, by name
 	methods  map[string]CallHandler
@@ -71,6 +72,7 @@ func NewNetwork(cfg Config) *Network {
 		limiter:  inflight.NewLimiter(),
 		dialled:  make(map[route]*link),
 		accepted: make(map[string]*link),
+		retired:  make(map[*link]struct{}),
 		roots:    make(map[string]*topology.Node),
 		moved:    make(map[string]string),
 		methods:  make(map[string]CallHandler),
@@ -155,6 +157,7 @@ func (n *Network) Close() {
 	n.mu.Lock()
 	n.closed = true
 	links := slices.AppendSeq(slices.Collect(maps.Values(n.dialled)), maps.Values(n.accepted))
+	links = slices.AppendSeq(links, maps.Keys(n.retired))
 	n.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
 	defer cancel()

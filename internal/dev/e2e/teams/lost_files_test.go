@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func (r *rig) requireSecureWithoutTheLastStart() {
@@ -33,17 +32,15 @@ func TestAClusterKeepsOutsideCredentialsWithoutTheRecordOfItsLastStart(t *testin
 }
 
 func TestARevocationOutlastsAReturnToCopiesOfAllDisks(t *testing.T) {
-	knownbug.Expect(t, smallRead+" answers 200", func(t *testing.T) {
-		r, copies := up(t), "COPIES="+t.TempDir()
-		leaked := r.add("leaked", "read")
-		r.Down()
-		e2e.Shell(t, r.Dir, `cp -a storage-0-? "$COPIES"`, copies).Succeeded()
-		r.Up()
-		r.revoke("leaked")
-		r.await(leaked, r.URL+constant, http.StatusServiceUnavailable, http.StatusUnauthorized)
-		r.Down()
-		e2e.Shell(t, r.Dir, `rm -r storage-0-? && cp -a "$COPIES"/* .`, copies).Succeeded()
-		r.Up()
-		r.await(leaked, r.URL+smallRead, http.StatusServiceUnavailable, http.StatusUnauthorized)
-	})
+	r, copies := up(t), "COPIES="+t.TempDir()
+	leaked := r.add("leaked", "read")
+	r.Down()
+	e2e.Shell(t, r.Dir, `cp -a storage-0-? "$COPIES"`, copies).Succeeded()
+	r.Up()
+	r.revoke("leaked")
+	r.await(leaked, r.URL+constant, http.StatusServiceUnavailable, http.StatusUnauthorized)
+	r.Down()
+	e2e.Shell(t, r.Dir, `rm -r storage-0-? && cp -a "$COPIES"/* .`, copies).Succeeded()
+	r.Up()
+	r.await(leaked, r.URL+smallRead, http.StatusServiceUnavailable, http.StatusUnauthorized)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,9 +16,12 @@ import (
 )
 
 // hangUp sends every node SIGHUP, and waits until each has logged the outcome once more.
-func hangUp(t *testing.T, c *e2e.Cluster, outcome string) {
+func hangUp(t *testing.T, c *e2e.Cluster, outcome string, except ...string) {
 	t.Helper()
 	for _, n := range c.State().Nodes {
+		if slices.Contains(except, n.Name) {
+			continue
+		}
 		before := strings.Count(c.Log(n.Name), outcome)
 		c.Signal(n.Name, syscall.SIGHUP)
 		e2e.Eventually(t, func() error {
@@ -94,4 +98,24 @@ func TestAClusterWithoutCredentials(t *testing.T) {
 	hangUp(t, c, "SIGHUP changes nothing")
 	e2e.Run(t, "token", "add", "idle", "--can", "read", "--server", c.URL).Exited(1, "without credentials")
 	c.RequireAlive()
+}
+
+func TestOpenLinksEndWithTheirAuthority(t *testing.T) {
+	r := up(t)
+	r.expect(http.StatusOK, r.admin, "root-1")
+	r.renewAuthority("root-1") // which keeps the old key, as a thief would
+	e2e.Eventually(t, func() error {
+		if r.send(r.admin, r.Node("root-1").URL+smallRead, nil).Status == http.StatusOK {
+			return errors.New("the old key still reads")
+		}
+		return nil
+	})
+	r.expect(http.StatusOK, r.admin, "root-0")
+}
+
+func (r *rig) renewAuthority(except ...string) {
+	for _, step := range []string{"--renew-authority", "--renew", "--drop-old-authority"} {
+		e2e.Run(r.t, "certs", "--topology", r.TopologyFile(), "--out", r.path(""), step).Succeeded()
+		hangUp(r.t, r.Cluster, reloaded, except...)
+	}
 }

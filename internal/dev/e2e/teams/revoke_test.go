@@ -49,13 +49,13 @@ func TestServersThatWereDownOrFrozenRefuseARevokedToken(t *testing.T) {
 }
 
 // cable restarts a query server with all its links on relays, and returns the URL that bypasses those.
-// Once cut is called, they hang up on everybody.
-func (r *rig) cable(name string) (direct string, cut func()) {
+// Once cut is called, they hang up on everybody. Their ports close when open ends.
+func (r *rig) cable(open context.Context, name string) (direct string, cut func()) {
 	whole, cut := context.WithCancel(r.t.Context())
 	relay := func(from, to string) string {
 		listener, err := net.Listen("tcp", from)
 		r.must(err)
-		context.AfterFunc(r.t.Context(), func() { listener.Close() })
+		context.AfterFunc(open, func() { listener.Close() })
 		go func() {
 			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 				go splice(whole, near, to)
@@ -97,7 +97,7 @@ func splice(ctx context.Context, near net.Conn, address string) {
 func TestARootThatIsCutOffStopsWithinItsLease(t *testing.T) {
 	r := up(t)
 	good, leaked := r.add("good", "read"), r.add("leaked", "read")
-	root, cut := r.cable("root-1")
+	root, cut := r.cable(t.Context(), "root-1")
 	r.await(leaked, root+constant, 0, http.StatusOK)
 	cut()
 	leaseEnded := time.After(keyring.Lease)
@@ -113,6 +113,25 @@ func TestARootThatIsCutOffStopsWithinItsLease(t *testing.T) {
 	}
 }
 
+func TestARevocationOutwaitsARootBehindAClosedPort(t *testing.T) {
+	r := up(t)
+	leaked := r.add("leaked", "read")
+	open, closePorts := context.WithCancel(t.Context())
+	root, cut := r.cable(open, "root-1")
+	r.await(leaked, root+constant, 0, http.StatusOK)
+	closePorts()
+	cut()
+	e2e.Eventually(t, func() error {
+		if out := r.revoke("leaked"); out.Status != 0 { // a link may break before its port has closed
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+	if reply := r.send(leaked, root+constant, nil); reply.Status != http.StatusServiceUnavailable {
+		t.Errorf("the revoked token gets %v", reply)
+	}
+}
+
 func TestPrometheusLosesNothingWhileTheMapIsDown(t *testing.T) {
 	r := up(t)
 	secret, leaked := r.add("prometheus", "write"), r.add("leaked", "read")
@@ -122,6 +141,7 @@ func TestPrometheusLosesNothingWhileTheMapIsDown(t *testing.T) {
 	for _, name := range storage {
 		r.Kill(name)
 	}
+	r.must(os.RemoveAll(r.path(auth.RevokedDir)))
 	r.Restart("root-0") // which forgets all tokens
 	e2e.Eventually(t, func() error {
 		if r.Metric("root-0", "sluice_refused_writes_total") < 5 {
@@ -167,6 +187,7 @@ func forgetfulPlacers(t *testing.T) (r *rig, placers []string, added, revoked st
 		r.Kill(n.Name)
 	}
 	copyEach(`rm -r $FILES && cp -r "$OLD"/* .`)
+	r.must(os.RemoveAll(r.path(auth.RevokedDir)))
 	return r, placers, added, revoked
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 func TestOperatorsOfEitherReleaseAreKnown(t *testing.T) {
@@ -16,13 +15,8 @@ func TestOperatorsOfEitherReleaseAreKnown(t *testing.T) {
 	t.Parallel()
 	old, current := e2e.Release(t, "cbf88cf3"), e2e.Program(t)
 	for nodes, client := range map[string]string{old: current, current: old} {
-		dir := t.TempDir()
-		t.Cleanup(func() { e2e.Finish(t, exec.Command(nodes, "down", "--dir", dir)) })
-		e2e.Finish(t, exec.Command(nodes, "up", "--dir", dir, "--shards", "1", "--leaves", "0", "--mids", "0")).Succeeded()
-		state, err := cluster.ReadState(dir)
-		if err != nil {
-			t.Fatal(err)
-		}
-		e2e.Finish(t, exec.Command(client, "machine", "hold", "127.0.0.1", "--for", "1h", "--server", state.URL)).Succeeded()
+		c := e2e.New(t)
+		e2e.Finish(t, exec.Command(nodes, "up", "--dir", c.Dir, "--shards", "1", "--leaves", "0", "--mids", "0")).Succeeded()
+		e2e.Finish(t, exec.Command(client, "machine", "hold", "127.0.0.1", "--for", "1h", "--server", c.State().URL)).Succeeded()
 	}
 }
