@@ -15,6 +15,6 @@ To have the server prove itself first does not help: the stranger passes the que
 
 A root of cbf88cf3 takes only the token itself, and a stranger would simply claim to be one. A mark beside the token, left by the first new node, would shut clients out of the roots that are not upgraded yet, and out of a cluster that has gone back.
 
-So the client asks the kernel who holds the far end of its connection. The token goes there only if that is a `query` or `storage` process of the token's owner, which could read the file anyway. An earlier search of `/proc` failed because it had to judge any program by its looks. This one decides by the user, and looks at the command only to leave out that user's tunnels.
+So the client asks the kernel who listens at the address. (It first asked about the connection itself, but a crowded root closes that after its answer.) The token goes there only if that is a `query` or `storage` process of the token's owner, which could read the file anyway. An earlier search of `/proc` failed because it had to judge any program by its looks. This one decides by the user, and looks at the command only to leave out that user's tunnels.
 
 The same check lets a node that was started by hand take the links of fd531f7c, which have no key. It is made only when the proof is missing, so a cluster of one release never pays for it.

@@ -1,54 +1,81 @@
 package operator
 
 import (
+	"bufio"
+	"encoding/binary"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 )
 
-// searching bounds the memory that strangers can make a node spend on the table of sockets.
+// searching keeps strangers from making a node spend more than one core on the table of sockets.
 var searching sync.Mutex
 
-// IsOwnNode reports whether a node of the token's owner holds the far end of a connection within this machine.
-// That process could read the token anyway. It is how the nodes of earlier releases are known, which prove nothing.
-func (t *Token) IsOwnNode(near, far netip.AddrPort) bool {
+// The columns of /proc/net/tcp.
+const localColumn, remoteColumn, userColumn, inodeColumn = 1, 2, 7, 9
+
+// IsOwnNode reports whether a node of the token's owner holds the socket of this machine that has these addresses.
+// Without a remote one, that is the socket which listens there. Such a process could read the token anyway.
+// It is how the nodes of earlier releases are known, which prove nothing.
+func (t *Token) IsOwnNode(local, remote netip.AddrPort) bool {
 	searching.Lock()
 	defer searching.Unlock()
 	file, err := os.Stat(t.File)
 	if err != nil {
 		return false
 	}
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false
+	owner := strconv.Itoa(int(file.Sys().(*syscall.Stat_t).Uid))
+	locals, remotes := spell(local.Addr(), local.Port()), spell(remote.Addr(), remote.Port())
+	if !remote.IsValid() {
+		locals = append(locals, spell(netip.Addr{}, local.Port())...)
 	}
-	v4, _ := proc.NetTCP() // a machine may lack either
-	v6, _ := proc.NetTCP6()
-	for _, s := range slices.Concat(v4, v6) {
-		if is(far, s.LocalAddr, s.LocalPort) && is(near, s.RemAddr, s.RemPort) {
-			return s.UID == uint64(file.Sys().(*syscall.Stat_t).Uid) && isHeldByNode(proc, s.Inode)
+	sockets := slices.Concat(findSockets("/proc/net/tcp", locals, remotes), findSockets("/proc/net/tcp6", locals, remotes))
+	return len(sockets) > 0 && !slices.ContainsFunc(sockets, func(row []string) bool {
+		return row[userColumn] != owner || !isHeldByNode(row[inodeColumn])
+	})
+}
+
+// spell returns how the tables of IPv6 and of IPv4 write an address. The zero one means any.
+func spell(ip netip.Addr, port uint16) []string {
+	bytes, text := ip.As16(), ""
+	for word := range slices.Chunk(bytes[:], 4) {
+		text += fmt.Sprintf("%08X", binary.NativeEndian.Uint32(word))
+	}
+	if text += fmt.Sprintf(":%04X", port); ip.Unmap().Is6() {
+		return []string{text}
+	}
+	return []string{text, text[3*8:]}
+}
+
+func findSockets(table string, locals, remotes []string) (rows [][]string) {
+	file, err := os.Open(table)
+	if err != nil { // a machine may lack either
+		return nil
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		row := strings.Fields(lines.Text())
+		if len(row) > inodeColumn && slices.Contains(locals, row[localColumn]) && slices.Contains(remotes, row[remoteColumn]) {
+			rows = append(rows, row)
 		}
 	}
-	return false
+	return rows
 }
 
-func is(address netip.AddrPort, ip net.IP, port uint64) bool {
-	return uint64(address.Port()) == port && ip.Equal(address.Addr().AsSlice())
-}
-
-func isHeldByNode(proc procfs.FS, inode uint64) bool {
-	processes, _ := proc.AllProcs() // here and below, what cannot be read is no node
+func isHeldByNode(inode string) bool {
+	processes, _ := procfs.AllProcs() // here and below, what cannot be read is no node
 	return slices.ContainsFunc(processes, func(p procfs.Proc) bool {
 		if args, _ := p.CmdLine(); len(args) < 2 || args[1] != "query" && args[1] != "storage" {
 			return false
 		}
 		files, _ := p.FileDescriptorTargets()
-		return slices.Contains(files, fmt.Sprintf("socket:[%d]", inode))
+		return slices.Contains(files, "socket:["+inode+"]")
 	})
 }

@@ -4,5 +4,5 @@ package operator
 
 import "net/netip"
 
-// IsOwnNode is false, since only Linux tells which process holds the far end of a connection.
+// IsOwnNode is false, since only Linux tells which process holds a socket.
 func (*Token) IsOwnNode(_, _ netip.AddrPort) bool { return false }

@@ -59,10 +59,9 @@ func Prove(r *http.Request, transport http.RoundTripper) error {
 	if !isAdmin || r.URL.Scheme != "http" || !isLocal(r.URL.Hostname()) {
 		return nil
 	}
-	var near, far netip.AddrPort
+	var server netip.AddrPort
 	ctx := httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		near, _ = netip.ParseAddrPort(got.Conn.LocalAddr().String()) // no node has the zero address
-		far, _ = netip.ParseAddrPort(got.Conn.RemoteAddr().String())
+		server, _ = netip.ParseAddrPort(got.Conn.RemoteAddr().String()) // no node has the zero address
 	}})
 	wanted, err := ask(ctx, url.URL{Scheme: r.URL.Scheme, Host: r.URL.Host, Path: prefix + Path}, transport)
 	if err != nil {
@@ -76,7 +75,7 @@ func Prove(r *http.Request, transport http.RoundTripper) error {
 			return err
 		}
 		r.Header.Set(SignatureHeader, t.signature(r, wanted.Challenge, bodySum))
-	case t.IsOwnNode(near, far):
+	case t.IsOwnNode(server, netip.AddrPort{}):
 		r.Header.Set(Header, t.secret)
 	}
 	return nil

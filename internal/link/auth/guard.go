@@ -176,18 +176,17 @@ func (g *Guard) checkLink(r *http.Request) error {
 		return nil
 	case g.Operator.IsShared:
 		return refuse("this node links only to those that have the token in %s, which each `sluice up` draws anew", g.Operator.File)
-	case g.TrustedNetwork || g.Operator.IsOwnNode(endsOf(r)):
+	case g.TrustedNetwork || g.isFromOwnNode(r):
 		return nil
 	default:
 		return refuse("this node links only to its user's nodes; put one %s beside the topology of all nodes, and restart them", operator.FileName)
 	}
 }
 
-// endsOf returns the zero address for an end that is unknown.
-func endsOf(r *http.Request) (near, far netip.AddrPort) {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	far, _ = netip.ParseAddrPort(r.RemoteAddr)
-	return local.AddrPort(), far
+func (g *Guard) isFromOwnNode(r *http.Request) bool {
+	to, isKnown := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	return isKnown && err == nil && g.Operator.IsOwnNode(from, to.AddrPort())
 }
 
 func (g *Guard) checkOperator(r *http.Request) error {
