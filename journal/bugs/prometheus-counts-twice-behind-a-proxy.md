@@ -1,13 +1,15 @@
-# Prometheus counts twice behind a proxy
+# Prometheus counted twice behind a proxy
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed.** Behind a proxy that changes `User-Agent`, Prometheus can count a series twice, unless its URL has `external_labels`.
+**How it showed.** Behind an nginx that sets `User-Agent`, Prometheus read a series back out of order, and `sum(grid_kw)` was 21 for 11.
 
-**Cause.** Only those two turn on the check of a remote read's order.
+**Cause.** Only that header, or `external_labels` in the URL, turned on the check of a remote read's order. The header also decided whether a long series may span two frames, which Prometheus takes for two series.
 
-**Fix.** None has been tried for what is open.
+**Fix.** Both now also go by the request's body, which no proxy changes: Prometheus's engine adds hints to every query.
 
-**Test.** Expected to fail: `TestTheOrderOfAReadIsCheckedBehindAProxyThatHidesPrometheus`.
+Checking every client was the other option. But a script that reads `kw{site="s"}` removes no label, and would be refused for a total beside its phases. The request of such a script that Prometheus only relays, through a proxy that hides it, has no hints and is not checked; `external_labels` in the URL, as the manual has it, covers that.
+
+**Test.** `TestTheOrderOfAReadIsCheckedBehindAProxyThatHidesPrometheus` in `internal/httpapi/prom`.

@@ -34,6 +34,8 @@ const (
 type Query struct {
 	Start, End int64
 	Selector   selector.Selector
+	// HasHints says that it comes from a query engine. What they hint at is ignored, as a server may.
+	HasHints bool
 }
 
 // A Request is a list of queries, and the first form of response that its sender accepts.
@@ -50,13 +52,14 @@ const (
 	queryStart   = 1<<3 | protofield.Varint
 	queryEnd     = 2<<3 | protofield.Varint
 	queryMatcher = 3<<3 | protofield.Bytes
+	queryHints   = 4<<3 | protofield.Bytes
 
 	matcherType  = 1<<3 | protofield.Varint
 	matcherName  = 2<<3 | protofield.Bytes
 	matcherValue = 3<<3 | protofield.Bytes
 )
 
-// Decode reads a decompressed ReadRequest. It ignores hints, as a server may.
+// Decode reads a decompressed ReadRequest.
 func Decode(message []byte) (Request, error) {
 	var r Request
 	offered, chosen, matchers := false, false, 0
@@ -106,6 +109,8 @@ func decodeQuery(message []byte, maxMatchers int) (Query, error) {
 			q.Start = int64(fields.Number)
 		case queryEnd:
 			q.End = int64(fields.Number)
+		case queryHints:
+			q.HasHints = true
 		case queryMatcher:
 			if len(q.Selector) == maxMatchers {
 				return q, fmt.Errorf("the request has more than the limit of %d matchers", MaxMatchers)

@@ -38,7 +38,7 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Writer) error {
 	form := params.OfURL(reader.request)
-	client := readClient{address: reader.request.RemoteAddr, isPrometheus: isPrometheus(reader.request.UserAgent())}
+	client := readClient{address: reader.request.RemoteAddr}
 	for _, list := range form.All(externalLabelsParameter) {
 		client.externalLabels = append(client.externalLabels, strings.Split(list, ",")...)
 	}
@@ -52,7 +52,8 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 	if err != nil {
 		return err
 	}
-	response := newResponse(request.Response, reader.request.UserAgent(), out, s.ledger)
+	client.mayBePrometheus = mayBePrometheus(reader.request.UserAgent(), request)
+	response := newResponse(request.Response, client, out, s.ledger)
 	defer response.release()
 	response.setHeaders(w.Header())
 

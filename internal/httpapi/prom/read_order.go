@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/readproto"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -20,12 +21,16 @@ import (
 // externalLabelsParameter, in the URL of a read, lists the labels that its client removes from the answer.
 const externalLabelsParameter = "external_labels"
 
-func isPrometheus(userAgent string) bool { return strings.HasPrefix(userAgent, "Prometheus/") }
+// mayBePrometheus also goes by the hints that Prometheus adds to each of its queries, since a proxy may replace the header.
+func mayBePrometheus(userAgent string, request readproto.Request) bool {
+	return strings.HasPrefix(userAgent, "Prometheus/") ||
+		slices.ContainsFunc(request.Queries, func(q readproto.Query) bool { return q.HasHints })
+}
 
 // A readClient is the sender of a remote read.
 type readClient struct {
-	address      string
-	isPrometheus bool
+	address         string
+	mayBePrometheus bool
 	// externalLabels is nil unless the URL lists them.
 	externalLabels []string
 }
@@ -33,7 +38,7 @@ type readClient struct {
 // mayRemove returns the labels that the client may remove from the answer to a selector.
 // Prometheus appends its external labels as equality matchers, after the query's own, of which a metric's name is the last.
 func (c readClient) mayRemove(matchers selector.Selector) (names []string) {
-	if c.externalLabels == nil && !c.isPrometheus {
+	if c.externalLabels == nil && !c.mayBePrometheus {
 		return nil
 	}
 	for _, m := range slices.Backward(matchers) {

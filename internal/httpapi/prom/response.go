@@ -43,12 +43,12 @@ type response struct {
 	labelsAt    [2]int // where its labels lie; empty if no series is open
 }
 
-func newResponse(form readproto.ResponseType, userAgent string, out io.Writer, ledger *flow.Ledger) *response {
+func newResponse(form readproto.ResponseType, client readClient, out io.Writer, ledger *flow.Ledger) *response {
 	limit := min(maxFrameBytes, ledger.Size()/10)
 	if form == readproto.Samples {
 		limit = min(maxSamplesResponseBytes, ledger.Size()/5)
 	}
-	return &response{form: form, out: out, limit: int(limit), splits: !isPrometheus(userAgent), memory: ledger.Empty(flow.Large)}
+	return &response{form: form, out: out, limit: int(limit), splits: !client.mayBePrometheus, memory: ledger.Empty(flow.Large)}
 }
 
 func (r *response) release() { r.memory.Release() }
