@@ -44,37 +44,83 @@ type pace struct {
 	near, far int
 	// interval is the shortest far gap, and age the least age of a sample at a step that missed it. Zero is none.
 	interval, age int64
+	// streak is the latest gaps, and steady the longest interval of any streak that was too sparse.
+	// It finds a meter that was slow for only a part of the range, which most of its gaps would hide.
+	streak streak
+	steady int64
+}
+
+// A streak is far gaps that follow each other, and are about as long as the first.
+type streak struct {
+	interval int64
+	gaps     int
+	hasMiss  bool
+}
+
+// minStreak gaps are no outages: they are those between the readings of watchedTime.
+const minStreak = 3
+
+// add reports whether the series has kept its pace, and still missed a step.
+func (s *streak) add(gap int64, hasMiss bool) (isSparse bool) {
+	if jitter := s.interval / 8; gap < s.interval-jitter || gap > s.interval+jitter {
+		*s = streak{interval: gap}
+	}
+	s.gaps, s.hasMiss = s.gaps+1, s.hasMiss || hasMiss
+	return s.gaps >= minStreak && s.hasMiss
 }
 
 func (p *pace) add(w *window, run chunk.Samples) {
 	gaps := run.Len() - 1
-	if gaps > 0 && run.Times[gaps]-run.Times[0] <= int64(gaps)*(w.Range/2) {
-		// Most of its gaps are near, as in almost all series, which therefore need no loop.
-		p.near, p.seen = p.near+gaps, false
+	if gaps > 0 && run.Times[gaps]-run.Times[0] <= int64(gaps)*(w.Range/2) && !mayHoldStreak(run.Times, w.Range) {
+		// Most of its gaps are near, as in almost all series, which therefore need not be counted.
+		p.near, p.seen, p.streak = p.near+gaps, false, streak{}
 		run = run.Slice(gaps, gaps+1)
 	}
 	for i, t := range run.Times {
 		switch gap := t - p.last; {
 		case !p.seen:
 		case gap <= w.Range:
-			p.near++
+			p.near, p.streak = p.near+1, streak{}
 		default:
 			p.far, p.interval = p.far+1, min(cmp.Or(p.interval, gap), gap)
-			p.noteMiss(w, t)
+			if p.streak.add(gap, p.noteMiss(w, t)) {
+				p.steady = max(p.steady, p.streak.interval)
+			}
 		}
 		p.seen, p.last, p.isStale = true, t, series.IsStale(run.Values[i])
 	}
 }
 
+// mayHoldStreak looks at every few times, which for a series that reports often lie less than two far gaps apart.
+func mayHoldStreak(times []int64, lookback int64) bool {
+	const stride = 8
+	for i := 0; i < len(times); i += stride {
+		if times[min(i+stride, len(times)-1)]-times[i] > 2*lookback {
+			return true
+		}
+	}
+	return false
+}
+
 // noteMiss looks for a step that the newest sample is too old for, before the next sample.
-func (p *pace) noteMiss(w *window, next int64) {
-	if missed := w.firstFrom(p.last + w.Range); missed < next && !p.isStale {
+func (p *pace) noteMiss(w *window, next int64) (found bool) {
+	missed := w.firstFrom(p.last + w.Range)
+	if found = missed < next && !p.isStale; found {
 		p.age = min(cmp.Or(p.age, missed-p.last), missed-p.last)
 	}
+	return found
 }
 
 // end reports whether the series missed steps although it kept its pace, and the least that its interval can be.
 func (p *pace) end(w *window) (interval int64, isSparse bool) {
+	if interval, isSparse = p.overall(w); isSparse {
+		return max(interval, p.steady), true
+	}
+	return p.steady, p.steady > 0
+}
+
+// overall is end by the majority of the gaps, which needs no streak.
+func (p *pace) overall(w *window) (interval int64, isSparse bool) {
 	if p.near > p.far {
 		return 0, false
 	}
