@@ -59,19 +59,30 @@ func (m Manifest) Listed(path string, length int, date Date, by Snapshot) Listed
 	day := binary.LittleEndian.AppendUint32(nil, uint32(date))
 	l := Listed{
 		Path: path, Length: int64(length), Sequence: by.Sequence, MinSequence: by.Sequence, SnapshotID: by.ID,
-		Files: int32(len(m.Files)), Partitions: &[]partitionSummary{{HasNaN: new(false), Lower: &day, Upper: &day}},
+		Partitions: &[]partitionSummary{{HasNaN: new(false), Lower: &day, Upper: &day}},
 	}
 	for _, file := range m.Files {
-		l.Rows += file.Rows
+		if file.AddedBy == (Origin{}) {
+			l.Files, l.Rows = l.Files+1, l.Rows+file.Rows
+		} else {
+			l.ExistingFiles, l.ExistingRows, l.MinSequence = l.ExistingFiles+1, l.ExistingRows+file.Rows, min(l.MinSequence, file.AddedBy.Sequence)
+		}
+	}
+	for _, file := range m.Removed {
+		l.DeletedFiles, l.DeletedRows = l.DeletedFiles+1, l.DeletedRows+file.Rows
 	}
 	return l
 }
 
 // IsOf reports whether l is what Manifest.Listed returns for that date, as in 2027-01-03.
-func (l Listed) IsOf(date string) bool {
+// mayReplace says that the manifest may have come from Manifest.Replacing.
+func (l Listed) IsOf(date string, mayReplace bool) bool {
 	day, err := ParseDate(date)
 	own := Manifest{}.Listed(l.Path, int(l.Length), day, Snapshot{ID: l.SnapshotID, Sequence: l.Sequence})
-	own.Files, own.Rows = l.Files, l.Rows
+	if own.Files, own.Rows = l.Files, l.Rows; mayReplace {
+		own.ExistingFiles, own.ExistingRows, own.MinSequence = l.ExistingFiles, l.ExistingRows, l.MinSequence
+		own.DeletedFiles, own.DeletedRows = l.DeletedFiles, l.DeletedRows
+	}
 	return err == nil && reflect.DeepEqual(l, own)
 }
 

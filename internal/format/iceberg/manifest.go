@@ -1,9 +1,11 @@
 package iceberg
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -35,7 +37,10 @@ const manifestSchema = `{"type": "record", "name": "manifest_entry", "fields": [
 // These name a Manifest's Note, and its files' CRCs, in the header of its file.
 const noteKey, crcKey = "sluice.note", "sluice.crc32c"
 
-// An entry leaves its snapshot and sequence numbers null, and so inherits them from the manifest list.
+// The statuses of an entry.
+const existing, added, deleted = 0, 1, 2
+
+// An entry leaves null what would name its own snapshot, and so inherits that from the manifest list.
 // A manifest thus stays valid when its commit has to be tried again.
 type entry struct {
 	Status       int32  `avro:"status"`
@@ -87,7 +92,12 @@ type DataFile struct {
 	Rows, Bytes int64
 	// CRC32C is 0 if it is unknown.
 	CRC32C uint32
+	// AddedBy is zero if the snapshot of its manifest adds it.
+	AddedBy Origin
 }
+
+// An Origin is the snapshot that has added a file.
+type Origin struct{ SnapshotID, Sequence int64 }
 
 // A TimeRange bounds a column of timestamps, so that readers can skip files.
 type TimeRange struct {
@@ -98,15 +108,34 @@ type TimeRange struct {
 // A Manifest lists the files of one date.
 type Manifest struct {
 	Files []DataFile
+	// Removed are the files that its snapshot takes out of the table. Only readers of changes need them.
+	Removed []DataFile
 	// Note is the writer's own, and readers pass over it.
 	Note []byte
 	// IsChecked says that it was decoded from a file with a checksum.
 	IsChecked bool
 }
 
+// Replacing returns m as the successor of a manifest, whose files it either keeps or removes.
+func (m Manifest) Replacing(old Manifest, listed Listed) Manifest {
+	m.Files = slices.Clone(m.Files)
+	byPath := make(map[string]*DataFile, len(m.Files))
+	for i, file := range m.Files {
+		byPath[file.Path] = &m.Files[i]
+	}
+	for _, file := range old.Files {
+		file.AddedBy = cmp.Or(file.AddedBy, Origin{listed.SnapshotID, listed.Sequence})
+		if kept := byPath[file.Path]; kept != nil {
+			kept.AddedBy = file.AddedBy
+		} else {
+			m.Removed = append(m.Removed, file)
+		}
+	}
+	return m
+}
+
 // Encode returns the file of a manifest in that table. times may be nil.
 func (m Manifest) Encode(table Metadata, date Date, times *TimeRange) ([]byte, error) {
-	const added = 1
 	spec := table.Specs[0].Fields
 	nulls, lower, upper := []count{}, []bound{}, []bound{}
 	for _, column := range table.Columns() {
@@ -117,9 +146,17 @@ func (m Manifest) Encode(table Metadata, date Date, times *TimeRange) ([]byte, e
 	if times != nil {
 		lower, upper = timeBound(times.Column, times.From), timeBound(times.Column, times.To)
 	}
-	entries, crcs := make([]entry, len(m.Files)), make([]uint32, len(m.Files))
-	for i, file := range m.Files {
-		entries[i].Status, crcs[i] = added, file.CRC32C
+	entries, crcs := make([]entry, len(m.Files)+len(m.Removed)), make([]uint32, len(m.Files))
+	for i, file := range slices.Concat(m.Files, m.Removed) {
+		switch e, by := &entries[i], file.AddedBy; {
+		case i >= len(m.Files):
+			e.Status, e.Sequence, e.FileSequence = deleted, &by.Sequence, &by.Sequence
+		case by != Origin{}:
+			e.Status, e.SnapshotID, e.Sequence, e.FileSequence = existing, &by.SnapshotID, &by.Sequence, &by.Sequence
+			crcs[i] = file.CRC32C
+		default:
+			e.Status, crcs[i] = added, file.CRC32C
+		}
 		f := &entries[i].File
 		f.Path, f.Format, f.Rows, f.Bytes = file.Path, "PARQUET", file.Rows, file.Bytes
 		f.Partition = map[string]*int32{spec[0].Name: new(int32(date))}
@@ -146,10 +183,18 @@ func DecodeManifest(file []byte) (m Manifest, _ error) {
 		err = json.Unmarshal(text, &crcs)
 	}
 	for i, e := range entries {
-		m.Files = append(m.Files, DataFile{Path: e.File.Path, Rows: e.File.Rows, Bytes: e.File.Bytes})
-		if i < len(crcs) {
-			m.Files[i].CRC32C = crcs[i]
+		file := DataFile{Path: e.File.Path, Rows: e.File.Rows, Bytes: e.File.Bytes}
+		if e.Status == deleted {
+			m.Removed = append(m.Removed, file)
+			continue
 		}
+		if e.SnapshotID != nil && e.Sequence != nil {
+			file.AddedBy = Origin{*e.SnapshotID, *e.Sequence}
+		}
+		if i < len(crcs) {
+			file.CRC32C = crcs[i]
+		}
+		m.Files = append(m.Files, file)
 	}
 	m.Note, m.IsChecked = header[noteKey], header[checksumKey] != nil
 	return m, err

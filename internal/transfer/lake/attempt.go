@@ -123,6 +123,9 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 	if err != nil {
 		return err
 	}
+	if a.replaced != nil {
+		manifest = manifest.Replacing(a.replaced.Manifest, a.base.nights[a.night.Date])
+	}
 	first := a.newMetadata(a.source.Manifest)
 	content, err := manifest.Encode(first, date, a.rows.times(a.source.Manifest))
 	if err != nil {

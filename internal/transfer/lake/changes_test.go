@@ -2,31 +2,56 @@ package lake
 
 import (
 	"encoding/json"
-	"slices"
+	"maps"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
+// A reader of changes goes through the entries that each snapshot has written itself.
 func TestTheSnapshotOfARefreshedNightRecordsWhatItRemoves(t *testing.T) {
-	const unrecorded = "the snapshot records no removed row"
-	knownbug.Expect(t, unrecorded, func(t *testing.T) {
-		w := newWorld(t)
-		for range 2 {
-			w.refresh("2027-01-03", 0)
-			w.mustRun("2027-01-03", nil)
-		}
+	w := newWorld(t)
+	followed := make(map[string]int64) // the rows of each file
+	kept := 0
+	for _, date := range []string{"2027-01-03", "2027-01-04", "2027-01-03", "2027-01-03"} {
+		w.refresh(date, 1)
+		w.mustRun(date, nil)
 		var m iceberg.Metadata
 		if err := json.Unmarshal(w.files["/table/metadata/v"+string(w.files["/table/metadata/"+hintName])+".metadata.json"], &m); err != nil {
 			t.Fatal(err)
 		}
-		list, err := iceberg.DecodeList(w.files[m.Snapshots[len(m.Snapshots)-1].ManifestList])
+		list, err := iceberg.DecodeList(w.files[m.Current().ManifestList])
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !slices.ContainsFunc(list.Manifests, func(l iceberg.Listed) bool { return l.DeletedRows > 0 }) {
-			t.Error(unrecorded)
+		live := make(map[string]int64)
+		for _, listed := range list.Manifests {
+			manifest, err := iceberg.DecodeManifest(w.files[listed.Path])
+			if err != nil || int(listed.DeletedFiles) != len(manifest.Removed) {
+				t.Fatalf("%+v is listed as %+v: %v", manifest, listed, err)
+			}
+			for _, file := range manifest.Files {
+				live[file.Path] = file.Rows
+			}
+			if listed.SnapshotID != m.Current().ID {
+				continue
+			}
+			for _, file := range manifest.Removed {
+				delete(followed, file.Path)
+			}
+			for _, file := range manifest.Files {
+				if file.AddedBy == (iceberg.Origin{}) {
+					followed[file.Path] += file.Rows
+				} else {
+					kept++
+				}
+			}
 		}
-	})
+		if !maps.Equal(followed, live) {
+			t.Fatalf("after %s the changes add up to %v, and the table has %v", date, followed, live)
+		}
+	}
+	if kept == 0 {
+		t.Error("no refresh has kept a file")
+	}
 }

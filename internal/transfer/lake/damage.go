@@ -53,7 +53,7 @@ func (v *version) matches(text []byte) bool {
 func totalsOf(list []iceberg.Listed) (rows, files string) {
 	var rowCount, fileCount int64
 	for _, manifest := range list {
-		rowCount, fileCount = rowCount+manifest.Rows, fileCount+int64(manifest.Files)
+		rowCount, fileCount = rowCount+manifest.Rows+manifest.ExistingRows, fileCount+int64(manifest.Files+manifest.ExistingFiles)
 	}
 	return strconv.FormatInt(rowCount, 10), strconv.FormatInt(fileCount, 10)
 }
@@ -99,20 +99,34 @@ func (c *catalog) checkNames(nights map[string]iceberg.Listed, sizes map[string]
 }
 
 func (v *version) byDate(list []iceberg.Listed) (map[string]iceberg.Listed, error) {
-	nights, summary := make(map[string]iceberg.Listed), v.Current().Summary
+	nights := make(map[string]iceberg.Listed)
 	for _, manifest := range list {
 		name := path.Base(manifest.Path)
 		from := originOf(name)
 		if from.digest == "" || manifest.Path != v.path(inMetadata(name)) || manifest.Sequence <= from.base || manifest.Sequence > v.number ||
-			!manifest.IsOf(from.date) {
+			!manifest.IsOf(from.date, from.hasNightColumn) {
 			return nil, fmt.Errorf("its entry for %.400q is wrong", manifest.Path)
 		}
 		nights[from.date] = manifest
 	}
-	if rows, files := totalsOf(list); len(nights) != max(len(list), 1) || rows != summary[rowsSummary] || files != summary[filesSummary] {
+	if len(nights) != max(len(list), 1) || !v.sumsUp(list) && !v.sumsUp(withoutExisting(list)) {
 		return nil, errors.New("its nights do not add up to its snapshot")
 	}
 	return nights, nil
+}
+
+func (v *version) sumsUp(list []iceberg.Listed) bool {
+	rows, files := totalsOf(list)
+	return rows == v.Current().Summary[rowsSummary] && files == v.Current().Summary[filesSummary]
+}
+
+// withoutExisting returns what a commit of release cbf88cf3 counts.
+func withoutExisting(list []iceberg.Listed) []iceberg.Listed {
+	list = slices.Clone(list)
+	for i := range list {
+		list[i].ExistingFiles, list[i].ExistingRows = 0, 0
+	}
+	return list
 }
 
 // A heldNight is a night's manifest in a table.

@@ -64,7 +64,7 @@ func (t *table) upgradeNight(ctx context.Context, night Night) error {
 			return err
 		}
 		last = t.newAttempt(v, night, source{t.at, held.export, v.originOf(night.Date).digest})
-		last.isUpgrade = true
+		last.isUpgrade, last.replaced = true, held
 		failure = last.upgrade(ctx, held)
 	}
 	return errRestless(t.at)
