@@ -67,7 +67,7 @@ Scattered changes touch most files anyway: of 128, a hundred series touch 54%.
 ## What remains
 
 A replica forgets its tallies when it restarts, and tells changes apart only by UTC day. So a night whose last UTC day is still being written is scanned at each check. A deletion of all time makes its shards scan every night once.
-An unchanged input counts as an unchanged result, even if a later release computes that query differently.
+An unchanged input counts as an unchanged result, which is why it [later came to name the engine](bugs/a-night-stays-fresh-across-a-changed-engine.md).
 
 ## Checks
 

@@ -1,13 +1,15 @@
-# A night stays fresh across a changed engine
+# A night stayed fresh across a changed engine
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
-**Found by** an independent tester (a model).
+**Found by** the model that designed `--if-changed`.
 
-**How it showed.** `--if-changed` keeps a night that a later release would compute differently.
+**How it showed.** By reading: `--if-changed` and `verify` took an unchanged input for an unchanged result, even if a later release computed the query differently. None does yet.
 
-**Cause.** A manifest records no version of the engine.
+**Cause.** An export's input named its samples and its generator, but not the engine.
 
-**Fix.** None has been tried for what is open.
+**Fix.** For steps, the root adds `promql.Edition` to the input, and so to the manifest. With another edition the servers compute the result again, and only the ranges that differ are written. Manifests of cbf88cf3 count as edition 1: no change to `internal/promql` since then alters a value.
 
-**Test.** No test yet.
+The build's own id would need nobody to remember the constant. But a fresh night's manifest is never rewritten, so after any upgrade, each restart of a root would compute all 430 nights of a settlement job again.
+
+**Test.** `TestAnExportOfAnotherEngineIsComputedAgain` in `internal/transfer/export`.

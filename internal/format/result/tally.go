@@ -1,6 +1,10 @@
 package result
 
-import "kestrelgrid.example/sluice/internal/model/stream"
+import (
+	"cmp"
+
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
 
 // TallyPath takes an export's parameters, and answers with a TallyAnswer.
 const TallyPath = "/api/v1/export/tally"
@@ -11,6 +15,8 @@ type Input struct {
 	stream.Tally
 	// Generator names the settings of the cluster's generated series, if it has any.
 	Generator string `json:"generator,omitempty"`
+	// Engine is the promql.Edition that computes its steps, if it has any. Release cbf88cf3 has the first, and names none.
+	Engine int `json:"engine,omitempty"`
 }
 
 // A TallyAnswer says what an export would be made from now.
@@ -34,5 +40,6 @@ func (a TallyAnswer) InputUntil(later TallyAnswer) *Input {
 
 // Is reports whether both inputs are known, and the same.
 func (a TallyAnswer) Is(input *Input) bool {
-	return a.Input != nil && input != nil && *a.Input == *input
+	return a.Input != nil && input != nil && a.Input.Tally == input.Tally && a.Input.Generator == input.Generator &&
+		cmp.Or(a.Input.Engine, 1) == cmp.Or(input.Engine, 1)
 }

@@ -19,7 +19,13 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params
 		return err
 	}
 	reads := tallyReads(req, plan)
-	return AnswerJSON(w, r, func() (any, error) { return s.tally(r, reads) })
+	return AnswerJSON(w, r, func() (any, error) {
+		answer, err := s.tally(r, reads)
+		if answer.Input != nil && plan != nil {
+			answer.Input.Engine = promql.Edition
+		}
+		return answer, err
+	})
 }
 
 // tallyReads returns the requests for the tallies of all that req reads.

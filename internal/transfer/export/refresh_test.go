@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // refreshing returns job as a refresh from a cluster with the given data, which cannot tell its lineage.
@@ -131,6 +132,26 @@ func TestNoFileOfANewExportHasTheNameOfAnOldOne(t *testing.T) {
 				t.Fatalf("a reader of the earlier export would go on in this one's %s", file.Name)
 			}
 			used[file.Name] = true
+		}
+	}
+}
+
+func TestAnExportOfAnotherEngineIsComputedAgain(t *testing.T) {
+	t.Parallel()
+	job := refreshing(t, newJob(t, apitest.Serve(t, apitest.Options{}), "out.parquet"), pastData(3))
+	job.Query.Start, job.Query.Step = overBy-time.Hour.Milliseconds(), time.Minute.Milliseconds()
+	if _, err := Run(t.Context(), job); err != nil {
+		t.Fatal(err)
+	}
+	m, err := files.LoadManifest(files.ManifestPath(job.Out))
+	if err != nil || m.Input == nil || m.Input.Engine != promql.Edition {
+		t.Fatalf("the manifest is %+v, %v", m, err)
+	}
+	m.Ranges[0].Trailer.Checksum++ // as if the same input had given other values
+	for engine, want := range map[int]bool{0: promql.Edition > 1, promql.Edition: false, promql.Edition + 1: true} {
+		m.Input.Engine = engine
+		if isStale, err := IsStale(t.Context(), job.Client, m); isStale != want || err != nil {
+			t.Errorf("engine %d: stale is %v, %v", engine, isStale, err)
 		}
 	}
 }
