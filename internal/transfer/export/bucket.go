@@ -60,6 +60,9 @@ func (r *exportRun) openBucket(ctx context.Context) (_ *bucketDestination, err e
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNotNestedInBucket(ctx, b.store, b.at); err != nil {
+		return nil, err
+	}
 	if err := r.divide(ctx); err != nil {
 		return nil, err
 	}
@@ -78,11 +81,7 @@ func (r *exportRun) openBucket(ctx context.Context) (_ *bucketDestination, err e
 
 // newBucketDestination sends nothing to the store yet.
 func newBucketDestination(ctx context.Context, job Job, format format, run string) (*bucketDestination, error) {
-	at, err := s3.Parse(job.Out)
-	if err != nil {
-		return nil, err
-	}
-	store, err := job.days.openStore(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
+	at, store, err := job.openStore(ctx, job.Out)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +95,16 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	b.ctx, b.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(windDown, b.cancel) })
 	return b, nil
+}
+
+// openStore returns the location and the bucket of a URL.
+func (j Job) openStore(ctx context.Context, url string) (s3.Location, *s3.Bucket, error) {
+	at, err := s3.Parse(url)
+	if err != nil {
+		return at, nil, err
+	}
+	store, err := j.days.openStore(ctx, at.Bucket, s3.Link{Transport: j.Store, Patience: j.Client.RetryFor()})
+	return at, store, err
 }
 
 // takeOver makes the run the owner, and deals with what an earlier run has left. It replaces c if the job resumes.

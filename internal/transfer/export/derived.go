@@ -102,8 +102,8 @@ func (j Job) withDerived(ctx context.Context, export func(Job) error) error {
 	}
 	night := j.night()
 	for _, path := range []string{d.Table, d.SeriesOut} {
-		if target, err := ospath.Target(path); path != "" && !s3.IsURL(path) && err == nil {
-			if err := checkNotNested(target); err != nil {
+		if path != "" {
+			if err := j.checkNotNested(ctx, path); err != nil {
 				return err
 			}
 		}

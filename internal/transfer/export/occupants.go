@@ -108,17 +108,6 @@ func (s *staging) earlier() (earlier, error) {
 	}
 }
 
-// checkNotNested keeps an output out of another export's folder, whose readers would take it for a part.
-func checkNotNested(out string) error {
-	for path := out; path != filepath.Dir(path) && !files.IsIncidental(filepath.Base(path)); path = filepath.Dir(path) {
-		if _, err := files.LoadManifest(files.ManifestOf(filepath.Dir(path), true)); err == nil {
-			return fault.New(fault.BadRequest,
-				"%s is an export, and its readers would read %s with it; choose a path outside it", filepath.Dir(path), out)
-		}
-	}
-	return nil
-}
-
 // checkNoneUnrecorded keeps the files that an earlier release had set aside when it was stopped.
 // That release made no record from which they could be put back.
 func (s *staging) checkNoneUnrecorded() error {

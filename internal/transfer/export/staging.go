@@ -51,7 +51,7 @@ func openStaging(job Job, format format, c *checkpoint) (destination, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkNotNested(out); err != nil {
+	if err := checkNotNestedOnDisk(out); err != nil {
 		return nil, err
 	}
 	s := &staging{job: job, format: format, out: out, disk: job.disk}
