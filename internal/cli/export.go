@@ -236,7 +236,7 @@ func (c *exportCommand) readEarlierDays(given func(flag string) bool, undated ex
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	now := time.Now()
-	c.query.AllowPartial = c.job.Query.AllowPartial
+	c.query.AllowPartial, c.query.isOneOfDays = c.job.Query.AllowPartial, c.last > 1
 	if c.job.Query, err = c.query.resolve(given, now); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,8 @@ type selectionFlags struct {
 	match                      []string
 	query, step, agg, lookback string
 	times                      rangeFlags
+	// isOneOfDays leaves it to the server to refuse a day for a change of the clocks, so that the other days go on.
+	isOneOfDays bool
 }
 
 func (f *selectionFlags) register(cmd *cobra.Command) {
@@ -58,7 +61,10 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 	if err := f.followCalendar(&req, hasDays); err != nil {
 		return req, err
 	}
-	if err := params.CheckExport(req); err != nil {
+	err = params.CheckExport(req)
+	if _, isCut := errors.AsType[params.CutStepError](err); isCut && f.isOneOfDays && calendar.Day%req.Step == 0 {
+		return req, nil
+	} else if err != nil {
 		return req, usagef("--%v", err)
 	}
 	return req, nil

@@ -1,13 +1,13 @@
-# A clock change stops all nights of last
+# A clock change stopped all nights of --last
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed.** `--day 2026-10-30 --last 14 --if-changed --tz Europe/Oslo --step 2h --agg sum` exits 2, and makes none of the 13 nights that have 24 hours.
+**How it showed.** `--day 2026-10-30 --last 14 --if-changed --tz Europe/Oslo --step 2h --agg sum` exited 2, and made none of the 13 nights that have 24 hours.
 
-**Cause.** `readEarlierDays` in `internal/cli` resolves every day while it reads the flags, and returns the first refusal as a mistake of usage.
+**Cause.** The command checked every day while it read the flags, and took the first refusal for a mistake of usage.
 
-**Fix.** None was tried. Only that day should fail, with exit status 1.
+**Fix.** With `--last`, a step that divides 24 hours passes that check. The server then refuses the one day of 25 hours, whose last sum would cover half a step, and the job exits 1 after it has made the others.
 
-**Test.** `TestAClockChangeFailsOnlyItsOwnNight`, expected to fail.
+**Test.** `TestAClockChangeFailsOnlyItsOwnNight` in `internal/dev/e2e/nightly`, with the odd day first and last.

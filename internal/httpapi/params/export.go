@@ -179,9 +179,14 @@ func checkWholeSteps(req stream.Request) error {
 		ends = endBefore(last) + " or " + ends
 	}
 	span := func(millis int64) model.Duration { return model.Duration(time.Duration(millis) * time.Millisecond) }
-	return badRequest("agg %s needs a range of whole steps, and the last would have only %v of its %v; "+
-		"choose a step that divides the range, or set --end (end) to %s", req.Agg, span(req.End+1-last), span(next-last), ends)
+	return CutStepError{badRequest("agg %s needs a range of whole steps, and the last would have only %v of its %v; "+
+		"choose a step that divides the range, or set --end (end) to %s", req.Agg, span(req.End+1-last), span(next-last), ends)}
 }
+
+// A CutStepError refuses a range for its length alone, so the same job may be sound on another day.
+type CutStepError struct{ error }
+
+func (e CutStepError) Unwrap() error { return e.error }
 
 func (f *Form) readKeyRange(req *stream.Request) (err error) {
 	if req.Through, err = f.key("through"); err != nil {
