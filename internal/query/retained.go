@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -49,6 +50,13 @@ func newRetention(t *topology.Topology, req stream.Request, who Client) *retenti
 			r.probes = CutoffProbes(t, reads)
 		}
 	}
+	if who.Plan != nil && r.isUnknown { // the series before may have met a cutoff that is gone, since retention was raised
+		isUncut := func(read stream.Request) bool { return read.Start >= chunk.WindowStart(r.mustCover) }
+		for _, probe := range CutoffProbes(t, slices.DeleteFunc(who.Plan.Reads(req), isUncut)) {
+			probe.NeverExpired = true
+			r.probes = append(r.probes, probe)
+		}
+	}
 	return r
 }
 
@@ -58,10 +66,12 @@ func (r *retention) probe(first func(stream.Request) (series.Key, error)) error 
 		probe := r.probes[0]
 		probe.Start = max(probe.Start, r.cutoff)
 		_, err := first(probe)
-		if err == nil {
+		if err == nil || probe.NeverExpired && fault.ReasonOf(err) == fault.TooNew { // release cbf88cf3 keeps no former cutoff
 			r.probes = r.probes[1:]
 		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused {
 			return err
+		} else if fault.ReasonOf(err) == fault.FormerCutoff {
+			return errCutoffNeeded
 		} else if err := r.follow(cutoff, err, false); err != nil {
 			return err
 		}
@@ -69,7 +79,7 @@ func (r *retention) probe(first func(stream.Request) (series.Key, error)) error 
 	return nil
 }
 
-var errCutoffNeeded = fault.New(fault.BadRequest, "the steps look back into expired time, so a request with after needs "+
+var errCutoffNeeded = fault.New(fault.BadRequest, "the steps look back into time that is or was expired, so a request with after needs "+
 	"the cutoff that the series before it were computed from; ask %s before the first request, "+
 	"and add its time to each as cutoff", result.CutoffPath)
 

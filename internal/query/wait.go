@@ -127,7 +127,7 @@ func (in *input) poll(a *attempt) error {
 	if err == nil {
 		return nil
 	}
-	if in.rest.Version && fault.ReasonOf(err) == fault.TooNew {
+	if (in.rest.Version || in.rest.NeverExpired) && fault.ReasonOf(err) == fault.TooNew {
 		return err // the node is sound, and the query that waits for this answer can do without it
 	}
 	if fault.ReasonOf(err) == fault.Split {

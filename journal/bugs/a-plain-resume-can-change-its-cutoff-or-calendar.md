@@ -1,6 +1,6 @@
 # A plain HTTP export that resumes with only `after` can change its cutoff or calendar
 
-**Class:** wrong answer. **State:** open, in the case that is named below.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that led the fixes, by comparing them with the last release's manual.
 
@@ -20,7 +20,9 @@ The refusal was first put off, because it also failed the `sluice export` of the
 | Derive the cutoff from the request alone | Released queries would get other answers, and the day that it names may be gone. |
 | Keep one calendar for the cluster | It has to change when a country changes its clocks, and a resume can span that. |
 
-**Limit.** If an operator raises retention between two requests, so far that the second meets no cutoff, it is answered, and may count more days than the first.
+**A raised retention.** An independent tester (a model) then raised retention between the two requests, so that the second met no cutoff: 3 days for the first series, 10 for the rest. The request holds no trace of the first, but the shard can. A store now records the latest cutoff that it has taken back, in one optional field of its state. Before a plain resume with steps, the root probes the shards, and refuses if the steps look back to before that. It costs one empty scan of each shard, and nothing for requests with `cutoff`. A retention that was raised under cbf88cf3 left no record.
+
+Demanding `cutoff` of every such resume was simpler, but would have broken scripts in clusters that never had a retention.
 
 **Test.** `TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays` in `internal/dev/e2e/retention` and `TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar` in `internal/dev/e2e/bucket`.
-`TestAPlainResumeAfterRetentionWasRaisedCountsTheSameDays` has that case, and is expected to fail.
+`TestAPlainResumeAfterRetentionWasRaisedCountsTheSameDays` has the raised retention.

@@ -14,6 +14,8 @@ const (
 	NotRunning Reason = "not_running"
 	// TooSmall means that a server lacks the memory for a task although no other work holds any of it.
 	TooSmall Reason = "too_small"
+	// FormerCutoff means that the time which a request reads had expired, until retention was raised.
+	FormerCutoff Reason = "former_cutoff"
 	// TooNew means that a node of an earlier release does not know a field of a query.
 	TooNew Reason = "too_new"
 	// CertificateRefused means that the node runs, but one end of the link has refused the other's certificate.

@@ -62,6 +62,8 @@ type Request struct {
 	// Grace allows a Start up to a day before the cutoff, while storage still has those samples.
 	// It is for a result that began before the cutoff moved.
 	Grace bool `cbor:"22,keyasint,omitzero"`
+	// NeverExpired also asks for that error if Start lies before a cutoff which has been taken back.
+	NeverExpired bool `cbor:"70,keyasint,omitzero"`
 
 	// Tally asks for one Tallied record for each shard, in place of the written series within these bounds.
 	// After is then a position among those records.

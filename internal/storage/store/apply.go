@@ -155,6 +155,7 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 		t = min(max(t, s.Purged), series.MaxTime)
 		if t < s.Cutoff {
 			s.Retreat = s.Index
+			s.FormerCutoff = max(s.FormerCutoff, s.Cutoff)
 		}
 		s.Cutoff = t
 		return err

@@ -123,7 +123,9 @@ func (s *scan) open() (err error) {
 		return err
 	}
 	earliest := s.view.state.Cutoff
-	switch {
+	switch former := s.view.state.FormerCutoff; {
+	case s.req.NeverExpired && former != 0 && earliest <= s.req.Start && s.req.Start < former:
+		return fault.Expired(former).Because(fault.FormerCutoff)
 	case s.req.Hidden:
 		earliest = s.view.state.Purged
 	case s.req.Grace:

@@ -17,6 +17,8 @@ type state struct {
 	NextNumber      uint64
 	// Retreat is the index of the last command that took the cutoff back. Earlier releases do not note it.
 	Retreat uint64 `json:",omitzero"`
+	// FormerCutoff is the latest that was taken back, or 0. They do not note that either.
+	FormerCutoff int64 `json:",omitzero"`
 
 	// Generation counts the commands that have dropped series. A number is never given twice,
 	// but only a command of the present generation is sure to name no series that is gone.
