@@ -21,3 +21,4 @@ A node's key still opens all data. Any node may be a placer or be given any shar
 **Cost.** `revoke` takes 33 s in place of 3 while a server is down. Under systemd, the first fix needs the new units and `sluice.tmpfiles`; without them nodes log that they cannot write. A return to images of whole machines takes `revoked/` back too. A stream that lasts through the last two steps of a renewal must reopen its inputs; a raw export of 3 GB did so, and ended complete.
 
 **Test.** `TestARevocationOutlastsAReturnToCopiesOfAllDisks`, `TestARevocationOutwaitsARootBehindAClosedPort` and `TestOpenLinksEndWithTheirAuthority` in `internal/dev/e2e/teams`. `TestAllCredentialsChangeUnderLoad` shows that a renewal still fails no request.
+The test of open links first passed without the fix too: its own client had refused the old certificate.

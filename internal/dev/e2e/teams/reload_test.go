@@ -104,9 +104,14 @@ func TestOpenLinksEndWithTheirAuthority(t *testing.T) {
 	r := up(t)
 	r.expect(http.StatusOK, r.admin, "root-1")
 	r.renewAuthority("root-1") // which keeps the old key, as a thief would
+	read, err := http.NewRequest(http.MethodGet, r.Node("root-1").URL+smallRead, nil)
+	r.must(err)
+	read.Header.Set("Authorization", "Bearer "+r.admin)
 	e2e.Eventually(t, func() error {
-		if r.send(r.admin, r.Node("root-1").URL+smallRead, nil).Status == http.StatusOK {
-			return errors.New("the old key still reads")
+		answer, err := r.HTTP.Do(read) // that client still trusts the old authority
+		r.must(err)
+		if answer.Body.Close(); answer.StatusCode != http.StatusServiceUnavailable {
+			return fmt.Errorf("a read through the old key gets %s", answer.Status)
 		}
 		return nil
 	})
