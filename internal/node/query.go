@@ -32,7 +32,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := write.New(write.Config{Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log})
+	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log})
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{

@@ -133,7 +133,9 @@ func (n *node) enter(access auth.Access, kind gate.Kind, w http.ResponseWriter, 
 	case "/api/v1/export", task.RunPath:
 		account.Exports.Add(1)
 	case writeproto.ReplacePath, prom.DeletePath:
-		account.Edits.Add(1)
+		if r.Header.Get(writeproto.AttemptHeader)+r.Header.Get(writeproto.TicketHeader) != "" { // any other only gets a ticket
+			account.Edits.Add(1)
+		}
 	}
 	if mayChange(access, kind) {
 		account.Changes.Add(1)

@@ -118,7 +118,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return false, err
 	}
 	header := c.nextHeader(to)
-	c.dropStale()
+	c.dropStale(ctx, to)
 	size := header.HeaderBytes() + c.measure()
 	memory, err := c.reserve(size)
 	if err != nil {
@@ -132,7 +132,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	}
 
 	sentAt := time.Now()
-	reply, err := c.send(ctx, to, message)
+	reply, err := c.sendCounted(ctx, to, message)
 	took := time.Since(sentAt)
 	if reply.Outcome != wire.Saved && took > callTimeout {
 		c.noteLoad(took, len(message)-c.payloadAt) // it may have been too large, and no reply will say so
@@ -149,7 +149,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return false, ctx.Err()
 	case fault.Is(err, fault.BadRequest):
 		return false, err
-	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):
+	case isTurnedAway(err):
 		return false, ctx.Err()
 	case err != nil:
 		c.pinned = true
@@ -202,6 +202,11 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	default:
 		return false, nil
 	}
+}
+
+// isTurnedAway reports whether an attempt has failed for now, and without an entry.
+func isTurnedAway(err error) bool {
+	return fault.Is(err, fault.MemoryBudget) || fault.Is(err, fault.ShardUnavailable) || transport.IsUnsent(err)
 }
 
 func isConflict(r batch.Refusal) bool { return r.Reason == batch.Conflict }

@@ -40,6 +40,8 @@ type Network interface {
 
 // Config is what a Coordinator needs.
 type Config struct {
+	// Name is the server's own.
+	Name     string
 	Topology *topology.Holder
 	Network  Network
 	Ledger   *flow.Ledger
@@ -66,6 +68,7 @@ type Coordinator struct {
 	epoch atomic.Uint64
 	// inquiries ask the lower tiers what they have confirmed.
 	inquiries inquiries
+	tickets   ticketBook
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -89,6 +92,7 @@ func New(cfg Config) *Coordinator {
 	c.table.Store(new(table)) // most mids and leaves never need another
 	wire.HandleJSON(cfg.Network, wire.LastSaved, c.answerLastSaved)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, c.answerConfirmed)
+	wire.HandleJSON(cfg.Network, wire.RedeemTicket, c.tickets.redeem)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c
 }

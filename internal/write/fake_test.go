@@ -103,7 +103,10 @@ func (f *fakeCluster) LastReceipt(from *topology.Node) (at time.Time) {
 	return at
 }
 
-func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, encoded []byte) ([]byte, error) {
+func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string, encoded []byte) ([]byte, error) {
+	if method == wire.EditedSince {
+		return nil, fault.New(fault.Unavailable, "no such call").Because(fault.Unserved)
+	}
 	request, err := wire.ParseWriteRequest(encoded)
 	if err != nil || len(request.Payload) > f.callBytes {
 		f.t.Errorf("a request of %d bytes: %v", len(encoded), err)

@@ -169,9 +169,9 @@ func (q *queue) pace() (linger time.Duration) {
 }
 
 // mayShare reports whether two spans may go in one call. A leader may refuse a withdrawal for its epoch,
-// and that must fail no other.
+// and that must fail no other. An edit with a ticket must see each other edit in the log.
 func (q *queue) mayShare(a, b span) bool {
-	return q.kind != wire.Delete && (q.kind != wire.Withdraw || a.request.epoch == b.request.epoch)
+	return q.kind != wire.Delete && a.request.permit == b.request.permit && (q.kind != wire.Withdraw || a.request.epoch == b.request.epoch)
 }
 
 // gather takes the first spans that can share a call. It needs the intake lock.

@@ -24,8 +24,9 @@ type request struct {
 	epoch   uint64
 	// quota is set if the sender's new series are counted.
 	quota *token.SeriesQuota
-	// watch is set for an edit that belongs to none.
+	// watch and permit are set for an edit that belongs to none.
 	watch   *timing.Watch
+	permit  *permit
 	unsaved atomic.Int32 // spans
 	arrived time.Time
 	ended   chan error // keeps the first outcome
@@ -52,7 +53,7 @@ func newRequest(attempt withdrawal.Attempt, source Source) *request {
 func requestFrom(ctx context.Context, source Source) *request {
 	r := newRequest(AttemptOf(ctx), source)
 	if r.attempt == (withdrawal.Attempt{}) {
-		r.watch = watchOf(ctx)
+		r.watch, r.permit = watchOf(ctx), permitOf(ctx)
 	}
 	return r
 }

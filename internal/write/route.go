@@ -50,7 +50,6 @@ type shard struct {
 	saved wire.Position
 	// checked is the last that a replica has shown.
 	checked succession
-	edits   editHistory
 }
 
 // A route is the way to a shard's leader, and what was last heard from there.
@@ -319,9 +318,6 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	if err == nil {
-		c.hear(wire.KindOf(request), reply)
-	}
 	if fault.Is(err, fault.ShardUnavailable) && wire.KindOf(request) != wire.Locate || fault.ReasonOf(err) == fault.Split {
 		c.refusals[replica] = fault.From(err).Message
 	}

@@ -3,7 +3,7 @@ package write
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,55 +22,14 @@ func (f *fakeCluster) replaceAfter(ctx context.Context, unread time.Duration, va
 	return err
 }
 
-func editElsewhere(s *fakeShard) { s.lastEdit.Index++ }
-
-func TestAnEditThatLayUnreadIsRefusedIfItCouldUndoAChange(t *testing.T) {
-	const short, long = 2 * shortPause, 2 * longPause
-	for name, c := range map[string]struct {
-		unread                    time.Duration
-		isEdited, isHeard, isKept bool
-	}{
-		"read at once, after an edit":     {0, true, false, true},
-		"briefly":                         {short, false, false, true},
-		"briefly, after an edit":          {short, true, false, false},
-		"briefly, and a write told of it": {short, true, true, false},
-		"for long":                        {long, false, false, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withCluster(t, 1, func(f *fakeCluster) {
-				f.change(0, editElsewhere)
-				f.mustSave(one(keyOf(0), 1, 1))
-				time.Sleep(time.Minute)
-				if c.isEdited {
-					f.change(0, editElsewhere)
-				}
-				if c.isHeard {
-					f.mustSave(one(keyOf(1), 1, 1))
-				}
-				err := f.replaceAfter(f.t.Context(), c.unread, 2)
-				if value, _ := f.held(keyOf(0), 1); (value == 2) != c.isKept || errors.Is(err, errStale) == c.isKept {
-					f.t.Errorf("the value is %v, and the error %v", value, err)
-				}
-				if err := f.replaceAfter(f.t.Context(), 0, 3); err != nil {
-					f.t.Errorf("sent again, it gets %v", err)
-				}
-			})
-		})
-	}
-}
-
-func TestABusyServersOwnEditsMakeNoneStale(t *testing.T) {
+func TestAnEditThatLayUnreadForLongIsRefused(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
-		var edits sync.WaitGroup
-		for i := range 20 {
-			time.Sleep(commitTime / 2)
-			edits.Go(func() {
-				if err := f.replaceAfter(f.t.Context(), 2*shortPause, float64(i)); err != nil {
-					t.Error(err)
-				}
-			})
+		for unread, isKept := range map[time.Duration]bool{longPause / 2: true, 2 * longPause: false} {
+			err := f.replaceAfter(f.t.Context(), unread, unread.Seconds())
+			if value, _ := f.held(keyOf(0), 1); (value == unread.Seconds()) != isKept || errors.Is(err, errStale) == isKept {
+				f.t.Errorf("after %v the value is %v, and the error %v", unread, value, err)
+			}
 		}
-		edits.Wait()
 	})
 }
 
@@ -83,21 +42,58 @@ func TestAnAttemptIsNeverStale(t *testing.T) {
 	})
 }
 
-// A server that is cut off cannot tell when the edit was made. One that has only lost the leader can.
+// deleteWith deletes everything with a ticket, after a disturbance. It returns the new ticket, if it gets one.
+// The fake replicas cannot tell what their edits were of, like those of release cbf88cf3.
+func (f *fakeCluster) deleteWith(ticket string, disturb func()) (string, error) {
+	all := []selector.Selector{{}}
+	err := f.WithTicket(f.t.Context(), ticket, wire.Scope{Selectors: all}, 0, func(ctx context.Context) error {
+		disturb()
+		return f.Delete(ctx, wire.Deletion{Selectors: all})
+	})
+	if refusal, ok := errors.AsType[*TicketError](err); ok {
+		return refusal.Ticket, nil
+	}
+	return "", err
+}
+
+func (f *fakeCluster) requireDeletionRefused(ticket string, disturb func()) {
+	f.t.Helper()
+	ticket, err := f.deleteWith(ticket, disturb)
+	if _, isHeld := f.held(keyOf(0), 1); !isHeld || ticket == "" {
+		f.t.Errorf("the sample is held: %t; the error is %v", isHeld, err)
+	}
+	if ticket, err := f.deleteWith(ticket, func() {}); ticket != "" || err != nil {
+		f.t.Errorf("sent again, it gets the ticket %q and %v", ticket, err)
+	}
+}
+
+func TestADeletionThatIsLateForOneOf800ShardsChangesNone(t *testing.T) {
+	withCluster(t, 800, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(0), 1, 1))
+		ticket, _ := f.deleteWith("", nil)
+		if len(ticket) > 64 {
+			f.t.Errorf("the ticket has %d bytes", len(ticket))
+		}
+		f.change((keyOf(0).Shard(800)+1)%800, func(s *fakeShard) { s.lastEdit.Index++ })
+		f.requireDeletionRefused(ticket, func() {})
+	})
+}
+
 func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T) {
 	for _, isCutOff := range []bool{true, false} {
 		withCluster(t, 1, func(f *fakeCluster) {
-			ctx := f.t.Context()
 			f.mustSave(one(keyOf(0), 1, 1))
-			f.change(0, func(s *fakeShard) {
-				s.lastEdit.Index++
-				s.frozen, s.cutOff = [topology.Replicas]bool{isCutOff, isCutOff, isCutOff}, [topology.Replicas]bool{true}
+			ticket, _ := f.deleteWith("", nil)
+			ticket, err := f.deleteWith(ticket, func() {
+				f.change(0, func(s *fakeShard) {
+					s.lastEdit.Index++
+					s.frozen, s.cutOff = [topology.Replicas]bool{isCutOff, isCutOff, isCutOff}, [topology.Replicas]bool{true}
+				})
+				time.AfterFunc(2*time.Second, func() {
+					f.change(0, func(s *fakeShard) { s.frozen, s.leader, s.term = [topology.Replicas]bool{}, 1, 2 })
+				})
 			})
-			time.AfterFunc(2*longSilence, func() {
-				f.change(0, func(s *fakeShard) { s.frozen, s.leader, s.term = [topology.Replicas]bool{}, 1, 2 })
-			})
-			err := f.Delete(WatchForPauses(ctx, 0), wire.Deletion{Selectors: []selector.Selector{{}}})
-			if _, isHeld := f.held(keyOf(0), 1); isHeld != isCutOff || fault.Is(err, fault.ShardUnavailable) != isCutOff {
+			if _, isHeld := f.held(keyOf(0), 1); !isHeld || ticket == "" && !fault.Is(err, fault.ShardUnavailable) {
 				t.Errorf("cut off: %t; the sample is held: %t; the error is %v", isCutOff, isHeld, err)
 			}
 		})
@@ -109,12 +105,17 @@ func TestAnEditIsStaleAfterOneWithALowerName(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		f.change(0, func(s *fakeShard) { s.lastEdit = wire.Edit{History: 1 << 63, Index: 5} })
 		f.mustSave(one(keyOf(0), 1, 1))
-		time.Sleep(time.Minute)
+		ticket, _ := f.deleteWith("", nil)
 		f.change(0, func(s *fakeShard) { s.lastEdit = wire.Edit{History: 1<<63 + 1, Index: 4} })
-		f.mustSave(one(keyOf(0), 2, 1))
-		err := f.Delete(WatchForPauses(f.t.Context(), 2*shortPause), wire.Deletion{Selectors: []selector.Selector{{}}})
-		if _, isHeld := f.held(keyOf(0), 1); !isHeld || err == nil {
-			t.Errorf("the sample is held: %t; the error is %v", isHeld, err)
+		f.requireDeletionRefused(ticket, func() {})
+	})
+}
+
+func TestATicketIsNotIssuedWithoutAShard(t *testing.T) {
+	withCluster(t, 2, func(f *fakeCluster) {
+		f.change(1, func(s *fakeShard) { s.leader = wire.NoLeader })
+		if _, err := f.deleteWith("", nil); !fault.Is(err, fault.ShardUnavailable) || !slices.Equal(fault.From(err).Shards, []int{1}) {
+			f.t.Errorf("the error is %v", err)
 		}
 	})
 }

@@ -54,7 +54,7 @@ func (c *Coordinator) grow(old *table, t *topology.Topology) *table {
 	for number := range next.shards {
 		switch residue := t.Placement().Residue(number); {
 		case number >= len(old.shards):
-			next.shards[number] = c.newShardQueues(old.newShard(number), residue)
+			next.shards[number] = c.newShardQueues(&shard{number: number, route: noRoute()}, residue)
 		case residue != old.shards[number].residue:
 			next.shards[number] = c.newShardQueues(old.shards[number].shard, residue)
 		default:
@@ -62,18 +62,6 @@ func (c *Coordinator) grow(old *table, t *topology.Topology) *table {
 		}
 	}
 	return next
-}
-
-// newShard returns one that t lacks. An edit that was held up on its way to the parent is as stale here.
-func (t *table) newShard(number int) *shard {
-	s := &shard{number: number, route: noRoute()}
-	if len(t.shards) > 0 {
-		parent := t.shards[t.topology.Placement().ShardOfHash(uint64(number))].shard
-		parent.mu.Lock()
-		defer parent.mu.Unlock()
-		s.edits = parent.edits
-	}
-	return s
 }
 
 func (t *table) queue(kind wire.Kind, shard int) *queue { return t.shards[shard].byKind[kind] }

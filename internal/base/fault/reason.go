@@ -40,6 +40,8 @@ const (
 	Split Reason = "split"
 	// DeletedSince refuses an attachment that might undo a deletion which has come after it was asked for.
 	DeletedSince Reason = "deleted_since"
+	// TicketNeeded refuses a request that has changed nothing, and must come again with a new ticket.
+	TicketNeeded Reason = "ticket_needed"
 	// Unwithdrawn means that a server has taken a request without an answer, and may still carry it out.
 	Unwithdrawn Reason = "unwithdrawn"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.

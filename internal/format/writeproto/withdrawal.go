@@ -3,6 +3,8 @@ package writeproto
 const (
 	// AttemptHeader holds a name of the client's choice, by which it can withdraw the request.
 	AttemptHeader = "X-Sluice-Attempt"
+	// TicketHeader holds what a server has issued to date a request, so that a late copy of it can be refused.
+	TicketHeader = "X-Sluice-Ticket"
 	// EpochHeader comes with a 503 if the epoch in that name has ended, and holds the one to name next.
 	EpochHeader = "X-Sluice-Epoch"
 )

@@ -2,13 +2,16 @@ package prom
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -20,6 +23,8 @@ const DeletePath = "/api/v1/admin/tsdb/delete_series"
 
 // maxDeletionBytes limits the text of a deletion's selectors.
 const maxDeletionBytes = 128 << 10
+
+var deletionParameters = []string{"match[]", "start", "end"}
 
 func (s *server) serveDelete(w http.ResponseWriter, r *http.Request) {
 	err := s.deleteSeries(w, r)
@@ -41,7 +46,7 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer form.Release()
-	for _, name := range []string{"match[]", "start", "end"} {
+	for _, name := range deletionParameters {
 		if form.IsEmpty(name) { // as from a shell's variable that is not set, which would mean all time
 			return fault.New(fault.BadRequest, "%s is empty; to leave the range open on a side, leave its bound out", name)
 		}
@@ -59,8 +64,27 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 			return fault.New(fault.BadRequest, "match[]: the matcher of %.64q is not UTF-8", m.Name)
 		}
 	}
-	err = s.delete(r.Context(), wire.Deletion{Selectors: req.Selectors, Start: req.Start, End: req.End})
-	s.log.Warn("an operator deletes samples", "client", r.RemoteAddr, "token", token.NameOf(r.Context()),
-		"selectors", form.All("match[]"), "start", req.Start, "end", req.End, "error", err)
-	return err
+	carryOut := func(ctx context.Context) error {
+		err := s.delete(ctx, wire.Deletion{Selectors: req.Selectors, Start: req.Start, End: req.End})
+		s.log.Warn("an operator deletes samples", "client", r.RemoteAddr, "token", token.NameOf(ctx),
+			"selectors", form.All("match[]"), "start", req.Start, "end", req.End, "error", err)
+		return err
+	}
+	if !needsTicket(r) {
+		return carryOut(r.Context())
+	}
+	scope := wire.Scope{Selectors: req.Selectors, Start: req.Start, End: req.End}
+	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), scope, 0, carryOut)
+	return offerTicket(w, r, err, curlData(form))
+}
+
+// curlData returns the options that send a deletion's parameters.
+func curlData(form *params.Form) string {
+	var options []string
+	for _, name := range deletionParameters {
+		for _, value := range form.All(name) {
+			options = append(options, "-d "+shellQuote(name+"="+url.QueryEscape(value)))
+		}
+	}
+	return strings.Join(options, " ")
 }

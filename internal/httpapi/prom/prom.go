@@ -38,7 +38,7 @@ type Config struct {
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
 	s := newServer(cfg, backend.EngineOpener(cfg.Engine), cfg.Coordinator.Save)
-	s.delete = cfg.Coordinator.Delete
+	s.delete, s.withTicket = cfg.Coordinator.Delete, cfg.Coordinator.WithTicket
 	s.register(mux)
 }
 
@@ -46,16 +46,17 @@ func Register(mux *http.ServeMux, cfg Config) {
 type coordinatorFunc func(ctx context.Context, kind wire.Kind, source write.Source, prepaid int64) (write.Result, error)
 
 type server struct {
-	open     backend.Opener
-	results  *results.Cache
-	answers  *keptAnswers
-	save     coordinatorFunc
-	delete   func(context.Context, wire.Deletion) error
-	topology *topology.Holder
-	ledger   *flow.Ledger
-	log      *slog.Logger
-	requests *prometheus.CounterVec
-	queryLog queryLog
+	open       backend.Opener
+	results    *results.Cache
+	answers    *keptAnswers
+	save       coordinatorFunc
+	delete     func(context.Context, wire.Deletion) error
+	withTicket ticketFunc
+	topology   *topology.Holder
+	ledger     *flow.Ledger
+	log        *slog.Logger
+	requests   *prometheus.CounterVec
+	queryLog   queryLog
 
 	writeLimits writeLimits
 }

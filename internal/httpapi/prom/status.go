@@ -29,6 +29,9 @@ func statusOf(err error) int {
 	if r, ok := errors.AsType[*rejection](err); ok {
 		return r.status
 	}
+	if fault.ReasonOf(err) == fault.TicketNeeded {
+		return http.StatusPreconditionRequired
+	}
 	if fault.From(err).NeverFits() {
 		return http.StatusUnprocessableEntity
 	}

@@ -87,7 +87,7 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string, save saveFunc) {
 	var tally receipt
 	reader := newBodyReader(w, r)
-	err := s.write(reader, save, &tally)
+	err := offerTicket(w, r, s.write(reader, save, &tally), "--data-binary @${FILE:?set it to the file with the body}")
 
 	// Given any of these counts, Prometheus 3 logs an error for each exemplar that they leave out.
 	if err != nil || !tally.ignoredExemplars {
@@ -121,7 +121,7 @@ func writeStatus(err error) int {
 	switch status := statusOf(err); status {
 	case http.StatusOK:
 		return http.StatusNoContent
-	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusPreconditionRequired:
 		return status
 	default:
 		return http.StatusServiceUnavailable
@@ -131,7 +131,8 @@ func writeStatus(err error) int {
 func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error {
 	ctx := reader.request.Context()
 	refuse := (*params.Form).RefuseMisplaced
-	if reader.request.URL.Path == writeproto.ReplacePath { // which is Sluice's own
+	isReplacement := reader.request.URL.Path == writeproto.ReplacePath
+	if isReplacement { // which is Sluice's own
 		refuse = (*params.Form).RefuseUnread
 	}
 	if err := refuse(params.OfURL(reader.request)); err != nil {
@@ -146,10 +147,16 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	if err := s.openMessage(reader, source); err != nil {
 		return err
 	}
-	switch err := saveAll(ctx, save, source, tally); {
+	carryOut := func(ctx context.Context) error { return saveAll(ctx, save, source, tally) }
+	if isReplacement && needsTicket(reader.request) {
+		err = s.withTicket(ctx, reader.request.Header.Get(writeproto.TicketHeader), source.scope(), source.bodyBytes, carryOut)
+	} else {
+		err = carryOut(ctx)
+	}
+	switch _, lacksTicket := errors.AsType[*write.TicketError](err); {
 	case err == nil:
 		return tally.err()
-	case fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
+	case lacksTicket, fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
 		return err
 	default: // whatever its code, the sender must not drop the samples
 		return fault.New(fault.Unavailable, "%v", err)
@@ -165,6 +172,7 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 	}
 	defer body.release()
 
+	m.bodyBytes = min(body.most, body.decodedLen)
 	m.messageBytes, m.decodingBytes = body.decodedLen, writeproto.DecoderBytes
 	if m.version == writeproto.Chunks {
 		m.decodingBytes += writeproto.ChunkDecoderBytes
@@ -199,7 +207,7 @@ func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
 		return reject(http.StatusRequestEntityTooLarge,
 			"the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, limits.symbols)
 	}
-	m.decoder = writeproto.NewDecoder(request)
+	m.request, m.decoder = request, writeproto.NewDecoder(request)
 	return nil
 }
 

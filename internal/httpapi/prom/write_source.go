@@ -6,9 +6,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 // A messageSource is a remote write request as a write.Source. A large one is saved in several writes.
@@ -23,10 +25,11 @@ type messageSource struct {
 	// body is empty unless the request can be read again.
 	body, message block
 	// memory covers both, decodingBytes, and the writes.
-	memory        *flow.Reservation
-	decodingBytes int64
-	messageBytes  int
+	memory                  *flow.Reservation
+	decodingBytes           int64
+	bodyBytes, messageBytes int
 
+	request writeproto.Request
 	decoder *writeproto.Decoder // nil after the last series
 	reads   int
 	given   int // series, in the last Read
@@ -52,6 +55,14 @@ func (m *messageSource) Read(add func(series.Key, *chunk.Samples) bool) {
 			m.tally.refuse(err)
 		}
 	}
+}
+
+// scope returns what a replacement may change. It must come before the first Read.
+func (m *messageSource) scope() wire.Scope {
+	preview := messageSource{decoder: m.decoder, tally: new(receipt)}
+	scope := write.ScopeOf(preview.Read)
+	m.decoder = writeproto.NewDecoder(m.request)
+	return scope
 }
 
 func (m *messageSource) Quota() *token.SeriesQuota { return m.quota }

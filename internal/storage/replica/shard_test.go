@@ -164,7 +164,7 @@ func (s *shard) startWriter(i int, known *topology.Topology) {
 	node := s.topology.Tier(1)[i]
 	e := s.newEndpoint(node)
 	s.plug(node, e)
-	cfg := write.Config{Topology: topology.Hold(known), Network: e, Ledger: s.newLedger(flow.NewLedger)}
+	cfg := write.Config{Name: node.Name, Topology: topology.Hold(known), Network: e, Ledger: s.newLedger(flow.NewLedger)}
 	cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 	s.layouts[i], s.writers[i] = cfg.Topology, write.New(cfg)
 }

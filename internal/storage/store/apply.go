@@ -124,6 +124,7 @@ func (s *Store) applyDecision(index uint64, cmd []byte) error {
 	}
 	if left.tombstone != nil {
 		s.machine.changes.note(index, left.tombstone.times)
+		s.recentEdits.add(pastDeletion(left.tombstone))
 	}
 	left.removes = next.Removed == index || left.dropped.Bitmap != nil
 	if left.dropped.Bitmap != nil {

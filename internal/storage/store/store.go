@@ -100,6 +100,7 @@ type Store struct {
 	view              atomic.Pointer[view] // replaced under mu
 	applied, lastEdit atomic.Uint64
 	lastAttachment    atomic.Uint64
+	recentEdits       recentEdits
 	dangling          atomic.Pointer[Dangling]
 	cache             numberCache
 	pages             *tree.PageCache
@@ -153,6 +154,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.machine.state = c.State.clone()
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
+	s.recentEdits.after = c.State.LastEdit
 	s.machine.changes.anyDay = c.State.Index
 	s.cache.generation = c.generationAt(&c.State)
 	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, subjects: s.loadSubjects()}

@@ -27,6 +27,7 @@ type writer struct {
 	active  *memtable
 	index   uint64
 	replace bool
+	edit    pastEdit // of a replacement
 	result  Result
 	// dropped is set for ApplyComparable, which reads nothing but what each sample needs.
 	dropped *incomparable
@@ -84,6 +85,7 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	if w.replace { // scans must see it whole or not at all
 		w.active.mu.Lock()
 		defer w.active.mu.Unlock()
+		w.edit = pastReplacement(index)
 	}
 	if !w.result.Stale {
 		if err := w.addItems(); err != nil {
@@ -92,6 +94,7 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	}
 	if w.replace {
 		state.LastEdit, w.active.edit = index, index
+		w.store.recentEdits.add(w.edit)
 	}
 	return w.result, nil
 }
@@ -175,6 +178,9 @@ func (w *writer) addFirst(items []command.Item) (rest []command.Item, _ error) {
 	}
 	w.active.replayCost += int64(n)
 	w.count(day, n)
+	for i := 0; w.replace && i < n; i++ {
+		w.edit.include(items[i].Number, items[i].Time, items[i].Time)
+	}
 	return items[n:], w.active.samples.AddSamples(items[:n], &w.head)
 }
 
@@ -190,6 +196,9 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 // addRun adds samples that fit one chunk. encoded is that chunk, or nil.
 func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) error {
 	w.count(samples.Times[0], samples.Len())
+	if w.replace {
+		w.edit.include(number, samples.Times[0], samples.Times[samples.Len()-1])
+	}
 	return w.active.samples.AddRun(number, samples, encoded, &w.head)
 }
 

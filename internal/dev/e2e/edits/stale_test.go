@@ -24,6 +24,7 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		{false, true, 200 * time.Millisecond}, {true, true, 200 * time.Millisecond},
 		{false, false, 1200 * time.Millisecond}, {true, false, 1200 * time.Millisecond},
 	} {
+		c.Save(e2e.Samples{{Name: "meter", Time: newYear + int64(i)}: 8})
 		url := c.Node("root-1").URL
 		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 		must(t, err)
@@ -43,12 +44,13 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 			}
 		}
 
+		ticket, _ := unnamedDeletion.refused(t, url, "")
 		if !test.hasBegun {
 			freeze(t, c, "root-1")
 		}
-		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\nExpect: 100-continue\r\n"+
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\nX-Sluice-Ticket: %s\r\nExpect: 100-continue\r\n"+
 			"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n",
-			deletePath, operator.SignatureHeader, request.Header.Get(operator.SignatureHeader), len(form))
+			deletePath, operator.SignatureHeader, request.Header.Get(operator.SignatureHeader), ticket, len(form))
 		if test.hasBegun {
 			expect(http.StatusContinue)
 			freeze(t, c, "root-1")
@@ -64,7 +66,7 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		if !test.hasBegun {
 			expect(http.StatusContinue)
 		}
-		expect(http.StatusServiceUnavailable)
+		expect(http.StatusPreconditionRequired)
 		c.RequireHolds(0, correction)
 		c.Sluice("delete", "--server", url, "--match", "meter", "--all-time", "--yes").Succeeded()
 	}

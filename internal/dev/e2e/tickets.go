@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+)
+
+// AsOperator sends each request once, and so passes a 428 on. The other clients here repeat an edit with its ticket.
+var AsOperator = &http.Client{Transport: asOperator{http.DefaultTransport}}
+
+// withTickets repeats an edit as the manual says.
+type withTickets struct{ http.RoundTripper }
+
+func (t withTickets) RoundTrip(r *http.Request) (*http.Response, error) {
+	for began := time.Now(); ; {
+		response, err := t.RoundTripper.RoundTrip(r)
+		isRepeatable := r.GetBody != nil || r.Body == nil
+		if err != nil || response.StatusCode != http.StatusPreconditionRequired || !isRepeatable || time.Since(began) > Patience {
+			return response, err
+		}
+		_ = response.Body.Close() // only its header is needed
+		r = r.Clone(r.Context())
+		r.Header.Set(writeproto.TicketHeader, response.Header.Get(writeproto.TicketHeader))
+		if r.GetBody != nil {
+			if r.Body, err = r.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (t withTickets) CloseIdleConnections() {
+	(&http.Client{Transport: t.RoundTripper}).CloseIdleConnections()
+}

@@ -1,0 +1,59 @@
+package prom
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// A ticketFunc is Coordinator.WithTicket, except in tests.
+type ticketFunc func(ctx context.Context, ticket string, scope wire.Scope, bodyBytes int, edit func(context.Context) error) error
+
+// needsTicket reports whether an edit lacks the other protection against a late copy, a name to withdraw it by.
+func needsTicket(r *http.Request) bool { return write.AttemptOf(r.Context()) == withdrawal.Attempt{} }
+
+// offerTicket turns a *write.TicketError into its answer, and returns any other error as it is. data is curl's option for the body.
+func offerTicket(w http.ResponseWriter, r *http.Request, err error, data string) error {
+	needed, ok := errors.AsType[*write.TicketError](err)
+	if !ok {
+		return err
+	}
+	w.Header().Set(writeproto.TicketHeader, needed.Ticket)
+	// The command is on one line and has no double quote, so that it can be copied out of JSON.
+	curl := curlCommand(r, data)
+	return fault.New(fault.BadRequest, "nothing was changed: %v. Repeat the request within %v, with the header %s: %s "+
+		"or run this, which fetches its own: ticket=$(%s -o /dev/null -w '%%header{%[3]s}'); %[5]s -H %[3]s:$ticket",
+		needed, needed.Lifetime, writeproto.TicketHeader, needed.Ticket, curl).Because(fault.TicketNeeded)
+}
+
+// curlCommand returns one that repeats r. It takes any secret from the environment.
+func curlCommand(r *http.Request, data string) string {
+	words, scheme := []string{"curl -sS -X", r.Method}, "http"
+	if r.TLS != nil {
+		scheme = "https"
+	}
+	if scheme = cmp.Or(r.Header.Get("X-Forwarded-Proto"), scheme); scheme == "https" {
+		words = append(words, "${SLUICE_CA_FILE:+--cacert} $SLUICE_CA_FILE")
+	}
+	if r.Header.Get("Authorization") != "" || r.Header.Get(operator.Header) != "" {
+		words = append(words, "--oauth2-bearer ${SLUICE_TOKEN:?set it to your token}")
+	}
+	for _, name := range []string{"Content-Type", "Content-Encoding"} {
+		if value := r.Header.Get(name); value != "" && r.URL.Path == writeproto.ReplacePath {
+			words = append(words, "-H", shellQuote(name+": "+value))
+		}
+	}
+	return strings.Join(append(words, data, shellQuote(fmt.Sprintf("%s://%s%s", scheme, r.Host, r.URL.Path))), " ")
+}
+
+func shellQuote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+const editedTimeout = 3 * time.Second
+
+// answerEdited answers wire.EditedSince. A follower can do so too, since it applies the same edits.
+func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeEdited bool, _ error) {
+	s := r.session.Load()
+	if history := s.view.Load().edit(0).History; req.Shard != r.cfg.Self.Shard || req.After.History != history || req.Through.History != history {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, editedTimeout)
+	defer cancel()
+	if err := s.await(ctx, func() bool { return s.store.Load().Applied() >= max(req.After.Index, req.Through.Index) }); err != nil {
+		return true, err
+	}
+	memory, err := s.cfg.Ledger.Await(ctx, flow.Small, store.ScanBytes)
+	if err != nil {
+		return true, err
+	}
+	defer memory.Release()
+	scope := req.Scope
+	return s.store.Load().MayHaveEdited(ctx, req.After.Index, scope.Selectors, scope.Keys, scope.Start, scope.End)
+}

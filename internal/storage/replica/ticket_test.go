@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// An unnamedEdit is one that needs a ticket.
+type unnamedEdit struct {
+	scope wire.Scope
+	run   func(context.Context, *write.Coordinator) error
+}
+
+func deleting(d wire.Deletion) unnamedEdit {
+	scope := wire.Scope{Selectors: d.Selectors, Start: d.Start, End: d.End}
+	return unnamedEdit{scope, func(ctx context.Context, w *write.Coordinator) error { return w.Delete(ctx, d) }}
+}
+
+func replacing(all ...write.Series) unnamedEdit {
+	scope := write.ScopeOf(func(add func(series.Key, *chunk.Samples) bool) {
+		for _, one := range all {
+			add(one.Key, &one.Samples)
+		}
+	})
+	return unnamedEdit{scope, func(ctx context.Context, w *write.Coordinator) error { _, err := w.Replace(ctx, all); return err }}
+}
+
+func editsOf(p point) map[string]unnamedEdit {
+	return map[string]unnamedEdit{"deletion": deleting(deletion(p.series, p.time, p.time)), "replacement": replacing(p.with(7))}
+}
+
+// offer sends an edit through a server. It returns a new ticket, or none if the edit has taken effect.
+func (s *shard) offer(e unnamedEdit, server int, ticket string) string {
+	s.t.Helper()
+	w := s.writers[server]
+	err := w.WithTicket(s.t.Context(), ticket, e.scope, 0, func(ctx context.Context) error { return e.run(ctx, w) })
+	if refusal, ok := errors.AsType[*write.TicketError](err); ok {
+		return refusal.Ticket
+	}
+	s.must(err)
+	return ""
+}
+
+func (s *shard) requireLate(e unnamedEdit, ticket string, want bool) {
+	s.t.Helper()
+	if isRefused := s.offer(e, 1, ticket) != ""; isRefused != want {
+		s.t.Errorf("broken promise: the edit is refused: %t", isRefused)
+	}
+}
+
+func TestATicketEndsWithAnEditOfTheSameSamples(t *testing.T) {
+	x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+	for name, other := range map[string]point{"the same": x, "another series": y, "another time": {"x", x.time + 1}} {
+		for heldKind, held := range editsOf(x) {
+			for kind, between := range editsOf(other) {
+				t.Run(fmt.Sprintf("%s after a %s of %s", heldKind, kind, name), func(t *testing.T) {
+					inShard(t, options{seed: 1}, func(s *shard) {
+						s.save(x.with(1), y.with(1))
+						ticket := s.offer(held, 0, "")
+						s.must(between.run(s.t.Context(), s.writers[0]))
+						s.requireLate(held, ticket, other == x)
+
+						overtaken := unnamedEdit{held.scope, func(ctx context.Context, w *write.Coordinator) error {
+							s.must(between.run(s.t.Context(), s.writers[0])) // when the ticket has been found valid
+							return held.run(ctx, w)
+						}}
+						s.requireLate(overtaken, s.offer(held, 0, ""), other == x)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T) {
+	for _, name := range []string{"x", "y"} {
+		for _, end := range []int64{daysAgo(0), series.MaxTime} { // the latter takes the series out of the table
+			inShard(t, options{seed: 1}, func(s *shard) {
+				for _, at := range []int64{daysAgo(0), daysAgo(0) + 1} {
+					labelled := point{name, at}.with(1)
+					labelled.Key = series.AppendField(series.AppendField(labelled.Key, "id"), "1")
+					s.save(labelled, point{"x", at}.with(1))
+				}
+				held, byID := deleting(deletion("x", 0, end)), deletion("1", 0, end)
+				byID.Selectors[0][0].Name = "id"
+				ticket := s.offer(held, 0, "")
+				s.must(s.writers[0].Delete(s.t.Context(), byID))
+				time.Sleep(time.Second)
+				s.requireLate(held, ticket, name == "x" || end == series.MaxTime)
+			})
+		}
+	}
+}
+
+func TestATicketWorksOnceAndBriefly(t *testing.T) {
+	inShard(t, options{seed: 1}, func(s *shard) {
+		s.leader()
+		edit := deleting(deletion("x", 0, 1))
+		edit.run = func(context.Context, *write.Coordinator) error { return nil } // so that no shard can refuse a copy
+		ticket := s.offer(edit, 0, "")
+		s.requireLate(edit, ticket, false)
+		s.requireLate(edit, ticket, true)
+		ticket = s.offer(edit, 0, "")
+		time.Sleep(9 * time.Second)
+		s.requireLate(edit, ticket, true)
+	})
+}
+
+func TestATicketIsJudgedByTheNextLeader(t *testing.T) {
+	x := point{"x", daysAgo(0)}
+	for _, other := range []point{x, {"y", x.time}} {
+		inShard(t, options{seed: 1}, func(s *shard) {
+			s.save(x.with(1))
+			held := editsOf(x)["deletion"]
+			ticket := s.offer(held, 0, "")
+			s.must(replacing(other.with(2)).run(s.t.Context(), s.writers[0]))
+			leader, _, _ := s.leader()
+			s.crash(leader)
+			s.requireLate(held, ticket, other == x)
+		})
+	}
+}
+
+func TestATicketEndsWhenLaterEditsAreForgotten(t *testing.T) {
+	inShard(t, options{seed: 1}, func(s *shard) {
+		x := point{"x", daysAgo(0)}
+		s.save(x.with(1))
+		held := editsOf(x)["deletion"]
+		ticket := s.offer(held, 0, "")
+		s.must(replacing(x.with(2)).run(s.t.Context(), s.writers[0]))
+		for range 6 {
+			s.must(s.writers[0].Delete(s.t.Context(), deletion(strings.Repeat("y", 100<<10), 0, 1)))
+		}
+		s.requireLate(held, ticket, true)
+	})
+}
+
+// A replacement of many series takes several calls, and its scope is a selector.
+func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
+	var many []write.Series
+	for i := range 3000 {
+		one := point{"x", daysAgo(0)}.with(7)
+		one.Key = series.AppendField(series.AppendField(one.Key, "id"), fmt.Sprintf("%0500d", i))
+		many = append(many, one)
+	}
+	inShard(t, options{seed: 1, syncTime: 2 * time.Millisecond}, func(s *shard) {
+		s.leader()
+		s.setDistance(s.topology.Tier(1)[1], 12*time.Millisecond)
+		var finished atomic.Bool
+		var editor sync.WaitGroup
+		editor.Go(func() {
+			for !finished.Load() {
+				for _, edit := range editsOf(point{"near", daysAgo(0)}) {
+					_ = edit.run(s.t.Context(), s.writers[0]) // they are only the disturbance
+				}
+			}
+		})
+		both := wire.Deletion{Selectors: []selector.Selector{deletion("x", 0, 0).Selectors[0], deletion("z", 0, 0).Selectors[0]}, End: series.MaxTime}
+		for _, edit := range []unnamedEdit{replacing(many...), deleting(both)} {
+			s.requireLate(edit, s.offer(edit, 1, ""), false)
+		}
+		finished.Store(true)
+		editor.Wait()
+	})
+}

@@ -1,0 +1,120 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+)
+
+// maxQuestions is how many replicas are sent an edit's scope at once.
+const maxQuestions = 16
+
+type permitKey struct{}
+
+// A permit is a ticket that has been redeemed.
+type permit struct {
+	table     *table
+	scopes    map[int]wire.Scope
+	questions chan struct{} // has an element for each that is under way
+	// calls counts those that may have been saved.
+	calls atomic.Int64
+
+	mu sync.Mutex
+	// follows has each shard's last edit that the permitted one may follow.
+	follows map[int]wire.Edit
+	refused error
+}
+
+func (c *Coordinator) newPermit(scope wire.Scope, lastEdits map[int]wire.Edit) *permit {
+	t := c.currentTable()
+	return &permit{table: t, scopes: scopesByShard(t.topology, scope), questions: make(chan struct{}, maxQuestions), follows: lastEdits}
+}
+
+func permitOf(ctx context.Context) *permit {
+	p, _ := ctx.Value(permitKey{}).(*permit)
+	return p
+}
+
+// refuse notes why the edit needs a new ticket. It returns the error for the case that a part of it has been saved.
+func (p *permit) refuse(cause error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refused = cause
+	return fault.New(fault.Unavailable, "%v", cause)
+}
+
+func (p *permit) refusal() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.refused
+}
+
+// checkAll comes before the first call, so that an edit which is late for one shard changes none.
+func (p *permit) checkAll(ctx context.Context) error {
+	if p.follows == nil {
+		return p.refuse(errSpentTicket)
+	}
+	if err := p.table.visitLeaders(ctx, p.scopes, func(c *call, to route) { _ = p.check(ctx, c, to) }); err != nil { // check notes its refusal
+		return err
+	}
+	return p.refusal()
+}
+
+// check fails unless the edit may follow c.lastEdit. A replica that cannot tell, as of release cbf88cf3, permits nothing.
+func (p *permit) check(ctx context.Context, c *call, to route) error {
+	shard := c.shard.number
+	p.mu.Lock()
+	follows, isDated := p.follows[shard]
+	p.mu.Unlock()
+	switch scope, isInScope := p.scopes[shard]; {
+	case !isDated || !isInScope: // it has been split off
+		return p.refuse(errEditedSince)
+	case follows != c.lastEdit && p.mayBeEdited(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Scope: scope}):
+		return p.refuse(errEditedSince)
+	}
+	p.advance(shard, c.lastEdit)
+	return nil
+}
+
+func (p *permit) mayBeEdited(ctx context.Context, c *call, to route, question wire.EditedRequest) bool {
+	p.questions <- struct{}{}
+	defer func() { <-p.questions }()
+	if p.refusal() != nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	mayBe, err := wire.CallJSON[bool](ctx, c.server.cfg.Network, c.replicas()[to.replica], wire.EditedSince, question)
+	return mayBe || err != nil
+}
+
+func (p *permit) advance(shard int, edit wire.Edit) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.follows[shard] = edit
+}
+
+// sendCounted is send, and tells the request's permit of the outcome. A request that has one shares no call.
+func (c *call) sendCounted(ctx context.Context, to route, message []byte) (wire.WriteReply, error) {
+	p := c.spans[0].request.permit
+	if p == nil {
+		return c.send(ctx, to, message)
+	}
+	if p.calls.Add(1); p.refusal() != nil { // for another shard, so the client may have been told that nothing was changed
+		p.calls.Add(-1)
+		c.fail(p.refuse(p.refusal()))
+		return wire.WriteReply{Outcome: wire.Busy}, nil
+	}
+	reply, err := c.send(ctx, to, message)
+	switch {
+	case err != nil && !isTurnedAway(err):
+	case reply.Outcome == wire.Saved: // the edit's later calls may follow its own entry
+		p.advance(c.shard.number, wire.Edit{History: c.lastEdit.History, Index: reply.Position.Index})
+	default:
+		p.calls.Add(-1)
+	}
+	return reply, err
+}

@@ -1,0 +1,76 @@
+package write
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	// A server forgets its oldest tickets beyond about 2 MB. Each counts for its shards and ticketOverhead more.
+	maxTicketShards, ticketOverhead = 40_000, 8
+	// redeemTimeout is for the server that has issued a ticket. Without its answer the client gets a new one.
+	redeemTimeout = 2 * time.Second
+)
+
+// A ticketBook has the tickets that a server has issued, until they are redeemed. The client gets only a ticket's
+// name, since the edits of 800 shards would not pass a proxy's limit on headers.
+type ticketBook struct {
+	mu     sync.Mutex
+	open   []ticket // oldest first
+	shards int
+}
+
+type ticket struct {
+	// name is random text, a dot, and the server's name.
+	name      string
+	expires   time.Time
+	lastEdits map[int]wire.Edit
+}
+
+func (b *ticketBook) issue(server string, lifetime time.Duration, lastEdits map[int]wire.Edit) (name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for len(b.open) > 0 && (b.shards > maxTicketShards || time.Now().After(b.open[0].expires)) {
+		b.remove(0)
+	}
+	name = rand.Text() + "." + server
+	b.open = append(b.open, ticket{name, time.Now().Add(lifetime), lastEdits})
+	b.shards += len(lastEdits) + ticketOverhead
+	return name
+}
+
+func (b *ticketBook) remove(i int) {
+	b.shards -= len(b.open[i].lastEdits) + ticketOverhead
+	b.open = slices.Delete(b.open, i, i+1)
+}
+
+// redeem answers wire.RedeemTicket.
+func (b *ticketBook) redeem(_ *topology.Node, name string) (lastEdits map[int]wire.Edit, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.open, func(t ticket) bool { return t.name == name && time.Now().Before(t.expires) }); i >= 0 {
+		lastEdits = b.open[i].lastEdits
+		b.remove(i)
+	}
+	return lastEdits, nil
+}
+
+// redeem spends a ticket of any server. It returns no edits if that cannot be done.
+func (c *Coordinator) redeem(ctx context.Context, name string) (lastEdits map[int]wire.Edit) {
+	ctx, cancel := context.WithTimeout(ctx, redeemTimeout)
+	defer cancel()
+	_, server, _ := strings.Cut(name, ".")
+	if server == c.cfg.Name {
+		lastEdits, _ = c.tickets.redeem(nil, name)
+	} else if issuer := c.cfg.Topology.Snapshot().Node(server); issuer != nil {
+		lastEdits, _ = wire.CallJSON[map[int]wire.Edit](ctx, c.cfg.Network, issuer, wire.RedeemTicket, name)
+	}
+	return lastEdits
+}
