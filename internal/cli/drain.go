@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -41,11 +42,12 @@ The cluster goes on with the work if you interrupt the command.`,
 	return cmd
 }
 
-// await repeats a request until nothing is awaited, and shows each change. Once the request has been taken, it outlasts faults.
+// await gives an order, asks until nothing is awaited, and shows each change. Once the request has been taken, it outlasts faults.
 func await(cmd *cobra.Command, servers *serverFlags, path string, request any, done string) error {
-	shown := ""
+	shown, header := "", http.Header{}
 	for pause := minAskPause; ; pause = min(pause*5/4, maxAskPause) {
-		awaited, err := postAdmin[admin.Awaited](cmd, servers, path, request)
+		awaited, err := postAdminWith[admin.Awaited](cmd, servers, path, header, request)
+		header.Set(admin.GivenHeader, "true")
 		progress := strings.Join(awaited.WaitsFor, "\n")
 		switch {
 		case err != nil && (shown == "" || fault.Is(err, fault.BadRequest)):

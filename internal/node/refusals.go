@@ -46,7 +46,7 @@ func newRefusalLog(log *slog.Logger, metrics prometheus.Registerer) *refusalLog 
 
 // note records the answer to a write, if that was a refusal. One that only names the epoch is none.
 func (l *refusalLog) note(r *http.Request, answer *recordedAnswer) {
-	if answer.status < http.StatusBadRequest || answer.Header().Get(writeproto.EpochHeader) != "" {
+	if answer.status < http.StatusBadRequest || answer.status == http.StatusPreconditionRequired || answer.Header().Get(writeproto.EpochHeader) != "" {
 		return
 	}
 	l.refused.WithLabelValues(strconv.Itoa(answer.status)).Inc()

@@ -89,7 +89,7 @@ func (c *Cluster) Up(flags ...string) {
 	state := c.State()
 	client, err := state.HTTPClient()
 	c.check(err)
-	client.Transport = withTickets{asOperator{client.Transport}}
+	client.Transport = WithTickets{asOperator{client.Transport}}
 	c.URL, c.HTTP = state.URL, client
 }
 

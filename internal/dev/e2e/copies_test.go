@@ -129,7 +129,7 @@ func TestAScriptNeedsItsClustersToken(t *testing.T) {
 		r, err := http.NewRequest(http.MethodPost, c.URL+"/api/v1/admin/tsdb/delete_series?match[]=kw", nil)
 		must(t, err)
 		r.Header.Set("Sluice-Operator-Token", strings.TrimSpace(string(token)))
-		response, err := http.DefaultTransport.RoundTrip(r)
+		response, err := e2e.WithTickets{RoundTripper: http.DefaultTransport}.RoundTrip(r)
 		must(t, err)
 		must(t, response.Body.Close())
 		return response.StatusCode

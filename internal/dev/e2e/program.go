@@ -40,7 +40,7 @@ const Patience = 2 * time.Minute
 
 // Main builds the binary once, and runs a package's tests. Call it from TestMain.
 func Main(m *testing.M) {
-	http.DefaultClient.Transport = withTickets{AsOperator.Transport}
+	http.DefaultClient.Transport = WithTickets{AsOperator.Transport}
 	if err := runTests(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

@@ -10,10 +10,10 @@ import (
 // AsOperator sends each request once, and so passes a 428 on. The other clients here repeat an edit with its ticket.
 var AsOperator = &http.Client{Transport: asOperator{http.DefaultTransport}}
 
-// withTickets repeats an edit as the manual says.
-type withTickets struct{ http.RoundTripper }
+// WithTickets repeats an edit as the manual says.
+type WithTickets struct{ http.RoundTripper }
 
-func (t withTickets) RoundTrip(r *http.Request) (*http.Response, error) {
+func (t WithTickets) RoundTrip(r *http.Request) (*http.Response, error) {
 	for began := time.Now(); ; {
 		response, err := t.RoundTripper.RoundTrip(r)
 		isRepeatable := r.GetBody != nil || r.Body == nil
@@ -31,6 +31,6 @@ func (t withTickets) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
-func (t withTickets) CloseIdleConnections() {
+func (t WithTickets) CloseIdleConnections() {
 	(&http.Client{Transport: t.RoundTripper}).CloseIdleConnections()
 }

@@ -3,8 +3,10 @@ package writeproto
 const (
 	// AttemptHeader holds a name of the client's choice, by which it can withdraw the request.
 	AttemptHeader = "X-Sluice-Attempt"
-	// TicketHeader holds what a server has issued to date a request, so that a late copy of it can be refused.
+	// TicketHeader holds what a server has issued to date an edit, so that a late copy of it can be refused.
 	TicketHeader = "X-Sluice-Ticket"
+	// AdminTicketHeader is the same for a request that changes the cluster.
+	AdminTicketHeader = "X-Sluice-Admin-Ticket"
 	// EpochHeader comes with a 503 if the epoch in that name has ended, and holds the one to name next.
 	EpochHeader = "X-Sluice-Epoch"
 )

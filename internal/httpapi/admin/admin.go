@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net/http"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -37,32 +39,40 @@ type Config struct {
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
-	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
-	mux.Handle("POST "+AcknowledgePath, handle(cfg.Ledger, cfg.acknowledge))
-	mux.Handle("POST "+AddMachinePath, handle(cfg.Ledger, cfg.addMachine))
-	mux.Handle("POST "+JoinPath, handle(cfg.Ledger, cfg.join))
-	mux.Handle("POST "+RemoveMachinePath, handle(cfg.Ledger, cfg.removeMachine))
-	mux.Handle("POST "+GrowPath, handle(cfg.Ledger, cfg.grow))
-	mux.Handle("POST "+GrowPlanPath, handle(cfg.Ledger, cfg.planGrowth))
-	mux.Handle("POST "+HoldPath, handle(cfg.Ledger, cfg.hold))
-	mux.Handle("POST "+DrainPath, handle(cfg.Ledger, cfg.drain))
+	mux.HandleFunc("GET "+TicketPath, func(w http.ResponseWriter, r *http.Request) { answer(w, cfg.issue(r.Context()).String(), nil) })
+	mux.Handle("POST "+OverridePath, handle(cfg, cfg.override))
+	mux.Handle("POST "+AcknowledgePath, handle(cfg, cfg.acknowledge))
+	mux.Handle("POST "+AddMachinePath, handle(cfg, cfg.addMachine))
+	mux.Handle("POST "+JoinPath, handle(cfg, cfg.join))
+	mux.Handle("POST "+RemoveMachinePath, handle(cfg, cfg.removeMachine))
+	mux.Handle("POST "+GrowPath, handle(cfg, cfg.grow))
+	mux.Handle("POST "+GrowPlanPath, handle(cfg, cfg.planGrowth))
+	mux.Handle("POST "+HoldPath, handle(cfg, cfg.hold))
+	mux.Handle("POST "+DrainPath, handle(cfg, cfg.drain))
 	cfg.registerArchive(mux)
-	mux.Handle("POST "+AddTokenPath, handle(cfg.Ledger, cfg.addToken))
-	mux.Handle("POST "+LimitTokenPath, handle(cfg.Ledger, cfg.limitToken))
-	mux.Handle("POST "+RevokeTokenPath, handle(cfg.Ledger, cfg.revokeToken))
-	mux.Handle("POST "+ListTokensPath, handle(cfg.Ledger, cfg.listTokens))
+	mux.Handle("POST "+AddTokenPath, handle(cfg, cfg.addToken))
+	mux.Handle("POST "+LimitTokenPath, handle(cfg, cfg.limitToken))
+	mux.Handle("POST "+RevokeTokenPath, handle(cfg, cfg.revokeToken))
+	mux.Handle("POST "+ListTokensPath, handle(cfg, cfg.listTokens))
 }
 
-func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+func handle[Request, Reply any](cfg Config, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		memory, err := params.ReadJSON(w, r, ledger, &request)
+		memory, err := params.ReadJSON(w, r, cfg.Ledger, &request)
 		if err != nil {
 			respond.Error(w, err)
 			return
 		}
 		defer memory.Release()
-		reply, err := do(r.Context(), request)
+		var reply Reply
+		ctx, err := withDelivery(r)
+		if err == nil {
+			reply, err = do(ctx, request)
+		}
+		if fault.ReasonOf(err) == fault.TicketNeeded {
+			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context()).String())
+		}
 		answer(w, reply, err)
 	}
 }

@@ -42,12 +42,10 @@ type GrowthPlan struct {
 func (cfg Config) giveGrowth(ctx context.Context, req Growth, isDry bool) (*topology.Topology, error) {
 	give := func() (*topology.Topology, error) {
 		order := heal.Grow(cfg.unusable(ctx), req.Shards)
-		return cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
-			if isDry {
-				m = new(*m)
-			}
-			return order(t, m)
-		})
+		if isDry {
+			return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error { return order(t, new(*m)) })
+		}
+		return cfg.give(ctx, order)
 	}
 	t, err := give()
 	if fault.Is(err, fault.BadRequest) && timing.Sleep(ctx, reopenTime) {

@@ -54,11 +54,6 @@ type Awaited struct {
 	WaitsFor []string `json:"waits_for"`
 }
 
-func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, error) {
-	m, err := cfg.Spreader.Give(ctx, cfg.Placer, order)
-	return cfg.Topology.Snapshot().With(m.Layout), err
-}
-
 // addMachine hands out the topology that this server has read at its start, and so only if no node has other settings.
 func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
 	if err := cfg.Gather(ctx).CheckSettings(); err != nil {
@@ -91,7 +86,7 @@ func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, erro
 	if awaited := cfg.awaited(ctx, nodes); len(awaited.WaitsFor) > 0 {
 		return awaited, nil
 	}
-	if _, err = cfg.give(ctx, heal.Remove(req.Host)); err == nil {
+	if _, err = cfg.change(ctx, heal.Remove(req.Host)); err == nil {
 		cfg.Log.Info("an operator has removed a machine", "host", req.Host)
 	}
 	return Awaited{}, err

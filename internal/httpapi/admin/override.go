@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
@@ -57,6 +58,12 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	if overriding.KeepMap = req.KeepMap; req.KeepMap != "" && overriding.Topology.Node(req.KeepMap) == nil {
 		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	overriding.LongestPause = timing.StartWatch(ctx, 0).LongestPause
+	if err := cfg.checkShards(ctx); err != nil {
+		return nil, err
+	}
 	verdicts, err := override.Run(ctx, overriding, shards)
 	return append([]Overridden{}, verdicts...), err
 }
@@ -69,6 +76,9 @@ func (cfg Config) acknowledge(ctx context.Context, req OverrideRequest) ([]statu
 		return nil, err
 	}
 	cluster := cfg.Gather(ctx)
+	if err := cfg.checkShards(ctx); err != nil { // afterwards, so that these losses are from before the ticket
+		return nil, err
+	}
 	for _, shard := range cluster.Degraded {
 		if !shard.Quorum && slices.Contains(shards, shard.Shard) { // the replicas that answer may not know of its last loss
 			return nil, fault.New(fault.Unavailable, "shard %d has no quorum, so nothing is acknowledged; mend it, or name other shards", shard.Shard)

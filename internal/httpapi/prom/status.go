@@ -29,13 +29,10 @@ func statusOf(err error) int {
 	if r, ok := errors.AsType[*rejection](err); ok {
 		return r.status
 	}
-	if fault.ReasonOf(err) == fault.TicketNeeded {
-		return http.StatusPreconditionRequired
-	}
 	if fault.From(err).NeverFits() {
 		return http.StatusUnprocessableEntity
 	}
-	return respond.Status(fault.From(err).Code)
+	return respond.StatusOf(fault.From(err))
 }
 
 // conclude records how a request ended, and tells an overloaded server's clients when to return.

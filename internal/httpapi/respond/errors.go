@@ -29,6 +29,14 @@ func Status(code fault.Code) int {
 	}
 }
 
+// StatusOf is the Status of a failure's code, unless its reason has another.
+func StatusOf(failure *fault.Error) int {
+	if failure.Reason == fault.TicketNeeded {
+		return http.StatusPreconditionRequired
+	}
+	return Status(failure.Code)
+}
+
 // Error answers with err's status and the body {"error":{...}}.
 // Nothing may have been written to w before.
 func Error(w http.ResponseWriter, err error) {
@@ -43,7 +51,7 @@ func ErrorAs(w http.ResponseWriter, failure *fault.Error, body any) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(Status(failure.Code))
+	w.WriteHeader(StatusOf(failure))
 	_ = json.NewEncoder(w).Encode(body) // fails only if the client is gone
 }
 

@@ -34,6 +34,8 @@ type Freeze struct {
 	History raft.HistoryID
 	// IsNamed says that a peer's log gives the node that seat, though it takes itself for a guest.
 	IsNamed bool
+	// IfWaiting says that the reseed is meant to end the replica's wait for a peer, so it refuses if that is over.
+	IfWaiting bool `json:",omitzero"`
 }
 
 const (
@@ -45,6 +47,8 @@ const (
 	// attempts is how often a reseed is tried, since a replica that starts meanwhile voids it. All three may,
 	// and a request takes effect again in each round of the map that is overtaken.
 	attempts = 10
+	// After a pause of maxPause, a shard may be in another trouble than the operator has seen.
+	maxPause = 3 * time.Second
 )
 
 // Config is what an override needs.
@@ -57,6 +61,8 @@ type Config struct {
 	Keep     Choice
 	// KeepMap names the node whose line goes on, if the map has forked.
 	KeepMap string
+	// LongestPause, if set, tells for how long this server has stood still since the operator's request.
+	LongestPause func() time.Duration
 }
 
 // A Verdict says whether a node was waiting, and has taken part in an override.
@@ -127,23 +133,49 @@ func (cfg Config) gatherReports(ctx context.Context) ([]placer.Request, error) {
 
 // override takes one shard. mapFailure is why the map cannot record a reseed, if it cannot.
 func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []Verdict {
-	s := cfg.survey(ctx, shard)
-	for began := time.Now(); mapFailure == nil && s.isBusy() && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
-		s = cfg.survey(ctx, shard)
-	}
-	if _, _, err := cfg.chooseFounding(s); err != nil {
-		return refuse(fmt.Sprint("shard ", shard), err)
-	}
-	if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
-		return refusals
-	}
-	var failure error
-	need := s.need()
-	if need != nothing {
-		if failure = mapFailure; failure == nil {
-			failure = cfg.reseed(ctx, s, need == salvage)
+	for attempt := 1; ; attempt++ {
+		s, revision, failure := cfg.surveySettled(ctx, shard, attempt > 1, mapFailure)
+		if _, _, err := cfg.chooseFounding(s); err != nil {
+			return refuse(fmt.Sprint("shard ", shard), err)
+		}
+		if refusals := cfg.refusals(ctx, s); len(refusals) > 0 {
+			return refusals
+		}
+		if s.need() == nothing {
+			return s.verdicts(nil)
+		}
+		if failure == nil {
+			failure = cfg.reseed(ctx, s, revision)
+		}
+		if !errors.Is(failure, errVoided) || attempt == attempts {
+			return s.verdicts(failure)
 		}
 	}
+}
+
+// surveySettled also returns the revision that the shard's row had before the survey. A replica that starts later raises it.
+//
+// It lets replicas join the history of the last reseed, as they are about to once the map is rebuilt.
+// Joining restarts a replica and thaws it. In the midst of a reseed, it would refuse the freeze or forget it.
+// Replicas that have restarted get time to find out whether they still need the override.
+func (cfg Config) surveySettled(ctx context.Context, shard int, hadNeed bool, mapFailure error) (_ *shardSurvey, revision uint64, _ error) {
+	for began := time.Now(); ; {
+		var noted placer.Reply
+		if mapFailure == nil {
+			noted, mapFailure = cfg.Placer.Do(ctx, placer.Request{Shard: shard})
+		}
+		s := cfg.survey(ctx, shard)
+		hadNeed = hadNeed || s.need() != nothing
+		isUnsettled := s.isBusy() || hadNeed && (s.lags(noted.Row) || s.isUndecided())
+		if mapFailure != nil || !isUnsettled || time.Since(began) >= settleTimeout || !timing.Sleep(ctx, settleEvery) {
+			return s, noted.Row.Revision, mapFailure
+		}
+	}
+}
+
+// verdicts tells what has become of each replica. failure is that of the reseed, if one was needed.
+func (s *shardSurvey) verdicts(failure error) []Verdict {
+	need := s.need()
 	var verdicts []Verdict
 	hasFailed := failure != nil || need == nothing && s.isOutOfReach()
 	for seat, node := range s.nodes {
@@ -189,38 +221,27 @@ func (cfg Config) refusals(ctx context.Context, s *shardSurvey) (refusals []Verd
 	return refusals
 }
 
-var errVoided = errors.New("a replica has started meanwhile; run the override again")
+var (
+	errVoided = errors.New("a replica has started meanwhile; run the override again")
+	errHeldUp = errors.New("this server was held up, and the shard may have changed meanwhile; check it, and run the override again")
+)
 
-func (cfg Config) reseed(ctx context.Context, s *shardSurvey, salvages bool) error {
-	if err := cfg.awaitCurrentHistory(ctx, s); err != nil {
-		return err
-	}
-	for attempt := 1; ; attempt++ {
-		if err := cfg.tryReseed(ctx, s, salvages); !errors.Is(err, errVoided) || attempt == attempts {
-			return err
-		}
-	}
-}
-
-// awaitCurrentHistory lets replicas join the history of the last reseed, as they are about to once the map is rebuilt.
-// Joining restarts a replica and thaws it. In the midst of a reseed, it would refuse the freeze or forget it.
-func (cfg Config) awaitCurrentHistory(ctx context.Context, s *shardSurvey) error {
-	reply, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
-	if err != nil || !s.lags(reply.Row) {
-		return err
-	}
-	for began := time.Now(); (s.lags(reply.Row) || s.isBusy()) && time.Since(began) < settleTimeout && timing.Sleep(ctx, settleEvery); {
-		s = cfg.surveyNodes(ctx, s.shard, s.nodes)
+func (cfg Config) checkPauses() error {
+	if cfg.LongestPause != nil && cfg.LongestPause() > maxPause {
+		return errHeldUp
 	}
 	return nil
 }
 
-// tryReseed freezes the replicas that have answered, and records the history that keeps the most of them.
-// They then hear of it from the map. If there is no record, they thaw by themselves.
-func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, salvages bool) error {
+// reseed freezes the replicas that have answered, and records the history that keeps the most of them, if the row still
+// has the revision. They then hear of it from the map. If there is no record, they thaw by themselves.
+func (cfg Config) reseed(ctx context.Context, s *shardSurvey, revision uint64) error {
 	noted, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
-	if err != nil {
+	if err := cmp.Or(err, cfg.checkPauses()); err != nil {
 		return err
+	}
+	if noted.Row.Revision != revision { // a needless freeze would stop the shard for seconds
+		return errVoided
 	}
 	s.foundings.add(noted.Row.Founding)
 	kept, others, err := cfg.chooseFounding(s)
@@ -237,10 +258,10 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, salvages bool) 
 	for err != nil && time.Since(now) < callTimeout && timing.Sleep(ctx, settleEvery) { // a replica may be restarting
 		disks, err = cfg.freeze(ctx, s, history.ID, others)
 	}
-	if err != nil {
+	if err := cmp.Or(err, cfg.checkPauses()); err != nil {
 		return err
 	}
-	record := placer.Record{Revision: noted.Row.Revision, GivesUp: others}
+	record := placer.Record{Revision: revision, GivesUp: others}
 	var ids [raft.Size]raft.NodeID
 	for seat, d := range disks {
 		// An empty disk may have learned the shard's founding from the map since the survey.
@@ -251,7 +272,7 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, salvages bool) 
 			history.LostAt, record.Abandons = max(history.LostAt, d.History.LostAt+1), append(record.Abandons, d.History.ID)
 		}
 	}
-	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, salvages)
+	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, s.need() == salvage)
 	record.Reseed.Modulus = cfg.Topology.Modulus(s.shard)
 	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
 	switch {
@@ -277,12 +298,13 @@ func (cfg Config) freeze(ctx context.Context, s *shardSurvey, id raft.HistoryID,
 	}
 	for seat, node := range s.nodes {
 		if s.errs[seat] == nil {
-			freeze(node, Freeze{s.seat(seat), id, s.surveys[seat].IsGuest}, &disks[seat])
+			survey := s.surveys[seat]
+			freeze(node, Freeze{s.seat(seat), id, survey.IsGuest, survey.waitsForPeer()}, &disks[seat])
 		}
 	}
 	for _, founding := range givenUp {
 		for _, node := range s.foundings[founding] {
-			freeze(node, Freeze{node.Seat(), id, true}, new(raft.Disk))
+			freeze(node, Freeze{Seat: node.Seat(), History: id, IsNamed: true}, new(raft.Disk))
 		}
 	}
 	err = freezes.Wait()

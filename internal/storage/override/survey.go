@@ -42,6 +42,10 @@ type Survey struct {
 	Report *placer.Report `json:",omitzero"`
 }
 
+func (v Survey) waitsForPeer() bool {
+	return v.Obstacle == raft.PeerAway || v.Obstacle == raft.PartnerAway
+}
+
 // A shardSurvey holds the answer of each seat, or its error.
 type shardSurvey struct {
 	shard   int
@@ -155,7 +159,7 @@ func (s *shardSurvey) isRunning(seat int) bool {
 func (s *shardSurvey) awaited(seat int) *topology.Node {
 	v := s.surveys[seat]
 	for _, peer := range raft.Peers(seat) {
-		if (v.Obstacle == raft.PeerAway || v.Obstacle == raft.PartnerAway) && !v.Running[peer] && s.isRunning(peer) {
+		if v.waitsForPeer() && !v.Running[peer] && s.isRunning(peer) {
 			return s.nodes[peer]
 		}
 	}
@@ -166,6 +170,9 @@ func (s *shardSurvey) awaited(seat int) *topology.Node {
 func (s *shardSurvey) isWell() bool {
 	return s.need() == nothing && s.count(func(v Survey) bool { return v.Waiting == "" }) >= 2
 }
+
+// isUndecided reports whether the shard neither serves nor can be overridden.
+func (s *shardSurvey) isUndecided() bool { return s.need() == nothing && !s.isWell() }
 
 // isOutOfReach reports whether the shard waits for something that no override can end.
 func (s *shardSurvey) isOutOfReach() bool {

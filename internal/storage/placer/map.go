@@ -32,6 +32,8 @@ type Map struct {
 	// Holds has the time, in milliseconds, until which each host's replicas are not replaced.
 	Holds  map[string]int64 `json:",omitempty"`
 	Tokens token.Set        `json:",omitempty"`
+	// LastOrder is drawn anew for each order of an operator, so that a late copy of an earlier one can be refused.
+	LastOrder uint64 `json:",omitzero"`
 }
 
 // A Row is a shard's.

@@ -11,28 +11,25 @@ import (
 
 // The root is held up between its survey and its freeze.
 func TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone(t *testing.T) {
-	const givenUp = "a replica that serves is given up"
-	knownbug.Expect(t, givenUp, func(t *testing.T) {
-		inStory(t, options{}, func(s *story) {
-			s.crash(A, B, C)
-			s.start(A, B)
-			time.Sleep(time.Minute)
-			root := s.topology.Tier(1)[0]
-			var hasSurveyed atomic.Bool
-			thaw := s.impose(true, func(r route) bool {
-				isFreeze := r.from == root && r.method == override.FreezeCall
-				hasSurveyed.CompareAndSwap(false, isFreeze)
-				return isFreeze
-			})
-			isTaken := make(chan bool)
-			go func() { isTaken <- s.override() }()
-			s.awaitEvery(time.Millisecond, "surveyed", hasSurveyed.Load)
-			s.start(C)
-			s.awaitReady(A, B, C)
-			if thaw(); <-isTaken {
-				s.t.Error(givenUp)
-			}
+	inStory(t, options{}, func(s *story) {
+		s.crash(A, B, C)
+		s.start(A, B)
+		time.Sleep(time.Minute)
+		root := s.topology.Tier(1)[0]
+		var hasSurveyed atomic.Bool
+		thaw := s.impose(true, func(r route) bool {
+			isFreeze := r.from == root && r.method == override.FreezeCall
+			hasSurveyed.CompareAndSwap(false, isFreeze)
+			return isFreeze
 		})
+		isTaken := make(chan bool)
+		go func() { isTaken <- s.override() }()
+		s.awaitEvery(time.Millisecond, "surveyed", hasSurveyed.Load)
+		s.start(C)
+		s.awaitReady(A, B, C)
+		if thaw(); <-isTaken {
+			s.t.Error("broken promise: a replica that serves is given up")
+		}
 	})
 }
 

@@ -166,7 +166,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"only a leader reports": {"TestTheLastOfAPairTellsTheMapWhichSeatIsOut", "liaison.go",
 			"|| isLeftAlone)", "|| isLeftAlone && false)"},
 		"an override freezes replicas that are about to restart": {"TestOneOverrideSufficesWhenAllDisksAreLostAgain",
-			"../override/override.go", "err != nil || !s.lags(reply.Row)", "true"},
+			"../override/override.go", "s.lags(noted.Row)", "false"},
 		"hopeless rounds overtake a rebuild": {"TestOneOverrideSufficesWhenAllDisksAreLostAgain", "../placer/register/proposer.go",
 			"len(lack.Absent) == 0", "len(lack.Absent) < 0"},
 		"a replica overlooks the map's founding": {"TestOnlyAnOperatorGivesAShardToAnotherFounding", "raft/history.go",

@@ -75,6 +75,9 @@ func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.D
 	if err := s.checkSeat(req.Seat, req.IsNamed); err != nil {
 		return raft.Disk{}, err
 	}
+	if req.IfWaiting && s.waiting() == "" {
+		return raft.Disk{}, fault.New(fault.Unavailable, "it no longer waits")
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, freezeTimeout/2)
 	defer cancel()
 	if from.Role != topology.Storage { // a peer asks only for a reseed that loses nothing

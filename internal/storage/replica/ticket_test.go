@@ -86,8 +86,9 @@ func TestATicketEndsWithAnEditOfTheSameSamples(t *testing.T) {
 
 func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T) {
 	for _, name := range []string{"x", "y"} {
-		for _, end := range []int64{daysAgo(0), series.MaxTime} { // the latter takes the series out of the table
+		for _, extra := range []int64{0, 1} { // the latter takes the series out of the table
 			inShard(t, options{seed: 1}, func(s *shard) {
+				end := daysAgo(0) + extra
 				for _, at := range []int64{daysAgo(0), daysAgo(0) + 1} {
 					labelled := point{name, at}.with(1)
 					labelled.Key = series.AppendField(series.AppendField(labelled.Key, "id"), "1")
@@ -98,7 +99,7 @@ func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T)
 				ticket := s.offer(held, 0, "")
 				s.must(s.writers[0].Delete(s.t.Context(), byID))
 				time.Sleep(time.Second)
-				s.requireLate(held, ticket, name == "x" || end == series.MaxTime)
+				s.requireLate(held, ticket, name == "x" || extra > 0)
 			})
 		}
 	}

@@ -152,18 +152,24 @@ func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error
 }
 
 func (c *Client) do(ctx context.Context, attempts *attempts, limit time.Duration, request Request) (*http.Response, error) {
+	return attempts.repeat(ctx, limit, func(ctx context.Context, server string) (*http.Response, error) { return c.send(ctx, server, request) })
+}
+
+func (a *attempts) repeat(
+	ctx context.Context, limit time.Duration, send func(ctx context.Context, server string) (*http.Response, error),
+) (*http.Response, error) {
 	for {
 		attempt, cancel := context.WithCancelCause(ctx)
 		timer := time.AfterFunc(limit, func() { cancel(silence(limit)) })
-		response, err := c.send(attempt, attempts.server(), request)
+		response, err := send(attempt, a.server())
 		timer.Stop()
 		if err == nil {
-			attempts.succeeded()
+			a.succeeded()
 			response.Body = cancelOnClose{response.Body, cancel}
 			return response, nil
 		}
 		cancel(nil)
-		if err := attempts.failed(ctx, err); err != nil {
+		if err := a.failed(ctx, err); err != nil {
 			return nil, err
 		}
 	}

@@ -102,7 +102,8 @@ func (r *rig) open(secret, address string, samples e2e.Samples) (*http.Response,
 	if err != nil {
 		return nil, err
 	}
-	return (&http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
+	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, DisableCompression: true}
+	return e2e.WithTickets{RoundTripper: transport}.RoundTrip(request)
 }
 
 // send gives a failure as the status 0. Any goroutine may call it.

@@ -1,0 +1,80 @@
+package healing_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+func TestAWaitingDrainDoesNotRepeatItsOrder(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "3", "--leaves", "0", "--mids", "0", "--spares", "1")
+	c.Kill("storage-2-b") // a shard without a leader moves nothing, and these keep no map
+	c.Kill("storage-2-c")
+	drain := e2e.Command(t, "drain", "storage-2-a", "--server", c.URL)
+	output, err := drain.StderrPipe()
+	if err != nil || drain.Start() != nil {
+		t.Fatal("the command does not start")
+	}
+	progress := bufio.NewReader(output)
+	if line, _ := progress.ReadString('\n'); line == "" {
+		t.Fatal("the drain does not wait")
+	}
+	c.Sluice("drain", "--undo", "storage-2-a").Succeeded()
+	defer time.AfterFunc(e2e.Patience, func() { _ = drain.Process.Kill() }).Stop()
+	if rest, _ := io.ReadAll(progress); drain.Wait() == nil || !strings.Contains(string(rest), "called it off") {
+		t.Errorf("the drain that was called off says: %s", rest)
+	}
+}
+
+func TestLateCopiesOfOrdersAreRefused(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	for _, command := range [][]string{{"drain", "spare-0"}, {"drain", "--undo", "spare-0"}, {"machine", "hold", "127.0.0.1", "--for", "1h"}} {
+		gateway, deliver := c.Gateway()
+		e2e.Run(t, append(command, "--server", gateway)...).Succeeded()
+		if status := deliver(); status != http.StatusPreconditionRequired {
+			t.Errorf("the late copy of %v gets %d", command, status)
+		}
+	}
+	var commands sync.WaitGroup
+	for range 12 { // which overtake each other
+		commands.Go(func() {
+			if output, err := e2e.Command(t, "machine", "hold", "127.0.0.1", "--for", "1h", "--server", c.URL).CombinedOutput(); err != nil {
+				t.Errorf("a hold beside others: %v: %s", err, output)
+			}
+		})
+	}
+	commands.Wait()
+}
+
+func TestALateOverrideOrAcknowledgementSparesALaterLoss(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard()...)
+	c.Save(early)
+	gateway, acknowledgement := c.Gateway()
+	e2e.Run(t, "override", "--all", "--acknowledge", "--server", gateway).Succeeded()
+	for _, name := range founders {
+		c.Pause(name)
+	}
+	for _, name := range founders {
+		c.Kill(name)
+	}
+	c.Start(founders[0])
+	c.Start(founders[1])
+	gateway, override := c.Gateway()
+	e2e.Eventually(t, func() error {
+		return e2e.Command(t, "override", "--all", "--accept-data-loss", "--server", gateway).Run()
+	})
+	c.AwaitReady(founders[0])
+	c.AwaitReady(founders[1])
+	if first, second := acknowledgement(), override(); first != http.StatusPreconditionRequired || second != first {
+		t.Errorf("the late acknowledgement gets %d, and the late override %d", first, second)
+	}
+}

@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+)
+
+// A proxy or a frozen server can deliver a request after its command has sent it again, and has ended. So a command first
+// fetches a ticket, which names the state of the map, and the request counts only in that state.
+// See journal/tickets-for-late-requests.md.
+const (
+	// TicketPath gives a ticket as a string of JSON, for writeproto.AdminTicketHeader.
+	TicketPath = "/api/v1/admin/ticket"
+	// GivenHeader marks a request that only waits for an order which has been given.
+	GivenHeader = "X-Sluice-Given"
+
+	// ticketLifetime stops a late request after which nothing has changed. Clocks that differ only cost a new ticket.
+	ticketLifetime = time.Minute
+	ticketFormat   = "%x.%d.%d"
+)
+
+var (
+	errLate = fault.New(fault.Unavailable,
+		"the request may be a late copy, since it is old or the cluster has changed; send it again").Because(fault.TicketNeeded)
+	errCalledOff = fault.New(fault.BadRequest, "the order no longer stands: another command has called it off, or the map has lost it")
+)
+
+type ticket struct {
+	lastOrder uint64
+	// revisions is the sum of the rows'. It rises with each override, and when a replica starts to wait for its peers.
+	revisions uint64
+	issuedMS  int64
+}
+
+func (t ticket) String() string {
+	return fmt.Sprintf(ticketFormat, t.lastOrder, t.revisions, t.issuedMS)
+}
+
+// issue needs no quorum, so that an override can get a ticket too.
+func (cfg Config) issue(ctx context.Context) ticket {
+	view, _ := cfg.Placer.Look(ctx) // a map that has forked counts as empty
+	t := ticket{lastOrder: view.LastOrder, issuedMS: time.Now().UnixMilli()}
+	for _, row := range view.Rows {
+		t.revisions += row.Revision
+	}
+	return t
+}
+
+// A delivery is one arrival of a request.
+type delivery struct {
+	// id becomes the map's LastOrder.
+	id uint64
+	// ticket is nil for a client of release cbf88cf3, and for a request that changes nothing.
+	ticket  *ticket
+	isGiven bool
+}
+
+type deliveryKey struct{}
+
+func withDelivery(r *http.Request) (context.Context, error) {
+	d := delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
+	if text := r.Header.Get(writeproto.AdminTicketHeader); text != "" {
+		d.ticket = new(ticket)
+		_, err := fmt.Sscanf(text, ticketFormat, &d.ticket.lastOrder, &d.ticket.revisions, &d.ticket.issuedMS)
+		if err != nil || time.Since(time.UnixMilli(d.ticket.issuedMS)) > ticketLifetime {
+			return nil, errLate
+		}
+	}
+	return context.WithValue(r.Context(), deliveryKey{}, d), nil
+}
+
+func deliveryOf(ctx context.Context) delivery {
+	d, _ := ctx.Value(deliveryKey{}).(delivery)
+	return d
+}
+
+// give records a request's order. If the request only waits, give requires that the order still stands.
+func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, error) {
+	if !deliveryOf(ctx).isGiven {
+		return cfg.change(ctx, order)
+	}
+	return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error {
+		drained, goal := len(m.Drained), m.Layout.Goal
+		if err := order(t, m); len(m.Drained) == drained && m.Layout.Goal == goal {
+			return err
+		}
+		return errCalledOff
+	})
+}
+
+// change records an order, unless another has come since the request's ticket.
+func (cfg Config) change(ctx context.Context, order heal.Order) (*topology.Topology, error) {
+	d := deliveryOf(ctx)
+	return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error {
+		if d.ticket != nil && m.LastOrder != d.ticket.lastOrder && m.LastOrder != d.id {
+			return errLate
+		}
+		m.LastOrder = d.id
+		return order(t, m)
+	})
+}
+
+func (cfg Config) round(ctx context.Context, order heal.Order) (*topology.Topology, error) {
+	m, err := cfg.Spreader.Give(ctx, cfg.Placer, order)
+	return cfg.Topology.Snapshot().With(m.Layout), err
+}
+
+// checkShards fails if a shard may have another wait or loss than at the request's ticket.
+func (cfg Config) checkShards(ctx context.Context) error {
+	if t := deliveryOf(ctx).ticket; t != nil && t.revisions != cfg.issue(ctx).revisions {
+		return errLate
+	}
+	return nil
+}
