@@ -1,5 +1,7 @@
 # Refusing an edit that its server has held up
 
+[Tickets](tickets-for-late-requests.md) have since replaced all of this but the rule for a pause of a second.
+
 A deletion or replacement by plain HTTP names no attempt, so its client cannot [withdraw](withdrawals-in-the-log.md) it. If its server freezes, the client gives up, and makes its correction through another.
 The first server then thaws. It asks the kernel whether the client has [hung up](bugs/a-thawed-root-outruns-the-hang-up.md), but a proxy may hide that.
 

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // maxQuestions is how many replicas are sent an edit's scope at once.
@@ -43,7 +44,7 @@ func (p *permit) refuse(cause error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.refused = cause
-	return fault.New(fault.Unavailable, "%v", cause)
+	return fault.New(fault.Unavailable, "a part of the request may be saved, but %v", cause)
 }
 
 func (p *permit) refusal() error {
@@ -63,7 +64,7 @@ func (p *permit) checkAll(ctx context.Context) error {
 	return p.refusal()
 }
 
-// check fails unless the edit may follow c.lastEdit. A replica that cannot tell, as of release cbf88cf3, permits nothing.
+// check fails unless the edit may follow c.lastEdit. Replicas that cannot tell, as those of release cbf88cf3, permit nothing.
 func (p *permit) check(ctx context.Context, c *call, to route) error {
 	shard := c.shard.number
 	p.mu.Lock()
@@ -87,8 +88,13 @@ func (p *permit) mayBeEdited(ctx context.Context, c *call, to route, question wi
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	mayBe, err := wire.CallJSON[bool](ctx, c.server.cfg.Network, c.replicas()[to.replica], wire.EditedSince, question)
-	return mayBe || err != nil
+	for i := range topology.Replicas { // in an upgrade, the leader may be the last that cannot tell
+		replica := c.replicas()[(to.replica+i)%topology.Replicas]
+		if mayBe, err := wire.CallJSON[bool](ctx, c.server.cfg.Network, replica, wire.EditedSince, question); err == nil {
+			return mayBe
+		}
+	}
+	return true
 }
 
 func (p *permit) advance(shard int, edit wire.Edit) {

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -47,5 +48,17 @@ func (c *call) dropStale(ctx context.Context, to route) {
 		default:
 			r.fail(errStale)
 		}
+		if r.permit != nil && r.isOver() && c.attempts > 0 {
+			c.giveUpTurn(ctx, to)
+		}
 	}
+}
+
+// giveUpTurn spares other edits the wait for a call that the leader has refused, and that will not come again.
+// Any other answer ends a turn, so it sends a call for a shard that cannot exist.
+func (c *call) giveUpTurn(ctx context.Context, to route) {
+	ctx, cancel := context.WithTimeout(ctx, minOverdue)
+	defer cancel()
+	futile := wire.WriteRequest{Shard: c.shard.number, Modulus: math.MaxInt32, Kind: c.queue.kind, Relay: to.isRelayed()}
+	_, _ = c.ask(ctx, to.replica, futile.Append(nil)) // the turn also ends by itself
 }

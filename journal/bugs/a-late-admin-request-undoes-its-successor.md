@@ -1,6 +1,6 @@
 # A late admin request undoes its successor
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,9 @@
 
 **Cause.** Commands repeat their requests and withdraw none. No request names the state that it means.
 
-**Fix.** None has been tried for what is open.
+**Fix.** Each command fetches a [ticket](../tickets-for-late-requests.md#admin-requests) that names the state of the map, and its request counts only in that state. A command that waits no longer gives its order again, and fails if that was called off.
+[Requests without a ticket](two-kinds-of-late-request-remain.md) are still taken.
 
-**Test.** Expected to fail: `TestALateCopyOfARevocationSparesANewTokenOfThatName`, `TestAWaitingDrainDoesNotRepeatItsOrder`.
+**Test.** `TestALateCopyOfARevocationOrALimitSparesWhatCameAfterIt` in `internal/dev/e2e/teams`, and those of `internal/dev/e2e/healing/late_test.go`.
+
+**Cost.** One more request for each command. While the map has no quorum, an override can wait up to 3 s longer for silent placers.

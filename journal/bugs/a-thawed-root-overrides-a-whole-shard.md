@@ -1,6 +1,6 @@
 # A thawed root overrides a whole shard
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,12 @@
 
 **Cause.** It notes the map's revision only after its survey, and reuses that survey for each try.
 
-**Fix.** None has been tried for what is open.
+**Fix.** Each try notes the row's revision, and then surveys the shard anew. The map records the reseed only at that revision.
+A replica that returns from a partition raises no revision, so one that was waiting also refuses the freeze once it serves.
+A server that has stood still for 3 s gives the override up, since a new survey might find a later disaster than the operator has seen.
 
-**Test.** Expected to fail: `TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone`.
+The first version believed each new survey at once. Replicas that had just restarted to join a history then seemed to need nothing, and `TestOneOverrideSufficesWhenAllDisksAreLostAgain` failed. They now get time to find out.
+
+**Test.** `TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone` in `internal/storage/replica`.
+
+**Cost.** A read of the map for each named shard, and a survey for each further try.

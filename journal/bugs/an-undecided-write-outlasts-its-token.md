@@ -1,6 +1,6 @@
 # A write that got no answer can be saved after its token is revoked
 
-**Class:** security. **State:** open.
+**Class:** security. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,9 @@
 
 **Cause.** `revoke` waits for a token's running requests. A request can end while its write is undecided, and nothing awaits or withdraws that. The write had arrived whole before the revocation.
 
-**Fix.** None yet. A server could withdraw a revoked token's unanswered calls, and `revoke` could name the shards where that has not been confirmed.
+**Fix.** After that wait, `revoke` takes an empty write through every shard's log, if the token could write. An earlier entry is then saved, or gone for good. It names the shards that take none, and exits with 3.
+Having each server remember the token's unanswered calls would spare that, but a server that restarts forgets them.
 
-**Test.** `TestARevocationNamesAShardWithAnUndecidedWrite` in `internal/dev/e2e/teams` is expected to fail.
+**Test.** `TestARevocationNamesAShardWithAnUndecidedWrite` in `internal/dev/e2e/teams`.
+
+**Cost.** Beside a shard that is down or full, `revoke` exits with 3 even if the token has sent it nothing. The token is revoked all the same.

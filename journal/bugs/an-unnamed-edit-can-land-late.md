@@ -1,6 +1,6 @@
 # A deletion or replacement that names no attempt can land after its client has given up
 
-**Class:** loss. **State:** open, where a proxy or the network is the delay.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that read the project's own journal, and then reproduced it.
 
@@ -9,12 +9,13 @@ Sent straight to the root, the late request did nothing in 100 of 100 tries, sin
 
 **Cause.** The request carries nothing that dates it or names it.
 
-**Fix.** A server now [refuses an edit that it has held up](../refusing-a-stale-edit.md): one that lay unread, lived through a freeze, or waited while the server was cut off from the shard. That ends the case above.
+**First fix.** A server then [refused an edit that it has held up](../refusing-a-stale-edit.md): one that lay unread, lived through a freeze, or waited while the server was cut off from the shard. That ended the case above.
 The hang-up check now covers plain writes too, which could bring back what a later deletion had removed. The manual allows that for a request without an answer, but the check costs only one system call.
 
-What is left is a request that is held up outside a server, and a pause under a second that only plain writes follow. For the first, no fix exists. Take two runs: in one the request was sent before the correction and held up, and in the other it is sent after the correction by a client that means it. The root receives the same bytes at the same moment in both.
-It must carry out the second, so it carries out the first. Only the client can tell them apart, which is what `X-Sluice-Attempt` and [its withdrawal](../withdrawals-in-the-log.md) are for. `sluice delete`, `sluice import` and the Go client do that by themselves.
-Demanding an attempt's name on every edit would break Prometheus's API, and a name protects nothing until the client withdraws it.
+That left a request that is held up outside a server. This file then argued that no fix exists, since a late request and a new one are the same bytes. But the server can refuse both.
 
-**Test.** `TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp` in `internal/dev/e2e/edits`, and those of `internal/write/stale_test.go`.
-`TestAnUnnamedDeletionThatGotNoAnswerHasNoLaterEffect` in `internal/dev/e2e/edits` has a proxy keep the request, and is expected to fail.
+**Fix.** Such an edit now gets 428 and a [ticket](../tickets-for-late-requests.md), and counts only when it comes again with that. A later edit of the same samples ends the ticket, and so do 8 s. [One narrow case](two-kinds-of-late-request-remain.md) remains.
+
+**Test.** `TestAnUnnamedEditThatGotNoAnswerHasNoLaterEffect` and `TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp` in `internal/dev/e2e/edits`, and those of `internal/storage/replica/ticket_test.go` and `internal/write/stale_test.go`. `TestTicketsCatchMutants` takes out seven rules.
+
+**Cost.** A script that deletes or replaces needs two requests.

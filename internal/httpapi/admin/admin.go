@@ -35,6 +35,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Gather returns the state of the cluster.
 	Gather func(context.Context) *status.Cluster
+	// ProbeWrites is write.Coordinator.Probe.
+	ProbeWrites func(context.Context) error
 }
 
 // Register adds the routes to mux. The caller keeps all but administrators out.

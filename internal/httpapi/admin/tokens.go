@@ -35,7 +35,8 @@ type Revocation struct {
 	Name string `json:"name"`
 }
 
-// Unconfirmed has a line for each node that may take a revoked token, for up to keyring.Lease, or still run a change of it.
+// Unconfirmed has a line for each node that may take a revoked token, for up to keyring.Lease, or still run a change of it,
+// and for each shard that may yet save one.
 type Unconfirmed struct {
 	Nodes []string `json:"unconfirmed"`
 }
@@ -162,7 +163,21 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 	if isAnyPortClosed && len(u.Nodes) == 0 {
 		timing.Sleep(ctx, keyring.Lease)
 	}
+	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Write) || t.Rights.Allow(token.Correct) }) {
+		u.Nodes = append(u.Nodes, cfg.undecidedShards(ctx)...)
+	}
 	return u, ctx.Err()
+}
+
+// undecidedShards has a line for each shard that may yet save a write whose request has ended without an answer.
+// Any later entry that a shard saves decides that.
+func (cfg Config) undecidedShards(ctx context.Context) (lines []string) {
+	if err := cfg.ProbeWrites(ctx); err != nil {
+		for _, shard := range fault.From(err).Shards {
+			lines = append(lines, fmt.Sprintf("shard %d (it takes no writes now, and may later save one that got no answer)", shard))
+		}
+	}
+	return lines
 }
 
 func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]token.Token, error) {

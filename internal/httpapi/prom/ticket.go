@@ -45,7 +45,7 @@ func curlCommand(r *http.Request, data string) string {
 	if scheme = cmp.Or(r.Header.Get("X-Forwarded-Proto"), scheme); scheme == "https" {
 		words = append(words, "${SLUICE_CA_FILE:+--cacert} $SLUICE_CA_FILE")
 	}
-	if r.Header.Get("Authorization") != "" || r.Header.Get(operator.Header) != "" {
+	if r.Header.Get("Authorization")+r.Header.Get(operator.Header)+r.Header.Get(operator.SignatureHeader) != "" {
 		words = append(words, "--oauth2-bearer ${SLUICE_TOKEN:?set it to your token}")
 	}
 	for _, name := range []string{"Content-Type", "Content-Encoding"} {

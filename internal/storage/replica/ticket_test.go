@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -77,6 +79,10 @@ func TestATicketEndsWithAnEditOfTheSameSamples(t *testing.T) {
 							return held.run(ctx, w)
 						}}
 						s.requireLate(overtaken, s.offer(held, 0, ""), other == x)
+						began := time.Now()
+						if s.must(between.run(s.t.Context(), s.writers[0])); time.Since(began) > turnLasts/2 {
+							s.t.Error("broken promise: an edit waits for one that was refused")
+						}
 					})
 				})
 			}
@@ -103,6 +109,18 @@ func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T)
 			})
 		}
 	}
+}
+
+func TestATicketEndsWithAPlainWrite(t *testing.T) {
+	knownbug.Expect(t, "the edit is refused: false", func(t *testing.T) {
+		inShard(t, options{seed: 1}, func(s *shard) {
+			x := point{"x", daysAgo(0)}
+			held := editsOf(x)["deletion"]
+			ticket := s.offer(held, 0, "")
+			s.save(x.with(1))
+			s.requireLate(held, ticket, true)
+		})
+	})
 }
 
 func TestATicketWorksOnceAndBriefly(t *testing.T) {
@@ -132,6 +150,19 @@ func TestATicketIsJudgedByTheNextLeader(t *testing.T) {
 			s.requireLate(held, ticket, other == x)
 		})
 	}
+}
+
+func TestAFollowerJudgesATicketIfItsLeaderCannot(t *testing.T) {
+	inShard(t, options{seed: 1}, func(s *shard) {
+		leader, _, _ := s.leader()
+		s.live(leader).cfg.Network.Handle(wire.EditedSince, func(context.Context, *topology.Node, []byte) ([]byte, error) {
+			return nil, errors.New("no such call")
+		})
+		held := editsOf(point{"x", daysAgo(0)})["deletion"]
+		ticket := s.offer(held, 0, "")
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("y", 0, series.MaxTime)))
+		s.requireLate(held, ticket, false)
+	})
 }
 
 func TestATicketEndsWhenLaterEditsAreForgotten(t *testing.T) {

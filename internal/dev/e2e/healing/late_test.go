@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/httpapi/admin"
 )
 
 func TestAWaitingDrainDoesNotRepeatItsOrder(t *testing.T) {
@@ -52,6 +54,18 @@ func TestLateCopiesOfOrdersAreRefused(t *testing.T) {
 		})
 	}
 	commands.Wait()
+}
+
+// Nothing tells such a request from a late copy.
+func TestAnOrderWithoutATicketIsRefused(t *testing.T) {
+	knownbug.Expect(t, "the order is taken", func(t *testing.T) {
+		t.Parallel()
+		c := e2e.Up(t, oneShard("--spares", "1")...)
+		header := http.Header{"Content-Type": {"application/json"}}
+		if e2e.Post(t, c.URL+admin.DrainPath, header, []byte(`{"names":["spare-0"]}`)).Status != http.StatusPreconditionRequired {
+			t.Error("the order is taken")
+		}
+	})
 }
 
 func TestALateOverrideOrAcknowledgementSparesALaterLoss(t *testing.T) {

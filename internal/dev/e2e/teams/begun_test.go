@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/model/token"
 )
@@ -71,18 +70,16 @@ func TestARequestThatWasBegunBeforeARevocationChangesNothing(t *testing.T) {
 }
 
 func TestARevocationNamesAShardWithAnUndecidedWrite(t *testing.T) {
-	knownbug.Expect(t, "may yet be saved", func(t *testing.T) {
-		r := up(t, "--shards", "2")
-		leaver := r.add("leaver", "write")
-		for _, name := range []string{"storage-1-a", "storage-1-b"} {
-			r.Pause(name)
-			defer r.Resume(name)
-		}
-		if reply := r.send(leaver, r.URL+writePath, manySeries("late", 50, time.Now().UnixMilli())); reply.Status != http.StatusServiceUnavailable {
-			t.Fatalf("the write gets %v", reply)
-		}
-		if revoked := r.revoke("leaver"); revoked.Status != 3 || !strings.Contains(revoked.Stderr, "shard 1") {
-			t.Errorf("revoke exits with %d, and does not say that a write may yet be saved: %s", revoked.Status, revoked.Stderr)
-		}
-	})
+	r := up(t, "--shards", "2")
+	leaver := r.add("leaver", "write")
+	for _, name := range []string{"storage-1-a", "storage-1-b"} {
+		r.Pause(name)
+		defer r.Resume(name)
+	}
+	if reply := r.send(leaver, r.URL+writePath, manySeries("late", 50, time.Now().UnixMilli())); reply.Status != http.StatusServiceUnavailable {
+		t.Fatalf("the write gets %v", reply)
+	}
+	if revoked := r.revoke("leaver"); revoked.Status != 3 || !strings.Contains(revoked.Stderr, "shard 1") {
+		t.Errorf("revoke exits with %d, and does not say that a write may yet be saved: %s", revoked.Status, revoked.Stderr)
+	}
 }
