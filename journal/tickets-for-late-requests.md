@@ -33,6 +33,7 @@ The age is checked when the request has arrived whole. A bound on its whole life
 
 At first only the leader was asked. In an upgrade of 3 shards on one machine, beside two streams of other edits, over half of the edits then got 503 until the last replica was upgraded, since each restart leaves an old one in the lead. Followers are now asked too.
 Each of those refusals also left its turn open, which held up the shard's edits for 2 s. The server now gives it up.
+In that test, 35 of 103 edits still got 503 while all replicas were old. Once one of each shard was upgraded, all 281 got 204. A ticket took 2 ms.
 
 This replaces the guesses about short pauses and other servers' edits in [the earlier design](refusing-a-stale-edit.md). Its rule for a pause of a second stays.
 

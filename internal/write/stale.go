@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 // longPause is how long this server may hold up an edit that names no attempt. Its client may then have given up, and

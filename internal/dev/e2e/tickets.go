@@ -13,6 +13,7 @@ var AsOperator = &http.Client{Transport: asOperator{http.DefaultTransport}}
 // WithTickets repeats an edit as the manual says.
 type WithTickets struct{ http.RoundTripper }
 
+// RoundTrip implements http.RoundTripper.
 func (t WithTickets) RoundTrip(r *http.Request) (*http.Response, error) {
 	for began := time.Now(); ; {
 		response, err := t.RoundTripper.RoundTrip(r)
@@ -31,6 +32,7 @@ func (t WithTickets) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
+// CloseIdleConnections serves http.Client.
 func (t WithTickets) CloseIdleConnections() {
 	(&http.Client{Transport: t.RoundTripper}).CloseIdleConnections()
 }

@@ -20,9 +20,9 @@ const recentEditsBytes, pastEditBytes = 512 << 10, 192
 // A pastEdit bounds what an edit has changed. It has the command of a deletion or a cut, or else the series of a replacement.
 type pastEdit struct {
 	index, generation uint64
-	times    piece.Range
-	deletion []byte
-	replaced *roaring64.Bitmap
+	times             piece.Range
+	deletion          []byte
+	replaced          *roaring64.Bitmap
 }
 
 func pastDeletion(t *tombstone) pastEdit {
