@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,13 +113,11 @@ func newSpare(n *node) (role, error) {
 }
 
 func (s spare) health() (status.State, string) {
-	switch self := s.placer.Topology.Snapshot().Node(s.tenant.Self.Name); {
-	case !s.tenant.HasAsked():
-		return status.CatchingUp, "waits for the map, which may have a seat for it"
-	case self == nil:
+	switch awaited := s.tenant.Awaits(); {
+	case awaited != "":
+		return status.CatchingUp, awaited
+	case s.placer.Topology.Snapshot().Node(s.tenant.Self.Name) == nil:
 		return status.Ready, "it has been removed from the cluster"
-	case !self.IsSpare():
-		return status.CatchingUp, fmt.Sprintf("is to take a seat in shard %d, once a replica has told it the shard's settings", self.Shard)
 	default:
 		return status.Ready, ""
 	}

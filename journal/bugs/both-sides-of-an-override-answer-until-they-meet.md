@@ -8,6 +8,6 @@
 
 **Cause.** Neither side can hear of the other. The override is the word of an operator that the absent nodes are dead.
 
-**Fix.** None yet.
+**Fix.** None is possible while an override may go on without a quorum. Stop the nodes that are given up.
 
-**Test.** None yet.
+**Test.** `TestVotersThatAnOverrideTookForDeadStopAnswering`, expected to fail.

@@ -163,6 +163,17 @@ func (t *Tenant) askMap(ctx context.Context) (hasAnswered bool) {
 // HasAsked reports whether the map has answered since the node's start.
 func (t *Tenant) HasAsked() bool { return t.hasAsked.Load() }
 
+// Awaits says why a spare is not ready, or returns "". It may be a voter whose disk was emptied.
+func (t *Tenant) Awaits() string {
+	if !t.HasAsked() { // before the layout is read, which that answer brings
+		return "waits for the map, which may have a seat for it"
+	}
+	if self := t.Placers.Topology.Snapshot().Node(t.Self.Name); self != nil && !self.IsSpare() {
+		return fmt.Sprintf("is to take a seat in shard %d, once a replica has told it the shard's settings", self.Shard)
+	}
+	return ""
+}
+
 func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topology.Seat) bool {
 	if !now.IsHeir(t.Self) {
 		voters := now.Replicas(t.Self.Shard)

@@ -116,7 +116,7 @@ func (e *envelope) extension(outer *codec) {
 	switch {
 	case c.decoding && len(c.buf) > 0, !c.decoding && e.Leaps != raft.UnknownLeaps:
 		c.leaps(&e.Leaps)
-	case c.decoding && e.Trimmed: // from release cbf88cf3
+	case c.decoding && (e.Trimmed || few != raft.FewLeaps{}): // from release cbf88cf3
 		e.Leaps = few.Leaps()
 	default:
 		e.Leaps = raft.UnknownLeaps

@@ -13,7 +13,7 @@ import (
 var (
 	errRestart = errors.New("a reseed has ended")
 	// After errGivenUp the disk is set aside, and after errLogGivenUp only the log.
-	errGivenUp    = errors.New("after an override, the shard has gone on without what this disk holds")
+	errGivenUp    = errors.New("after an override or a return to older disks, the shard has gone on without what this disk holds")
 	errLogGivenUp = errors.New("after an override, the shard has gone on without the end of this log")
 )
 
@@ -27,6 +27,9 @@ var (
 func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 	name, isNamed, err := datadir.ReadHistory(s.cfg.fs, s.dir.Path(datadir.StoreDir))
 	if err != nil {
+		return err
+	}
+	if s.storeBranch, err = datadir.ReadBranch(s.cfg.fs, s.dir.Path(datadir.StoreDir)); err != nil {
 		return err
 	}
 	state, opened, stored := &contents.State, s.store.Load(), name.ID
@@ -59,6 +62,7 @@ func (s *session) nameStore(h raft.History) error {
 
 // followLog gives the store the history that the log has just saved, before anything of it is applied.
 func (s *session) followLog() error {
+	s.followBranch()
 	state := s.node.State()
 	if state.Former == nil && state.History.Founding == s.storeFounding {
 		return nil
@@ -69,6 +73,16 @@ func (s *session) followLog() error {
 		s.storeFounding = state.History.Founding
 	}
 	return err
+}
+
+// keepTail copies the entries that an update drops, if they may have been saved.
+func (s *session) keepTail(update raft.Update) error {
+	if !update.KeepTail {
+		return nil
+	}
+	into := s.dir.Path(datadir.OverriddenDir)
+	s.cfg.Log.Warn("the end of the log is copied aside, since a return to older disks may have lost it", "into", into)
+	return s.log.CopyTail(into)
 }
 
 // checkOutcome ends the session if the node's changes must not be saved.

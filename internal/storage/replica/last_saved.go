@@ -4,9 +4,21 @@ import (
 	"context"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
+
+// followWriters asks them at the start, and again for as long as a lost disk may be waiting for an override.
+// That must begin an era beyond theirs, and they may have been silent.
+func (s *session) followWriters() {
+	s.askWriters()
+	for timing.Sleep(s.ctx, pollEvery/2) && s.view.Load().Role == raft.Recovering {
+		if v := s.view.Load(); v.Lost && v.blocked {
+			s.askWriters()
+		}
+	}
+}
 
 // askWriters tells the node of the last entry that the roots, and the servers below them, know to be saved.
 // Their answers can only reveal a loss, which takes two bad disks. So the replica does not wait for a silent root.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -20,14 +21,20 @@ const manyRestarts = 2 * len(raft.FewLeaps{})
 func (s *story) goBackAndRestart() (later *vfs.MemFS) {
 	s.restartAll(1)
 	s.writeInVain(A, B, C)
+	later = s.goBack()
+	s.restartAll(manyRestarts)
+	s.write("since", 200, A, B, C)
+	return later
+}
+
+// goBack goes on from the first disks, and returns the one that C had.
+func (s *story) goBack() (later *vfs.MemFS) {
 	later = s.backup(C)
 	for i, old := range s.first {
 		s.restore(i, old)
 	}
 	s.restartAll(1)
 	s.write("in their place", 50, A, B, C)
-	s.restartAll(manyRestarts)
-	s.write("since", 200, A, B, C)
 	return later
 }
 
@@ -114,6 +121,18 @@ func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
 		s.write("since", 200, A, B, C)
 		s.restore(C, s.first[C])
 		s.finish(raft.None)
+	})
+}
+
+func TestAnOldDiskIsNotKeptForForgottenLeaps(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "C has set its store aside: true", func(t *testing.T) {
+		inStory(t, options{limits: tinyLimits}, func(s *story) {
+			s.restartAll(len(raft.FewLeaps{}))
+			s.forgetLeaps()
+			s.restore(C, s.first[C])
+			s.finish(raft.None)
+		})
 	})
 }
 

@@ -1,36 +1,109 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
-	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestAStoreWithLostWritesIsKeptWithoutItsLog(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the only store with those writes is overwritten", func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			later, dir := s.goBackAndRestart(), s.machines[C].node.DataDir
-			s.must(later.RemoveAll(later.PathJoin(dir, datadir.LogDir)))
-			s.must(disk.SyncDir(later, dir))
-			s.restore(C, later)
-			applied := s.status(A).Applied
+	forEach(t, map[string]int{"at once": 0, "after a cold start": 1, "after many": manyRestarts}, func(s *story, restarts int) {
+		s.restartAll(restarts)
+		s.writeInVain(A, B, C)
+		applied := s.status(C).Applied
+		s.restore(C, s.goBack())
+		s.replaceFolder(C, datadir.LogDir, nil)
+		s.finish(C)
+		s.expectKeptStore(C, applied)
+	})
+}
+
+func TestASoundStoreIsNotKeptWithoutItsLog(t *testing.T) {
+	t.Parallel()
+	forEach(t, map[string]bool{"its own": false, "a refilled one": true}, func(s *story, isRefilled bool) {
+		s.restartAll(2)
+		if s.write("before", 50, A, B, C); isRefilled {
+			s.wipe(C)
 			s.start(C)
-			time.Sleep(time.Minute)
-			isRefilled := s.status(C).Applied >= applied
-			names, err := s.backup(C).List(dir)
-			s.must(err)
-			isKept := slices.ContainsFunc(names, func(name string) bool {
-				return strings.HasPrefix(name, "overridden") || strings.HasPrefix(name, "damaged")
-			})
-			if isRefilled && !isKept {
-				s.t.Errorf("the only store with those writes is overwritten: the folder has %q", names)
-			}
-		})
+			s.settle(A, B, C)
+		}
+		s.crash(C)
+		s.write("since", 200, A, B)
+		s.replaceFolder(C, datadir.LogDir, nil)
+		s.finish(raft.None)
+	})
+}
+
+// cutPowerAfter saves writes that will be lost, and cuts the power before any log's state has their commit.
+func (s *story) cutPowerAfter(writes int64) {
+	for i := range writes {
+		s.save(point{"lost", i}.with(1))
+		for s.raftStatus(C).Last != s.raftStatus(A).Last || s.raftStatus(C).Last != s.raftStatus(B).Last {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+	s.crash(A, B, C)
+}
+
+func TestADiskWithLostWritesHaltsItsShardAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{}, func(s *story) {
+		s.cutPowerAfter(2)
+		s.restore(C, s.goBack())
+		s.start(C)
+		s.await("halted", func() bool { return s.status(A).Halted && s.status(B).Halted && s.status(C).Halted })
+	})
+}
+
+func TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt(t *testing.T) {
+	t.Parallel()
+	forEach(t, map[string]int64{"one write": 1}, func(s *story, writes int64) {
+		s.cutPowerAfter(writes)
+		s.restore(C, s.goBack())
+		s.finish(raft.None)
+		const kept = "/data/overridden/log/"
+		names, _ := s.machines[C].disk.List(kept) // it may be missing
+		if !slices.ContainsFunc(names, func(name string) bool { return bytes.Contains(s.contents(C, kept+name), []byte("lost")) }) {
+			s.t.Error("the last copy of the write is gone")
+		}
+	})
+}
+
+func TestTheEndOfALogIsNotKeptIfItWasNeverSaved(t *testing.T) {
+	t.Parallel()
+	forEach(t, map[string]bool{"an election": false, "a stand-in": true}, func(s *story, standsIn bool) {
+		leader, second, third := s.leader()
+		if standsIn {
+			s.crash(third)
+			s.awaitFence(third)
+			s.write("as a pair", 1, leader, second)
+		}
+		node := s.machines[leader].node
+		heal := s.impose(false, func(r route) bool { return r.from == node && r.to.Role == topology.Storage })
+		s.dying.Go(func() { _, _ = s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}) }) // it is repeated below
+		s.awaitEvery(100*time.Microsecond, "appended", func() bool { return s.raftStatus(leader).Last != s.raftStatus(leader).Commit })
+		s.crash(leader)
+		withTail := s.backup(leader)
+		s.start(third)
+		time.Sleep(time.Minute)
+		s.save(y.with(2))
+		s.want[y] = 2
+		s.write("since", 50, second, third)
+		heal()
+		if s.finish(raft.None); !standsIn {
+			s.restartAll(1)
+			s.restore(leader, withTail)
+			s.finish(raft.None)
+		}
+		if s.has(leader, datadir.OverriddenDir) {
+			s.t.Error("it is kept for nothing")
+		}
 	})
 }

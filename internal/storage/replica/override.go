@@ -57,7 +57,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
 	survey.LacksCut = s.bequest.lacksCut()
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed
-	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway
+	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
 	if v.blocked {
 		survey.Obstacle = v.obstacle
 	}
@@ -89,4 +89,13 @@ func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.D
 		s.liaison.noteFreeze()
 		return func() raft.Disk { return disk }
 	})
+}
+
+// mayYetWait reports whether a lost disk is about to find out if it needs an override. running marks the peers that are.
+func (v *view) mayYetWait(running [raft.Size]bool) bool {
+	isBlocked := v.blocked && v.obstacle != raft.PeerAway
+	for peer, err := range v.away {
+		isBlocked = isBlocked || v.blocked && err != nil && !running[peer]
+	}
+	return v.Lost && v.isGreeting && !isBlocked && !v.isGuest && v.awaitedSeed == raft.None
 }

@@ -115,7 +115,7 @@ func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Le
 		Guard:      func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.refill, attempt) },
 		Replicated: s.replicated, HasLost: s.hasHadLoss,
 		IsUrgent: func() bool { return !s.view.Load().peersSuffice },
-		OnCopied: func(dir string) error { return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History) },
+		OnCopied: s.nameCopy,
 		OnReplaced: func(err error) {
 			if err == nil { // an empty store has no name yet
 				err = s.nameStore(s.view.Load().History)

@@ -46,6 +46,9 @@ func inventoryOf(s *session) inventory {
 	i := inventory{own.Residue(), v.Line(), v.Last, own.Applied(), own.Losses().Count}
 	if h := s.heir.Load(); h != nil {
 		i.Line = h.LineAt(i.Applied)
+		if i.Series == s.cfg.Nodes.Snapshot().FirstResidue(s.cfg.Self.Shard) { // it is cut, but its entries are the parent's
+			i.Series = series.Residue{Modulus: i.Series.Modulus / 2, Remainder: i.Series.Remainder % (i.Series.Modulus / 2)}
+		}
 	}
 	return i
 }
@@ -60,7 +63,7 @@ func (i inventory) heldBy(voter *raft.Status, losses uint64) continuity.Verdict 
 	switch {
 	case i.reach() == 0:
 		return continuity.Held
-	case i.Line.History.Founding == 0, losses > i.Losses, mayLeapWithin(voter, sure, i.reach()):
+	case i.Line.History.Founding == 0, losses > i.Losses, voter.Leaps.MayLieWithin(sure, i.reach()):
 		return continuity.Diverged
 	case verdict.MayBeLost():
 		return verdict
@@ -69,18 +72,6 @@ func (i inventory) heldBy(voter *raft.Status, losses uint64) continuity.Verdict 
 	default:
 		return continuity.Held
 	}
-}
-
-// mayLeapWithin reports whether a log may have left another behind after one index, and no later than a second.
-// Only a leap of the term does so with saved entries. That of the first entry founds the shard.
-func mayLeapWithin(log *raft.Status, after, through uint64) bool {
-	outline := log.Leaps.Outline(log.Commit)
-	for i, p := range outline {
-		if i > 0 && max(after, 1) < p.Index && p.Index <= through && p.Term-outline[i-1].Term >= continuity.MinLeap {
-			return true
-		}
-	}
-	return after < min(through, log.Leaps.Forgot())
 }
 
 type holdsRequest struct {
@@ -115,8 +106,12 @@ func vouchFor(s *session, disk inventory) (datadir.Proof, error) {
 }
 
 // prove returns how much of a session's disk other replicas hold. A store that is to be kept is then durable.
-func prove(ctx context.Context, s *session) (datadir.Proof, error) {
-	p := prover{cfg: &s.cfg, disk: inventoryOf(s)}
+// ready names the voters that have just said that they are.
+func prove(ctx context.Context, s *session, ready ...raft.NodeID) (datadir.Proof, error) {
+	p := prover{session: s, disk: inventoryOf(s), shard: s.cfg.Self.Shard, ready: ready}
+	if s.heir.Load() != nil {
+		p.shard = s.cfg.Nodes.Snapshot().Parent(p.shard)
+	}
 	isEmpty := p.disk.reach() == 0
 	if isEmpty && !s.dir.MayHave(datadir.DamagedDir) {
 		return datadir.EntriesHeld, nil
@@ -136,8 +131,11 @@ func prove(ctx context.Context, s *session) (datadir.Proof, error) {
 
 // A prover asks the shards about one disk.
 type prover struct {
-	cfg  *Config
+	*session
 	disk inventory
+	// shard is the one whose entries the disk has.
+	shard int
+	ready []raft.NodeID
 }
 
 func (p prover) run(ctx context.Context) datadir.Proof {
@@ -160,7 +158,21 @@ func (p prover) askShards(ctx context.Context) (_ datadir.Proof, isFinal bool) {
 		}
 		proof = min(proof, slices.Min(answers))
 	}
+	if isSame, err := p.isOfSameSplit(ctx); !isSame {
+		return datadir.Unproven, err == nil
+	}
 	return proof, true
+}
+
+// isOfSameSplit reports whether the disk's shard is the one that has its number now. After a rollback it may have been
+// split off again, and its voters take any entry from before that for their parent's.
+func (p prover) isOfSameSplit(ctx context.Context) (bool, error) {
+	if p.shard < p.cfg.Nodes.Snapshot().FirstShards() {
+		return true, nil
+	}
+	reply, err := p.cfg.Placers.Do(ctx, placer.Request{Shard: p.shard})
+	_, isAncestor := reply.Row.Continues(p.disk.Line.In)
+	return err == nil && (isAncestor || reply.Row.IsCurrent(p.disk.Line.In)), err
 }
 
 func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) (answers []datadir.Proof) {
@@ -176,7 +188,11 @@ func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) 
 			continue
 		}
 		calls.Go(func() {
-			if proof, err := wire.CallJSON[datadir.Proof](ctx, p.cfg.Network, node, holdsCall, req); err == nil {
+			proof, err := wire.CallJSON[datadir.Proof](ctx, p.cfg.Network, node, holdsCall, req)
+			if fault.ReasonOf(err) == fault.Unserved && p.wasShownBy(ctx, node) {
+				proof, err = datadir.EntriesHeld, nil
+			}
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, proof)
@@ -185,4 +201,15 @@ func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) 
 	}
 	calls.Wait()
 	return answers
+}
+
+// wasShownBy answers for a voter of release cbf88cf3, which knows no holdsCall. Its greeting shows its log, but not
+// the losses of its store. So that counts only in a shard that has never had an override.
+func (p prover) wasShownBy(ctx context.Context, voter *topology.Node) bool {
+	log, err := p.messenger.askStatus(ctx, voter.Replica)
+	if err != nil || log.Node != raft.NodeID(voter.ID()) || !slices.Contains(p.ready, log.Node) {
+		return false
+	}
+	hidesLeaps := log.Leaps == raft.UnknownLeaps && log.Commit.Term >= p.disk.Last.Term+continuity.MinLeap
+	return !hidesLeaps && raft.Era(log.Term) == 0 && p.disk.heldBy(&log, 0) == continuity.Held
 }

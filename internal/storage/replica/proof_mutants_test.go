@@ -8,6 +8,10 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		overridden = "TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat"
 		split      = "TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf"
 		heirs      = "TestHeirsSetAsideWhatTheirParentGivesUp"
+		tail       = "TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt"
+		unsaved    = "TestTheEndOfALogIsNotKeptIfItWasNeverSaved"
+		unlogged   = "TestAStoreWithLostWritesIsKeptWithoutItsLog"
+		gap        = "./wal/TestALogGoesOnPastAGapWhoseOutlineIsKnown"
 		torn       = "./wal/TestAfterAPowerCutDamageDoesNotPassForATornWrite"
 		stale      = "TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange"
 		removed    = "TestFilesThatGoBadUnderRunningReplicasInTurnAreWrittenAgain"
@@ -16,7 +20,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"leave to go is leave to erase": {overridden, "../heal/seat.go", "Vacate(t.proof)", "Vacate(datadir.AllHeld)"},
 		"a voter holds any log": {"TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat", "proof.go",
 			"verdict := voter.Holds(i.Line)", "verdict := continuity.Held"},
-		"only what is committed counts": {"TestAVoterHoldsOnlyWhatItCanShow", "proof.go", ", mayLeapWithin(voter, sure, i.reach())", ""},
+		"only what is committed counts": {"TestAVoterHoldsOnlyWhatItCanShow", "proof.go", ", voter.Leaps.MayLieWithin(sure, i.reach())", ""},
 		"damage is no loss":             {"TestAVoterThatHasSinceGivenUpDamageHoldsNoDisk", "proof.go", " losses > i.Losses,", ""},
 		"what cannot be opened is held": {"TestADrainKeepsWhatCouldNotBeOpenedOnlyAfterALoss", "datadir/dispose.go", " && folder != DamagedDir", ""},
 		"one voter's word is a proof":   {"TestADiskIsKeptIfOnlyOneVoterCanTell", "proof.go", "len(answers) < raft.Size-1", "len(answers) == 0"},
@@ -26,8 +30,27 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"an ended history serves on": {"TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere", "guests.go",
 			"req.ServesSince > v.History.LostAt", "false"},
 
+		"an old voter holds any term":   {"TestVotersOfAnOlderReleaseShowThatTheyHoldADisk", "proof.go", "hidesLeaps :=", "hidesLeaps := false &&"},
+		"any split is the same":         {"TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother", "proof.go", "(ctx); !isSame {", "(ctx); !isSame && false {"},
+		"a stand-in is another split":   {"TestADiskOfANewShardIsNotKeptAfterAStandIn", "proof.go", "(isAncestor ||", "(isAncestor && false ||"},
+		"only the state has the commit": {"TestADiskWithLostWritesHaltsItsShardAfterAPowerCut", "wal/open.go", "h.mark == afterCommit", "false"},
+		"entries replace any tail":      {tail, "raft/replication.go", "d.checkTail(last, Leap{e.Index, matched.Term, e.Term})", "d.checkTail(last)"},
+		"a refill replaces any tail":    {tail, "raft/replication.go", "d.checkTail(d.log.last, m.Leaps.list()...)", ""},
+		"an election keeps a tail":      {unsaved, "raft/fork.go", "last.Term+continuity.MinLeap <= l.To", "last.Term < l.To"},
+		"a stand-in keeps a tail":       {unsaved, "raft/fork.go", " && d.state.Lost", ""},
+		"a refill replaces any store":   {unlogged, "raft/fork.go", "d.checkStore(peer.Leaps, peer.Commit)", ""},
+		"a log continues any store":     {unlogged, "raft/durable.go", "d.checkStore(d.state.Leaps, d.log.At(index))", ""},
+		"any branch is held":            {unlogged, "raft/branch.go", "!isJudged &&", "false && !isJudged &&"},
+		"a store names no branch":       {"TestASoundStoreIsNotKeptWithoutItsLog", "history.go", "s.followBranch()", ""},
+
+		"writers are asked only at a start": {"TestOneOverrideSufficesAfterWritersWereSilent", "last_saved.go", "v.Lost && v.blocked", "v.Lost && false"},
+
+		"a log ends at a gap":         {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/salvage.go", "l.scanPastGaps", "l.scan"},
+		"a gap hides no term":         {gap, "wal/gap.go", "end.Term != last.Term || ", ""},
+		"a gap hides no roster":       {gap, "wal/gap.go", " || !l.state.Rosters.RulesOut(last.Index, end.Index)", ""},
+		"any gap is committed":        {gap, "wal/gap.go", "if end.Index > l.commit.Index", "if false"},
 		"no mark restores the commit": {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/torn.go", "h.mark == afterCommit", "false"},
-		"a later append is torn too":  {torn, "wal/torn.go", " || offset > 0 && h.mark != unmarked", ""},
+		"a later append is torn too":  {torn, "wal/torn.go", " || at != s.place() && h.mark != unmarked", ""},
 		"any later record is damage":  {torn, "wal/torn.go", " && h.mark != unmarked", ""},
 		"a crash may flip a bit":      {torn, "wal/torn.go", "slices.Max(sector) == 0", "slices.Max(sector) >= 0"},
 

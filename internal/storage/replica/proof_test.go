@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -9,8 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -79,6 +84,15 @@ func (s *shard) expectKept(machine int, prefix string) {
 	}
 }
 
+func (s *shard) expectKeptStore(machine int, applied uint64) {
+	s.t.Helper()
+	kept, err := store.Open("/data/overridden/store", identity(s.topology, s.live(machine).cfg.Self), store.Options{FS: s.backup(machine)})
+	s.must(err)
+	if s.must(kept.Close()); kept.Applied() != applied {
+		s.t.Errorf("the store that is kept has %d entries, not %d", kept.Applied(), applied)
+	}
+}
+
 func TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat(t *testing.T) {
 	for name, replaced := range map[string][]int{"for none": {A}, "for another": {A, C}} {
 		t.Run(name, func(t *testing.T) {
@@ -95,15 +109,21 @@ func TestADiskWithWhatAnOverrideGaveUpIsKeptWhenItLeavesItsSeat(t *testing.T) {
 	}
 }
 
+// rollBackWhatAHolds has the shard go on from older disks, and returns the one that A had.
+func (c *cluster) rollBackWhatAHolds() *vfs.MemFS {
+	c.forgetLastSaved()
+	early := []*vfs.MemFS{c.backup(A), c.backup(B), c.backup(C)}
+	c.save(point{slices.Collect(maps.Keys(c.want))[0].series, daysAgo(1)}.with(1))
+	c.flush(A)
+	late := c.backup(A)
+	c.mount(early, early, A, B, C)
+	c.awaitHolders(A, B, C)
+	return late
+}
+
 func TestADiskWithWhatARollbackLostIsKeptWhenItLeavesItsSeat(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		c.forgetLastSaved()
-		early := []*vfs.MemFS{c.backup(A), c.backup(B), c.backup(C)}
-		c.save(point{slices.Collect(maps.Keys(c.want))[0].series, daysAgo(1)}.with(1))
-		c.flush(A)
-		late := c.backup(A)
-		c.mount(early, early, A, B, C)
-		c.awaitHolders(A, B, C)
+		late := c.rollBackWhatAHolds()
 		c.replace(A)
 		c.bringBack(A, late)
 		c.expectKept(A, datadir.StoreDir)
@@ -154,12 +174,7 @@ func TestHeirsSetAsideWhatTheirParentGivesUp(t *testing.T) {
 			f.putParentBack(disks)
 			f.pass(time.Minute)
 			f.expectKept(f.heirs[0], datadir.StoreDir)
-			r := f.live(f.heirs[0])
-			kept, err := store.Open("/data/overridden/store", identity(f.topology, r.cfg.Self), store.Options{FS: f.backup(f.heirs[0])})
-			f.must(err)
-			if f.must(kept.Close()); kept.Applied() != applied {
-				f.t.Errorf("the store that is kept has %d of %d entries", kept.Applied(), applied)
-			}
+			f.expectKeptStore(f.heirs[0], applied)
 		})
 	})
 	t.Run("damage", func(t *testing.T) {
@@ -208,6 +223,65 @@ func TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf(t *testing.T
 	}
 }
 
+func TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother(t *testing.T) {
+	inFamily(t, func(f *family) {
+		var disks []*vfs.MemFS
+		for i := range f.machines {
+			disks = append(disks, f.backup(i))
+		}
+		saved := maps.Clone(f.saved)
+		f.arm()()
+		f.expectHalves()
+		f.saveMore()
+		f.expectHalves()
+		shelved := f.heirs[0]
+		later := f.backup(shelved)
+
+		f.crash(f.all()...)
+		f.restartWriters()
+		for i, disk := range disks {
+			f.restore(i, disk)
+		}
+		f.saved = saved
+		for range 5 { // until the term and the index are beyond the shelved disk's
+			f.crash(f.all()...)
+			f.start(f.all()...)
+			f.awaitReady(A, B, C)
+			f.saveMore()
+		}
+		f.arm()()
+		f.expectHalves()
+		if slices.Contains(f.heirs, shelved) {
+			(&cluster{shard: f.shard}).replace(shelved)
+		}
+		current := f.backup(shelved)
+		f.restore(shelved, later)
+		f.replaceFolder(shelved, placer.Dir, current)
+		f.bringBack(shelved, f.backup(shelved))
+		f.expectKept(shelved, datadir.StoreDir)
+	})
+}
+
+func TestADiskOfANewShardIsNotKeptAfterAStandIn(t *testing.T) {
+	inFamily(t, func(f *family) {
+		f.arm()()
+		f.expectHalves()
+		first, second, seed := f.heirs[0], f.heirs[1], f.heirs[2]
+		early, born := f.backup(second), f.raftStatus(seed).History.ID
+		f.crash(first)
+		f.await("fenced", func() bool { return f.status(seed).Fenced != "" })
+		f.crash(second)
+		f.start(first)
+		f.await("stood in", func() bool { return f.raftStatus(seed).History.ID != born })
+		f.start(second)
+		f.expectHalves()
+		(&cluster{shard: f.shard}).replace(second)
+		if f.bringBack(second, early); f.has(second, datadir.OverriddenDir) {
+			f.t.Error("the disk is kept for nothing")
+		}
+	})
+}
+
 func TestADiskIsKeptIfOnlyOneVoterCanTell(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c.impose(false, func(r route) bool { return r.method == holdsCall && r.to != c.machines[A].node })
@@ -216,27 +290,68 @@ func TestADiskIsKeptIfOnlyOneVoterCanTell(t *testing.T) {
 	})
 }
 
-// The operator has taken replicas for dead that were only cut off.
+func TestVotersOfAnOlderReleaseShowThatTheyHoldADisk(t *testing.T) {
+	for name, hasLost := range map[string]bool{"after a rollback": true, "without one": false} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				var late *vfs.MemFS
+				if hasLost {
+					late = c.rollBackWhatAHolds()
+				}
+				for _, i := range []int{B, C} {
+					c.process(c.machines[i].node).Handle(holdsCall, func(context.Context, *topology.Node, []byte) ([]byte, error) {
+						return nil, fault.New(fault.Unavailable, "nothing serves that").Because(fault.Unserved)
+					})
+				}
+				c.impose(false, func(r route) bool { return r.method == holdsCall && r.to == c.machines[G].node })
+				if c.replace(A); hasLost {
+					c.bringBack(A, late)
+				}
+				if c.hasSetAside(A) != hasLost {
+					c.t.Errorf("A has kept its store: %t", !hasLost)
+				}
+			})
+		})
+	}
+}
+
+// overrideBesideAPartition has the operator take G, H and I for dead, which are only cut off.
+func (c *cluster) overrideBesideAPartition() (reunite func()) {
+	var disks []*vfs.MemFS
+	for i := range G {
+		disks = append(disks, c.backup(i))
+	}
+	c.machines[H].isGone, c.machines[I].isGone = false, false
+	c.start(H, I)
+	c.must(c.give(heal.Drain, A, B, C))
+	c.awaitMoves("moved", func() bool { return slices.Min(c.holders(0)) == G && c.isWhole(0) })
+	reunite = c.impose(false, func(r route) bool { return r.from.IsSpare() != r.to.IsSpare() })
+	for i, disk := range disks {
+		c.restore(i, disk)
+	}
+	c.restartRoots()
+	c.mount(make([]*vfs.MemFS, raft.Size), nil, B, C)
+	c.start(c.all()...)
+	c.overrideOnceBlocked(B)
+	c.awaitReady(A, B, C)
+	return reunite
+}
+
+func TestVotersThatAnOverrideTookForDeadStopAnswering(t *testing.T) {
+	const bothAnswer = "both sides answer"
+	knownbug.Expect(t, bothAnswer, func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			c.overrideBesideAPartition()
+			if c.pass(time.Minute); c.status(A).Ready && c.status(G).Ready {
+				c.t.Error(bothAnswer)
+			}
+		})
+	})
+}
+
 func TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		var disks []*vfs.MemFS
-		for i := range G {
-			disks = append(disks, c.backup(i))
-		}
-		c.machines[H].isGone, c.machines[I].isGone = false, false
-		c.start(H, I)
-		c.must(c.give(heal.Drain, A, B, C))
-		c.awaitMoves("moved", func() bool { return slices.Min(c.holders(0)) == G && c.isWhole(0) })
-		reunite := c.impose(false, func(r route) bool { return r.from.IsSpare() != r.to.IsSpare() })
-		for i, disk := range disks {
-			c.restore(i, disk)
-		}
-		c.restartRoots()
-		c.mount(make([]*vfs.MemFS, raft.Size), nil, B, C)
-		c.start(c.all()...)
-		c.overrideOnceBlocked(B)
-		c.awaitReady(A, B, C)
-
+		reunite := c.overrideBesideAPartition()
 		reunite()
 		c.machines[A].placer.Adopt(c.machines[G].placer.Topology.Snapshot().Layout())
 		c.awaitMoves("halted", func() bool { return c.status(G).Halted && c.status(H).Halted && c.status(I).Halted })

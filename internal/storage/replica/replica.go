@@ -170,6 +170,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handleStore(wire.Snapshot, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
 		return s.lender.Answer(ctx, from, request)
 	})
+	r.handleStore(branchCall, (*session).answerBranch)
 	r.handleStore(wire.Supply, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		if s.view.Load().salvages { // a peer that was mended from it would be too far ahead to supply it in turn
 			return nil, s.notReady()

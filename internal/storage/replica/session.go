@@ -39,8 +39,9 @@ type session struct {
 	log      *wal.Log
 	entries  *logReader
 	syncTime time.Duration // of the last entries written
-	// storeFounding is the one that the store is known to name.
+	// storeFounding is the one that the store is known to name, and storeBranch the one that it was last given.
 	storeFounding raft.Founding
+	storeBranch   raft.Position
 	// probedAt is when the disk was last tried, and syncedAt when the log last synced entries.
 	probedAt, syncedAt time.Time
 	contacts           [raft.Size]contact
@@ -84,6 +85,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Knows: s.cfg.knows,
 		Incarnation: incarnation, NewFounding: raft.NewFounding(s.cfg.now(), incarnation),
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
+		Branch: s.storeBranch,
 	})
 	s.borrowers = borrowers{loop: s.loop, node: s.node, store: s.store}
 	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
@@ -155,7 +157,7 @@ func (s *session) run() error {
 		}
 	})
 	if s.node.Status().Role == raft.Recovering {
-		s.workers.Go(s.askWriters)
+		s.workers.Go(s.followWriters)
 	}
 	s.workers.Go(s.cutter.watchLayout)
 	s.wakeLoop()
@@ -224,7 +226,10 @@ func (s *session) persistAndPublish() bool {
 		return false
 	}
 	update, began := s.node.Update(), time.Now()
-	err := s.log.Save(update)
+	err := s.keepTail(update)
+	if err == nil {
+		err = s.log.Save(update)
+	}
 	if err == nil {
 		err = s.followLog()
 	}

@@ -171,7 +171,7 @@ func (s *schedule) fork() {
 		s.overrideUntilReady([]int{A, B, C})
 		return
 	}
-	s.hasForgetfulWriters.Store(true)
+	s.restartWriters()
 	s.forgive(lostSince)
 	s.start(A, B, C)
 	s.awaitReady(A, B, C)
@@ -244,4 +244,13 @@ func (s *schedule) refillAheadOfLog(replica int) (isAhead bool) {
 		isAhead = durable >= flushed && durable > session.view.Load().Last.Index && session.refiller.Progress() == nil
 	}
 	return isAhead
+}
+
+// restartWriters has them forget what they have confirmed so far.
+func (s *shard) restartWriters() {
+	for i, old := range s.writers {
+		s.startWriter(i, s.topology)
+		s.dying.Go(old.Close)
+	}
+	s.restartRoots()
 }

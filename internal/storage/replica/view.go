@@ -37,8 +37,8 @@ type view struct {
 	// needed is the index that a refill must reach, or 0.
 	needed uint64
 	// These are those of the Raft node.
-	isSeeding, salvages bool
-	salvaging           uint64
+	isGreeting, isSeeding, salvages bool
+	salvaging                       uint64
 	// reseed is the last that the map has named.
 	reseed raft.Reseed
 	// awaitedSeed is a peer whose salvage the replica waits for, or raft.None.
@@ -85,7 +85,7 @@ func (s *session) publish() {
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
 		voters: s.node.Voters(), readSet: s.node.ReadSet(),
 		confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
-		salvages: s.node.State().Salvages, reseed: s.liaison.reseed,
+		salvages: s.node.State().Salvages, reseed: s.liaison.reseed, isGreeting: s.node.IsGreeting(),
 	}
 	v.occupants[s.self], v.isGuest = v.Node, s.node.IsGuest()
 	old := s.view.Load()

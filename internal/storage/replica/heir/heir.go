@@ -92,7 +92,9 @@ func New(ctx context.Context, cfg Config) *Heir {
 		IsUrgent:   func() bool { return false },
 		HasLost:    func() bool { return h.parents.line.History.LostAt > 0 },
 		Replicated: func() uint64 { return h.parents.line.Last.Index },
-		OnCopied:   func(dir string) error { return h.folder(dir).SaveNote(lineNote, h.parents.line) },
+		OnCopied: func(_ context.Context, dir string, _ int) error {
+			return h.folder(dir).SaveNote(lineNote, h.parents.line)
+		},
 		OnReplaced: func(err error) {
 			h.hasCopied = err == nil && h.cfg.Store.Load().Applied() > 0 // a full disk may have emptied it
 			h.noteStore(err)

@@ -9,7 +9,9 @@ import "kestrelgrid.example/sluice/internal/model/continuity"
 // A Line says whose committed entries an heir's store holds. The zero value is that of no shard.
 type Line struct {
 	// History has no ID, since a reseed without a loss continues the line.
-	History  History
+	History History
+	// In is the id that it then had. Only the map knows whether that is of the same shard.
+	In       HistoryID   `json:",omitzero"`
 	Override OldOverride `json:",omitzero"`
 	EraBegan uint64      `json:",omitzero"`
 	// Last is one of those entries, or a later one that is committed.
@@ -17,7 +19,9 @@ type Line struct {
 }
 
 // Line returns that of a replica's committed entries.
-func (s *Status) Line() Line { return Line{s.History.named(0), s.Override, s.EraBegan, s.Commit} }
+func (s *Status) Line() Line {
+	return Line{s.History.named(0), s.History.ID, s.Override, s.EraBegan, s.Commit}
+}
 
 // Holds tells whether a replica has committed all entries of a line, with no override or fork between.
 func (s *Status) Holds(l Line) continuity.Verdict {

@@ -38,12 +38,16 @@ type Update struct {
 	PrevTerm uint64
 	// Reset drops every entry. The log begins anew after State.Base. It never comes with Entries.
 	Reset bool
-	State State
+	// KeepTail says that the entries which give way may have been saved, so that they must first be copied aside.
+	KeepTail bool
+	State    State
 	// Commit may be saved lazily, unless SaveCommit is set.
 	Commit     Position
 	SaveCommit bool
 	// Stored is the base that the log would have, if it were trimmed as far as the store allows.
 	Stored Base
+	// Rosters are those through Commit.
+	Rosters RosterIndexes
 }
 
 // A durable is what a replica's disk holds, or will once the next Update is saved: its State, its log, and how far
@@ -57,9 +61,11 @@ type durable struct {
 	// needed is the index that the store must reach before the log can go on.
 	needed uint64
 	// mended is the last entry of which a mend has brought the store anything.
-	mended  uint64
-	unsaved Update
-	outcome Outcome
+	mended uint64
+	// unlogged describes the store as it was at the start, if it was beyond the log.
+	unlogged unloggedStore
+	unsaved  Update
+	outcome  Outcome
 }
 
 // Update returns what has changed since the last call.
@@ -67,6 +73,7 @@ func (d *durable) Update() Update {
 	update := d.unsaved
 	update.State, update.Commit = d.state, d.log.At(d.commit)
 	update.Stored = d.log.baseAt(max(d.log.base.Index, min(d.commit, d.stored)))
+	update.Rosters = d.log.rosterIndexes(d.commit)
 	d.unsaved = Update{}
 	return update
 }
@@ -88,6 +95,7 @@ func (d *durable) commitTo(index uint64) {
 	d.noteLeaps(index)
 	d.commit = index
 	d.noteFounding()
+	d.checkStore(d.state.Leaps, d.log.At(index))
 }
 
 // reset drops every entry, and begins the log anew after base.

@@ -66,7 +66,21 @@ func (d *durable) mayGiveWayTo(peer *Status) bool {
 	if d.isHeldBy(peer).MayBeLost() {
 		d.outcome = GivenUp
 	}
+	d.checkStore(peer.Leaps, peer.Commit)
 	return d.outcome != GivenUp
+}
+
+// checkTail asks for a copy of the uncommitted entries, which end at last, if a cold start has gone on without them.
+// They may have been saved, and lost in a return to older disks: a power cut makes a replica forget its last commit.
+// An election proves that they were not saved, and so does a cold start for which no other disk took this one's place.
+// For an override the map has decided.
+func (d *durable) checkTail(last Position, leaps ...Leap) {
+	for _, l := range leaps {
+		isSkipped := l.Index > d.commit && Position{l.From, l.Index - 1}.Less(last) && last.Term+continuity.MinLeap <= l.To
+		if isSkipped && Era(last.Term) == Era(l.To) && d.state.Lost {
+			d.unsaved.KeepTail = true
+		}
+	}
 }
 
 // isForeign reports whether a position that a peer has committed contradicts what this replica has, in the same era.

@@ -59,6 +59,21 @@ func (l Leaps) Outline(commit Position) (outline []Position) {
 	return slices.DeleteFunc(append(outline, commit), Position.IsAdopted)
 }
 
+// MayLieWithin reports whether the log may have left another behind after one index, and no later than a second.
+// Only a leap does so with saved entries. That of the first entry founds the shard.
+func (l Leaps) MayLieWithin(after, through uint64) bool {
+	return l.through(through).last().Index > max(after, 1) || after < min(through, l.forgot)
+}
+
+// last returns the entry at the last leap, or zero.
+func (l Leaps) last() Position {
+	if l.packed == "" {
+		return Position{}
+	}
+	leap := []byte(l.packed[len(l.packed)-leapBytes:])
+	return Position{Term: binary.LittleEndian.Uint64(leap[16:]), Index: binary.LittleEndian.Uint64(leap)}
+}
+
 // AtMost keeps so many leaps: the first, which tells shards apart, and the latest.
 func (l Leaps) AtMost(count int) Leaps {
 	if len(l.packed) <= count*leapBytes {

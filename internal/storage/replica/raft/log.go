@@ -68,6 +68,25 @@ func (l *Log) rosterAt(index uint64) Roster {
 	return l.base.Roster
 }
 
+// RosterIndexes holds those of a log's latest rosters, the last first, and then zeros.
+type RosterIndexes [8]uint64
+
+// RulesOut reports whether there is known to be no roster after one index, through another.
+func (r RosterIndexes) RulesOut(after, through uint64) bool {
+	i := slices.IndexFunc(r[:], func(index uint64) bool { return index <= through })
+	return i >= 0 && 0 < r[i] && r[i] <= after
+}
+
+func (l *Log) rosterIndexes(through uint64) (indexes RosterIndexes) {
+	for i := range indexes {
+		if indexes[i] = l.rosterAt(through).Index; indexes[i] <= l.base.Index {
+			break
+		}
+		through = indexes[i] - 1
+	}
+	return indexes
+}
+
 func (l *Log) baseAt(index uint64) Base { return Base{l.At(index), l.rosterAt(index)} }
 
 // trim moves the base forward to index.

@@ -19,6 +19,8 @@ type Config struct {
 	Commit uint64
 	// Stored and Mended are the first values for those methods.
 	Stored, Mended uint64
+	// Branch is the one that the store was last given, or zero.
+	Branch Position
 }
 
 // A Node is one replica's state machine. It is not safe for concurrent use.
@@ -61,6 +63,9 @@ func New(cfg Config) *Node {
 	n.reseat()
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
 	n.recallOwnLeaps()
+	if n.stored > n.log.last.Index {
+		n.unlogged = unloggedStore{cfg.Branch, max(cfg.Branch.Index, n.commit), n.stored}
+	}
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
 		n.enterTerm(n.log.last.Term)

@@ -97,7 +97,9 @@ func (d *durable) hasBadDisk(peer int, s Status) bool {
 // HeardFromWriters gives the last entry of which writers were told before this start, as far as they remember.
 // Beside a peer that recovers too, a Node waits for that, since the two may have lost the same entries.
 func (n *Node) HeardFromWriters(saved Position) {
-	n.recovery.hasAskedWriters, n.recovery.saved = true, saved
+	if n.recovery.hasAskedWriters = true; n.recovery.saved.Less(saved) {
+		n.recovery.saved = saved
+	}
 	n.plan()
 	n.recover()
 }
@@ -188,6 +190,11 @@ func (n *Node) recover() {
 		n.Greet(peer)
 	}
 	n.vet()
+}
+
+// IsGreeting reports whether the replica has yet to find out how far it must catch up.
+func (n *Node) IsGreeting() bool {
+	return n.role == Recovering && !n.recovery.planned && !n.IsSeeding()
 }
 
 // Readable reports whether the commit index covers every entry that this replica has helped to commit.

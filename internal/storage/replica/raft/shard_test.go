@@ -104,6 +104,7 @@ func (d *disk) save(update raft.Update) {
 type store struct {
 	history  raft.HistoryID
 	founding raft.Founding
+	branch   raft.Position
 	// applied is what it holds whole, and mended what a peer has given it parts of.
 	applied, mended stamp
 	// salvaged stands for the samples that it has given up.
@@ -145,6 +146,7 @@ func (s *shard) start(r *replica) {
 	r.node = raft.New(raft.Config{
 		Self: r.seat, Node: r.id, Founders: founders, Incarnation: r.incarnation, Knows: cmp.Or(r.knows, raft.NamesNodes),
 		NewFounding: s.newFounding(), State: d.state, Log: log, Commit: d.hint.Index, Stored: d.store.applied.index, Mended: d.store.mended.index,
+		Branch: d.store.branch,
 	})
 	var saved raft.Position
 	if !s.forgetful {
@@ -218,6 +220,9 @@ func (s *shard) do(r *replica, what string, change func(*raft.Node)) {
 	default:
 		r.disk.save(n.Update())
 		r.disk.nameStore()
+		if branch := n.Branch(); r.disk.store.branch.Less(branch) {
+			r.disk.store.branch = branch
+		}
 		n.Stamped()
 	}
 	if s.onStep != nil {

@@ -51,7 +51,7 @@ type Config struct {
 	// HasLost reports whether the shard has ever given up data, which a store that was set aside may still hold.
 	HasLost func() bool
 	// OnCopied is called with a complete copy, before that becomes the store.
-	OnCopied func(dir string) error
+	OnCopied func(ctx context.Context, dir string, source int) error
 	// OnReplaced is called with the result of datadir.Store.Replace.
 	OnReplaced func(error)
 }
@@ -166,7 +166,7 @@ func (r *Refiller) from(ctx context.Context, source int, needed uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := r.cfg.OnCopied(r.copy.dir); err != nil {
+	if err := r.cfg.OnCopied(ctx, r.copy.dir, source); err != nil {
 		return err
 	}
 	err = r.replaceStore(r.copy.dir)

@@ -77,7 +77,7 @@ func Open(opts Options) (*Log, Contents, error) {
 
 func (l *Log) load() (Contents, error) {
 	found := Contents{State: l.state.Raft}
-	err := l.scanAll(&found.Log)
+	err := l.scanAll(&found.Log, l.scan)
 	if errors.Is(err, disk.ErrCorrupt) && l.opts.SalvageDir != "" {
 		found, err = l.salvage()
 	}
@@ -87,6 +87,9 @@ func (l *Log) load() (Contents, error) {
 	commit := l.commit
 	if found.Damaged {
 		found.State.Lost, commit = true, found.State.Base.Position
+	}
+	if l.marked.Index > commit.Index && found.Log.Holds(l.marked) { // a power cut may have cost the state that
+		commit = l.marked
 	}
 	found.Commit = commit.Index
 
@@ -107,11 +110,11 @@ func (l *Log) load() (Contents, error) {
 }
 
 // scanAll reads the log from its start. With disk.ErrCorrupt, log has the entries before the damage.
-func (l *Log) scanAll(log *raft.Log) error {
+func (l *Log) scanAll(log *raft.Log, scan func(*segment, int64, *raft.Log) (bool, error)) error {
 	if err := l.closeSegments(); err != nil {
 		return err
 	}
-	*log, l.places = raft.NewLog(l.state.Raft.Base), nil
+	*log, l.places, l.marked = raft.NewLog(l.state.Raft.Base), nil, raft.Position{}
 	for at := l.state.Start; ; at = (place{Segment: at.Segment + 1}) {
 		s, err := openSegment(l.opts, at.Segment)
 		if errors.Is(err, os.ErrNotExist) && len(l.segments) > 0 {
@@ -121,7 +124,7 @@ func (l *Log) scanAll(log *raft.Log) error {
 			return disk.ReadError(segmentPath(l.opts, at.Segment), err)
 		}
 		l.segments = append(l.segments, s)
-		joined, err := l.scan(s, l.skipIndexed(s, int64(at.Offset), log), log)
+		joined, err := scan(s, l.skipIndexed(s, int64(at.Offset), log), log)
 		if err != nil {
 			return err
 		}
@@ -132,7 +135,7 @@ func (l *Log) scanAll(log *raft.Log) error {
 	rest := l.readRemainder(log)
 	if rest.isDamaged && rest.commit.Index > l.commit.Index { // the log can go on past bad data before that
 		l.commit = rest.commit
-		return l.scanAll(log)
+		return l.scanAll(log, scan)
 	}
 	// The commit position was written only once its entry was durable.
 	if !log.Holds(l.commit) {
@@ -185,6 +188,9 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 			return false, nil
 		}
 		h.Data = data[2*headerBytes:]
+		if h.mark == afterCommit {
+			l.marked = h.before()
+		}
 		log.Add(h.Entry)
 		l.put(h.Entry, h.previous, s.place())
 		s.end += size

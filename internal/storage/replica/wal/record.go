@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -69,6 +70,23 @@ func parseHeader(src []byte, at place) (header, bool) {
 		return h, true
 	}
 	return header{}, false
+}
+
+// headersIn searches for sound headers in the bytes that begin at a place.
+func headersIn(src []byte, start place) iter.Seq2[place, header] {
+	return func(yield func(place, header) bool) {
+		for offset := 0; offset < len(src); {
+			at := place{start.Segment, start.Offset + uint32(offset)}
+			switch h, ok := parseHeader(src[offset:], at); {
+			case !ok:
+				offset++
+			case yield(at, h):
+				offset += 2*headerBytes + h.size
+			default:
+				return
+			}
+		}
+	}
 }
 
 // parseRecord reads the record at the start of src. The entry shares src's memory.

@@ -14,6 +14,9 @@ import (
 
 const segmentSuffix = ".log"
 
+// pageBytes is the least that the kernel fails to read.
+const pageBytes = 4 << 10
+
 // A segment is one file of records.
 type segment struct {
 	number uint32
@@ -54,6 +57,18 @@ func (s *segment) read(start, end int64) ([]byte, error) {
 		return data, nil
 	}
 	return data[:n], disk.ReadError(s.path, cmp.Or(err, io.ErrUnexpectedEOF))
+}
+
+// readRest returns what follows the records that are known, with zeros for the blocks that cannot be read.
+func (s *segment) readRest() []byte {
+	data := make([]byte, max(0, s.size-s.end))
+	for at := s.end; at < s.size; at += pageBytes - at%pageBytes {
+		rest := data[at-s.end:]
+		n, _ := s.file.ReadAt(rest, at)
+		clear(rest[n:])
+		at += int64(n)
+	}
+	return data
 }
 
 // allocate makes sure of space for bytes more, and reports whether there was any.

@@ -43,6 +43,8 @@ type state struct {
 	StoreEra uint64 `json:",omitzero"`
 	// Stored is where the log could begin, if it did not keep entries for its peers.
 	Stored checkpoint `json:",omitzero"`
+	// Rosters shows which stretches of the log have none, even if their records are lost.
+	Rosters raft.RosterIndexes `json:",omitzero"`
 }
 
 // A checkpoint is a base, with the place of the entry after it.

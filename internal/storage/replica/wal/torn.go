@@ -31,11 +31,7 @@ type remainder struct {
 }
 
 func (l *Log) readRemainder(log *raft.Log) (r remainder) {
-	first := l.state.Start.Segment
-	if len(l.places) > 0 {
-		first = l.places[len(l.places)-1].Segment
-	}
-	for _, s := range l.segments[first-l.segments[0].number:] {
+	for _, s := range l.segments[l.lastUsed()-l.segments[0].number:] {
 		r.add(s, log)
 	}
 	for number := l.tail().number + 1; ; number++ {
@@ -51,19 +47,13 @@ func (l *Log) readRemainder(log *raft.Log) (r remainder) {
 
 // add searches a file for headers, from the end of its records on.
 func (r *remainder) add(s *segment, log *raft.Log) {
-	data, _ := s.read(s.end, max(s.end, s.size)) // scan has failed already if the first record cannot be read
+	data := s.readRest() // scan has failed already if the first record cannot be read
 	r.isDamaged = r.isDamaged || !mayBeTorn(data, s.place(), log)
-	for offset := 0; offset < len(data); {
-		h, ok := parseHeader(data[offset:], place{s.number, uint32(s.end) + uint32(offset)})
-		if !ok {
-			offset++
-			continue
-		}
-		r.isDamaged = r.isDamaged || offset > 0 && h.mark != unmarked
+	for at, h := range headersIn(data, s.place()) {
+		r.isDamaged = r.isDamaged || at != s.place() && h.mark != unmarked
 		if h.mark == afterCommit {
 			r.commit = h.before()
 		}
-		offset += 2*headerBytes + h.size
 	}
 }
 

@@ -51,6 +51,8 @@ type Log struct {
 	state     state
 	encoded   []byte // state, but for its commit
 	commit    raft.Position
+	// marked is the last entry that the records showed to be committed when they were opened.
+	marked raft.Position
 	// savedLeaps is what the file of the leaps holds.
 	savedLeaps raft.Leaps
 
@@ -90,6 +92,9 @@ func (l *Log) Save(update raft.Update) error {
 		l.places = slices.Delete(l.places, 0, trimmed)
 		next.Start = l.placeAfter(0)
 	}
+	if next.Raft.Version >= raft.NamesNodes { // an older state has no room for them
+		next.Rosters = update.Rosters
+	}
 	if update.Stored.Index > max(next.Stored.Base.Index, next.Raft.Base.Index) {
 		next.Stored = checkpoint{update.Stored, l.placeAfter(int(update.Stored.Index - next.Raft.Base.Index))}
 	}
@@ -110,6 +115,14 @@ func (l *Log) placeAfter(count int) place {
 		return l.places[count]
 	}
 	return l.tail().place()
+}
+
+// lastUsed returns the number of the file in which the entries end.
+func (l *Log) lastUsed() uint32 {
+	if len(l.places) == 0 {
+		return l.state.Start.Segment
+	}
+	return l.places[len(l.places)-1].Segment
 }
 
 func (l *Log) tail() *segment { return l.segments[len(l.segments)-1] }

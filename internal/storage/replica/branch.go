@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A store names its branch, so that it can be told from one with lost writes when its log is gone. See raft/branch.go.
+
+// branchCall returns that of a replica's store, as a raft.Position in JSON.
+const branchCall = "shard.branch"
+
+func (s *session) answerBranch(context.Context, int, []byte) ([]byte, error) {
+	branch, err := datadir.ReadBranch(s.cfg.fs, s.dir.Path(datadir.StoreDir))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(branch)
+}
+
+// followBranch gives the store the log's branch. It only logs a failure, which at worst has the store kept for nothing.
+func (s *session) followBranch() {
+	branch := s.node.Branch()
+	if !s.storeBranch.Less(branch) {
+		return
+	}
+	s.storeBranch = branch
+	if err := datadir.NameBranch(s.cfg.fs, s.dir.Path(datadir.StoreDir), branch); err != nil {
+		s.cfg.Log.Warn("the store has not noted its shard's last cold start", "error", err)
+	}
+}
+
+// nameCopy gives the store that a refill has copied its source's branch, and the log's history.
+func (s *session) nameCopy(ctx context.Context, dir string, source int) error {
+	var branch raft.Position
+	reply, err := peer.Ask(ctx, storePeers{s.peers}, source, branchCall, nil, callTimeout)
+	if err == nil {
+		err = json.Unmarshal(reply, &branch)
+	}
+	if err != nil && fault.ReasonOf(err) != fault.Unserved { // release cbf88cf3 names none
+		return err
+	}
+	if err := datadir.NameBranch(s.cfg.fs, dir, branch); err != nil {
+		return err
+	}
+	return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History)
+}

@@ -1,0 +1,42 @@
+package datadir
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// A return to older disks gives indexes out again within a history. So an empty file in a store's folder names its branch too.
+const branchFormat = "BRANCH-%016x-%016x"
+
+// NameBranch gives the store in a folder a branch, unless it has a later one.
+// It need not sync: the store does so with its folder, before it durably holds more entries.
+func NameBranch(fs vfs.FS, dir string, branch raft.Position) error {
+	path := func(p raft.Position) string { return fs.PathJoin(dir, fmt.Sprintf(branchFormat, p.Term, p.Index)) }
+	switch named, err := ReadBranch(fs, dir); {
+	case err != nil, !named.Less(branch):
+		return err
+	case named != raft.Position{}:
+		return disk.WriteError(fs.Rename(path(named), path(branch)))
+	}
+	f, err := disk.Create(fs, path(branch))
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// ReadBranch returns what NameBranch has saved, or zero.
+func ReadBranch(fs vfs.FS, dir string) (latest raft.Position, _ error) {
+	names, err := fs.List(dir)
+	for _, name := range names { // a crash may have left two
+		var branch raft.Position
+		if _, err := fmt.Sscanf(name, branchFormat, &branch.Term, &branch.Index); err == nil && latest.Less(branch) {
+			latest = branch
+		}
+	}
+	return latest, err
+}
