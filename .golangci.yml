@@ -69,6 +69,15 @@ linters:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
             - kestrelgrid.example/sluice/internal/format
+        floor:
+          list-mode: lax
+          files: ["**/internal/floor/**", "!$test"]
+          deny: *internal
+          allow:
+            - kestrelgrid.example/sluice/internal/base
+            - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/link
+            - kestrelgrid.example/sluice/internal/format
         storage:
           list-mode: lax
           files: ["**/internal/storage/**", "!$test"]
@@ -79,6 +88,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/floor
             - kestrelgrid.example/sluice/internal/storage
         query:
           list-mode: lax
@@ -90,6 +100,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/floor
             - kestrelgrid.example/sluice/internal/query
         write:
           list-mode: lax
@@ -101,6 +112,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/floor
             - kestrelgrid.example/sluice/internal/write
         transfer:
           list-mode: lax
@@ -123,6 +135,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/floor
             - kestrelgrid.example/sluice/internal/storage
             - kestrelgrid.example/sluice/internal/query
             - kestrelgrid.example/sluice/internal/write

@@ -26,7 +26,7 @@ With that test alone, four harmless restarts would make each stale night ask for
 
 - The log's state still has four, as release cbf88cf3 reads it. It is written in place, so a full disk can vote. The whole list is a file beside it, written only from the fifth leap on.
 - The list says up to which index it may have gaps. A replica fills those from its own log at each start, and from its peers' greetings while it recovers. So a lost file heals, and a disk of cbf88cf3 regains the leaps that its log has not trimmed.
-- A new shard begins with none. For the time before the split, its parent answers.
+- A new shard begins with its parent's, unless cbf88cf3 has split it off. For the time before the split, jobs ask its parent too.
 
 The store's state was weighed as the place, since it travels with refills and splits. But package `raft` needs the list with each message, before anything is applied, and a store of cbf88cf3 would drop the field without a trace of the gap.
 To infer gaps from the terms alone was dropped too: 1,024 elections between two cold starts look just like a forgotten leap.

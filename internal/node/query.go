@@ -32,12 +32,12 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log})
+	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log, FloorFile: n.FloorFile})
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{
 			Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
-			SelectorBytes: selectorQuota(n.Topology), Confirmed: writer.Confirmed,
+			SelectorBytes: selectorQuota(n.Topology), Confirmed: writer.Floors().For,
 		}),
 		writer: writer,
 	}
@@ -75,7 +75,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	})
 	admin.Register(n.mux, admin.Config{
 		Topology: n.topology, Network: n.network, Placer: p, Spreader: spreader, Ledger: n.ledger, Log: n.Log, Gather: service.Gather,
-		ProbeWrites: q.writer.Probe,
+		ProbeWrites: q.writer.Probe, Floors: writer.Floors(),
 	})
 	service.RecallCancellations()
 	service.Register(n.mux)
@@ -117,7 +117,7 @@ func (q *queryServer) report(self status.Node) status.Report {
 
 func (*queryServer) confirm(context.Context) string { return "" }
 
-// health is always ready: a query server holds no state, and routes around what is down.
+// health is always ready: a query server holds no samples, and routes around what is down.
 func (*queryServer) health() (status.State, string) { return status.Ready, "" }
 
 func (q *queryServer) streams() int { return q.engine.Streams() }

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/floor"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -77,20 +78,25 @@ func (a *attempt) send(grant flow.Grant) {
 }
 
 // confirmed returns the part of the query's Confirmed that is about the attempt's shards, or nil.
-func (a *attempt) confirmed() (part map[int]stream.Entry) {
-	shards := a.shards
-	if a.tier == 0 {
-		shards = []int{a.input.hedge.Route.Shard}
+func (a *attempt) confirmed() stream.Floors {
+	switch job := &a.run.req; {
+	case a.cannotConfirm:
+		return nil
+	case a.tier == 0: // the shard may be one that was split off since the query began
+		return job.Confirmed.For(a.run.cfg.Topology.Snapshot().Placement(), []int{a.input.hedge.Route.Shard})
+	default:
+		return job.Confirmed.For(job.topology.Placement(), a.shards)
 	}
-	for _, shard := range shards {
-		if entry, ok := a.run.req.Confirmed[shard]; ok && !a.cannotConfirm {
-			if part == nil {
-				part = make(map[int]stream.Entry, len(shards))
-			}
-			part[shard] = entry
-		}
+}
+
+// mayAskForLess reports whether an older node may be asked again, without the fields that it refuses.
+// An older server cannot pass Confirmed on, so this one first asks the replicas itself.
+func (a *attempt) mayAskForLess() bool {
+	if !a.statesConfirmed {
+		return a.statesAdmission()
 	}
-	return part
+	r := a.run
+	return a.tier == 0 || floor.AreHeld(r.ctx, r.cfg.Network, r.cfg.Topology.Snapshot().AsOf(r.req.topology.Shards), r.req.Confirmed, a.shards)
 }
 
 func (a *attempt) statesAdmission() bool { return a.tier > 0 && !a.isToOldNode }
@@ -132,7 +138,7 @@ func (a *attempt) poll() (transport.Frame, error) {
 	if ok && a.takeLoneEdit(frame) {
 		frame, ok, err = a.stream.Poll()
 	}
-	if err != nil && (a.statesConfirmed || a.statesAdmission()) && fault.ReasonOf(err) == fault.TooNew {
+	if err != nil && fault.ReasonOf(err) == fault.TooNew && a.mayAskForLess() {
 		a.cannotConfirm, a.isToOldNode = true, !a.statesConfirmed
 		a.stream.Close()
 		a.send(a.window.Restart(a.input.heldBytes()))

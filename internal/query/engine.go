@@ -25,6 +25,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
@@ -40,7 +41,7 @@ type Config struct {
 	// SelectorBytes is the memory that the clients' selectors may take on a storage node. Zero means no limit.
 	SelectorBytes int64
 	// Confirmed, if set, returns the stream.Request.Confirmed of a query of some shards that begins now.
-	Confirmed func(shards []int) map[int]stream.Entry
+	Confirmed func(p series.Placement, shards []int) stream.Floors
 	// Seed, if not zero, fixes the engine's random choices, for a simulation.
 	Seed uint64
 }

@@ -41,7 +41,7 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 // jobFor returns what this server does for a client's query.
 func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) streamJob {
 	if e.cfg.Confirmed != nil {
-		req.Confirmed = e.cfg.Confirmed(req.Shards)
+		req.Confirmed = e.cfg.Confirmed(t.Placement(), req.Shards)
 	}
 	j := streamJob{OpenRequest: feed.OpenRequest{Request: req, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
 	if who.TaskID != "" {

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/floor"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -46,6 +47,8 @@ type Config struct {
 	Network  Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// FloorFile is floor.Config.File.
+	FloorFile string
 }
 
 // A Coordinator gathers writes by shard. It is safe for concurrent use.
@@ -65,10 +68,9 @@ type Coordinator struct {
 	// callTime is a moving average of the time that shards take to save a call, in nanoseconds.
 	callTime atomic.Int64
 	// epoch is the latest that a shard has named in refusing an attempt.
-	epoch atomic.Uint64
-	// inquiries ask the lower tiers what they have confirmed.
-	inquiries inquiries
-	tickets   ticketBook
+	epoch   atomic.Uint64
+	floors  *floor.Keeper
+	tickets ticketBook
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -82,6 +84,7 @@ func New(cfg Config) *Coordinator {
 	c := &Coordinator{
 		metrics:    newMetrics(),
 		cfg:        cfg,
+		floors:     floor.Open(floor.Config{Topology: cfg.Topology, Network: cfg.Network, Log: cfg.Log, File: cfg.FloorFile}),
 		hasher:     series.NewHasher(t.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(t)/256))),
 		pacer:      newPacer(t.Shards),
@@ -90,8 +93,6 @@ func New(cfg Config) *Coordinator {
 	c.callTime.Store(int64(c.pacer.period())) // the first calls wait for a handshake with each shard
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.table.Store(new(table)) // most mids and leaves never need another
-	wire.HandleJSON(cfg.Network, wire.LastSaved, c.answerLastSaved)
-	wire.HandleJSON(cfg.Network, wire.Confirmed, c.answerConfirmed)
 	wire.HandleJSON(cfg.Network, wire.RedeemTicket, c.tickets.redeem)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c
@@ -110,6 +111,7 @@ func smallestBudget(t *topology.Topology) int64 {
 func (c *Coordinator) Close() {
 	c.stop()
 	c.workers.Wait()
+	c.floors.Close()
 }
 
 // Write saves each sample on two replicas, or refuses it for good. Of several values for one

@@ -46,10 +46,6 @@ type shard struct {
 
 	mu    sync.Mutex
 	route route
-	// saved is the last entry that it has confirmed to this server.
-	saved wire.Position
-	// checked is the last that a replica has shown.
-	checked succession
 }
 
 // A route is the way to a shard's leader, and what was last heard from there.
@@ -157,12 +153,13 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	if err == nil && reply.Outcome == wire.Saved && c.comparison() == wire.InMemory {
 		c.server.noteCallTime(time.Since(began))
 	}
+	if reply.Position != (wire.Position{}) {
+		watch.Stop() // a wait for this server's disk is not the leader's fault
+		c.server.floors.Raise(to.replica, c.queue.residue, wire.Receipt{Position: reply.Position, ThirdIsAway: reply.ThirdIsAway})
+	}
 
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	if c.shard.saved.Less(reply.Position) {
-		c.shard.saved = reply.Position
-	}
 	// A leader that was deposed during the call may still have saved it. Its term is then its successor's.
 	hasMoved := reply.Outcome == wire.NotLeader || !to.isRelayed() && reply.Leader != to.replica
 	_, _, refusesItem := wire.RefusedItem(err)

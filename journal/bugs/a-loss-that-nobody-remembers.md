@@ -8,8 +8,9 @@
 
 **Cause.** The cluster is then in exactly the state that it had before the writes.
 
-**Fix.** None exists inside the cluster, since nothing is left to tell the two apart. [What could be seen](a-loss-that-only-a-root-knew-of.md) now is. Roots could keep their memory on disk, but they have none, and a restore of every machine would take that back too.
+**Fix.** In part. A server now [keeps on its disk](../keeping-a-servers-floors.md) the entries that only two replicas have, and shows them to the shard, also if it was silent when that started. So its restart no longer hides the loss.
+Still open: other servers answer while the one that knows is away, and a loss passes if that one's file is gone too, or all three disks go back.
 
 [Mids and leaves](a-loss-that-only-a-leaf-knew-of.md) are asked too.
 
-**Test.** `TestALossThatNoDiskAndNoRootRemembersIsNoticed` in `internal/storage/replica`, expected to fail.
+**Test.** `TestALossThatNoDiskAndNoRootRemembersIsNoticed` and `TestAServerThatRestartsLetsAllDisksGoBack` in `internal/storage/replica`, with mutants. `TestALossIsNoticedWhileTheServerThatKnowsOfItIsAway` is expected to fail.

@@ -21,12 +21,7 @@
 
 The cost: one call for each shard and server after an election, and about 15 bytes a shard in a query's request. Beside a node of cbf88cf3, each stream is opened twice, since that refuses the new field.
 
-What is left:
-
-- A replica of cbf88cf3 cannot be asked, and is used as before.
-- Other servers go on using the shard, unless they have confirmed something that it lacks.
-- The one write that discovers the new term may be saved there. It gets 503.
-- Any later era ends the claim, also that of a second override on the far side of a partition. And a shard that is split off begins without its parent's claim.
+The one write that discovers the new term may be saved there. It gets 503. [The second version](../keeping-a-servers-floors.md) closes the gaps that testers found in this one, and lists what is left.
 
 **Test.** `TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites`, `TestAWriterGoesOnAfterAnOverride` and `TestAReplicaSaysThatItIsBehindWhatWasConfirmed` in `internal/storage/replica`.
 `TestTwoReplicasThatLackAConfirmedWriteAreNoQuorum` in `internal/dev/treesim`.

@@ -178,7 +178,7 @@ func (c *cluster) start(name string) {
 					c.addMembership(node.Shard, &standing)
 					c.data.knows(node.Replica, &standing)
 				}
-				_, standing.IsBehind = req.Confirmed[node.Shard]
+				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Entry{}
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)
@@ -202,7 +202,7 @@ func (c *cluster) start(name string) {
 		p.engine = query.NewEngine(query.Config{
 			Topology: holder, Self: node, Network: p.network, Ledger: p.ledger, Log: log,
 			Seed:      c.seed<<16 + uint64(len(c.processes)) + 1,
-			Confirmed: func([]int) map[int]stream.Entry { return c.data.confirmed },
+			Confirmed: func(series.Placement, []int) stream.Floors { return c.data.confirmed },
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)

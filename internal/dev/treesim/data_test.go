@@ -41,7 +41,7 @@ type dataset struct {
 	// knows, if set, puts the shard at version 5. It may change what a replica says, from the true voters and incarnations.
 	knows func(replica int, s *stream.Standing)
 	// confirmed is what each query server has confirmed. No replica has reached that.
-	confirmed map[int]stream.Entry
+	confirmed stream.Floors
 	// overridden has the time of some shards' last override.
 	overridden map[int]int64
 	// applied, if set, says how far a replica has come in its log. Otherwise all three are level.

@@ -54,5 +54,5 @@ func (cfg Config) attach(w http.ResponseWriter, r *http.Request) error {
 	if !t.Archive.IsOn() {
 		return errNoArchive
 	}
-	return export.AnswerJSON(w, r, func() (any, error) { return archive.Attach(ctx, t, cfg.Network, write.AttemptOf(ctx), day) })
+	return export.AnswerJSON(w, r, func() (any, error) { return archive.Attach(ctx, t, cfg.Network, cfg.Floors, write.AttemptOf(ctx), day) })
 }

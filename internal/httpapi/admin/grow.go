@@ -91,6 +91,7 @@ func (cfg Config) grow(ctx context.Context, req Growth) (Awaited, error) {
 
 // awaitedShards says what keeps a cluster from having so many shards that are ready, and rid of each other's series.
 // It does not wait for one replica of a shard that is down. That is healing's to replace.
+// Nor does it wait for one that has done its part, and is blocked for another reason.
 func awaitedShards(c *status.Cluster, shards int) Awaited {
 	var waits []string
 	for _, copying := range c.Copies {
@@ -108,7 +109,7 @@ func awaitedShards(c *status.Cluster, shards int) Awaited {
 	for _, n := range c.Nodes {
 		switch {
 		case n.Shard == nil, n.State == status.Unreachable && !lacksQuorum[*n.Shard]:
-		case n.State != status.Ready, n.Disk == nil, n.Disk.IsSplitting:
+		case n.State != status.Ready && n.State != status.Blocked, n.Disk == nil, n.Disk.IsSplitting:
 			waits = append(waits, progressLine(n.Name, n.Describe()))
 		}
 	}

@@ -58,6 +58,7 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	if overriding.KeepMap = req.KeepMap; req.KeepMap != "" && overriding.Topology.Node(req.KeepMap) == nil {
 		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)
 	}
+	cfg.Floors.ShowAll(ctx, shards)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	overriding.LongestPause = timing.StartWatch(ctx, 0).LongestPause

@@ -22,8 +22,8 @@ const (
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
-	// A query server makes this call to a leader in a new term, before it writes there.
-	HoldsSaved = "shard.holdssaved" // HoldsRequest → nothing, or else fault.ShardUnavailable
+	// A query server makes this call to a leader in a new term, before it writes there, and now and then while it does not write.
+	HoldsSaved = "shard.holdssaved" // HoldsRequest → HoldsReply, or else fault.ShardUnavailable
 
 	// A replica makes this call to its peers.
 	ShareLineage = "shard.sharelineage" // a placer.Lineage → this disk's, once it has taken the later times
@@ -42,6 +42,17 @@ const (
 type HoldsRequest struct {
 	Shard int
 	Saved Position
+	// AwaitsAll has a leader wait briefly until both its peers hold the entry too.
+	AwaitsAll bool `json:",omitzero"`
+}
+
+// A HoldsReply comes from a replica that holds the entry. Only one that Leads can say that AllHold it.
+type HoldsReply struct{ Leads, AllHold bool }
+
+// A Receipt names an entry that is saved. ThirdIsAway says that it may stay on two replicas for long.
+type Receipt struct {
+	Position    Position
+	ThirdIsAway bool
 }
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.

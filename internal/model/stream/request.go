@@ -72,9 +72,9 @@ type Request struct {
 	// Version, beside Tally, asks for each shard's Version in place of its tally. That reads no series.
 	Version bool `cbor:"50,keyasint,omitzero"`
 
-	// Confirmed has, by shard, the last entry that the client's server was told is saved. A replica whose log has gone on
-	// without that refuses, and one that has yet to reach it says so in its Standing.
-	Confirmed map[int]Entry `cbor:"60,keyasint,omitzero"`
+	// Confirmed has the floors of the client's server. A replica whose log has gone on
+	// without its floor refuses, and one that has yet to reach it says so in its Standing.
+	Confirmed Floors `cbor:"60,keyasint,omitzero"`
 
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
 	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
@@ -133,12 +133,6 @@ type Request struct {
 	EveryShard bool `cbor:"-"`
 	// Cutoff, if set, is the one retention cutoff that the steps are computed from, for a result that takes several requests.
 	Cutoff *int64 `cbor:"-"`
-}
-
-// An Entry names one of a shard's log.
-type Entry struct {
-	Term  uint64 `cbor:"1,keyasint"`
-	Index uint64 `cbor:"2,keyasint"`
 }
 
 // Keeps reports whether a thinned stream holds the series. The choice is

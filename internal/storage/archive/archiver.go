@@ -39,7 +39,7 @@ type Replica interface {
 	AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
 	// Leads reports whether the replica leads a shard, and returns the last edit that it knows of.
 	Leads(shard int) (wire.Edit, bool)
-	Attach(context.Context, *wire.WriteRequest, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, error)
+	Attach(context.Context, *wire.WriteRequest, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, wire.Receipt, error)
 }
 
 // Config is what an Archiver and an Auditor need.

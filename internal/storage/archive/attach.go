@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/floor"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -55,6 +56,8 @@ func (r attachRequest) gate() *wire.WriteRequest {
 type attachReply struct {
 	Counts   catalog.Attached
 	LastEdit wire.Edit
+	// Saved is the last entry of the attachment, if it has any.
+	Saved wire.Receipt
 }
 
 // A WithdrawnError refuses an attachment for its attempt. Epoch is the earliest that the shard has not ended.
@@ -67,7 +70,7 @@ func (*WithdrawnError) Error() string {
 // Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index.
 // It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
 func Attach(
-	ctx context.Context, t *topology.Topology, network wire.Network, attempt withdrawal.Attempt, day catalog.Attachment,
+	ctx context.Context, t *topology.Topology, network wire.Network, floors *floor.Keeper, attempt withdrawal.Attempt, day catalog.Attachment,
 ) (total catalog.Attached, _ error) {
 	var mu sync.Mutex
 	learnBy := time.Now().Add(learnWithin)
@@ -75,7 +78,7 @@ func Attach(
 	for shard := range t.Shards {
 		shards.Go(func() error {
 			request := attachRequest{Attachment: day, Shard: shard, Modulus: t.Modulus(shard), Attempt: attempt}
-			counts, err := attachShard(ctx, t.Replicas(shard), network, request, learnBy)
+			counts, err := attachShard(ctx, t, network, floors, request, learnBy)
 			mu.Lock()
 			defer mu.Unlock()
 			total = total.Plus(counts)
@@ -90,9 +93,14 @@ func Attach(
 }
 
 func attachShard(
-	ctx context.Context, replicas [topology.Replicas]*topology.Node, network wire.Network, request attachRequest, learnBy time.Time,
+	ctx context.Context, t *topology.Topology, network wire.Network, floors *floor.Keeper, request attachRequest, learnBy time.Time,
 ) (catalog.Attached, error) {
+	seated := t.Replicas(request.Shard)
+	replicas := seated
 	before, err := askLeader(ctx, replicas[:], network, request)
+	if err == nil {
+		err = floors.Show(ctx, replicas[0], request.Shard)
+	}
 	if err != nil {
 		return catalog.Attached{}, err
 	}
@@ -101,7 +109,14 @@ func attachShard(
 	}
 	request.LastEdit = &before.LastEdit
 	reply, err := askLeader(ctx, replicas[:], network, request)
-	return reply.Counts, err
+	if err != nil || reply.Saved.Position == (wire.Position{}) {
+		return reply.Counts, err
+	}
+	if err := floors.Check(ctx, replicas[0], request.Shard, reply.Saved.Position.Term); err != nil {
+		return catalog.Attached{}, err
+	}
+	floors.Raise(slices.Index(seated[:], replicas[0]), t.Placement().Residue(request.Shard), reply.Saved)
+	return reply.Counts, nil
 }
 
 // askLeader tries the replicas in turn, and moves the one that leads to the front.
@@ -162,10 +177,10 @@ func (a *Archiver) answerAttach(ctx context.Context, _ *topology.Node, encoded [
 			_, leads = a.Replica.Leads(request.Shard)
 		}
 	}()
-	counts, err := a.attach(ctx, request)
+	reply, err := a.attach(ctx, request)
 	switch withdrawn, is := errors.AsType[*WithdrawnError](err); {
 	case is && request.Attempt.IsBefore(withdrawn.Epoch):
-		counts = catalog.Attached{Epoch: withdrawn.Epoch}
+		reply.Counts = catalog.Attached{Epoch: withdrawn.Epoch}
 	case is:
 		return nil, fault.New(fault.BadRequest, "%v", err)
 	case err != nil && ctx.Err() != nil:
@@ -173,10 +188,10 @@ func (a *Archiver) answerAttach(ctx context.Context, _ *topology.Node, encoded [
 	case err != nil:
 		return nil, catalog.MarkLost(err)
 	}
-	return json.Marshal(attachReply{Counts: counts})
+	return json.Marshal(reply)
 }
 
-func (a *Archiver) attach(ctx context.Context, request attachRequest) (total catalog.Attached, _ error) {
+func (a *Archiver) attach(ctx context.Context, request attachRequest) (total attachReply, _ error) {
 	defer a.underWay.hold(request.Day)()
 	defer a.hasAttached.Store(true)
 	s, err := a.Replica.ReadyStore()
@@ -190,9 +205,8 @@ func (a *Archiver) attach(ctx context.Context, request attachRequest) (total cat
 		for n < len(parts) && indexBytes(parts[:n+1]) <= a.Ledger.Limit(flow.Background)/4 {
 			n++
 		}
-		var counts catalog.Attached
-		counts, err = a.attachIndex(ctx, request, a.openIndex(ctx, list, parts[:n], own), indexBytes(parts[:n]))
-		total, parts = total.Plus(counts), parts[n:]
+		err = a.attachIndex(ctx, request, a.openIndex(ctx, list, parts[:n], own), indexBytes(parts[:n]), &total)
+		parts = parts[n:]
 	}
 	return total, err
 }
@@ -210,21 +224,22 @@ func (a *Archiver) heldList(ctx context.Context, request catalog.Attachment) (ca
 	return a.Catalog.List(ctx, request.Day)
 }
 
-func (a *Archiver) attachIndex(ctx context.Context, request attachRequest, x *index, indexBytes int64) (total catalog.Attached, _ error) {
+func (a *Archiver) attachIndex(ctx context.Context, request attachRequest, x *index, indexBytes int64, total *attachReply) error {
 	memory, err := a.awaitMemory(ctx, indexBytes+store.ScanBytes+entryCopies*entryBytes)
 	if err != nil {
-		return total, err
+		return err
 	}
 	defer memory.Release()
 	for {
 		offered, err := x.take(entryBytes)
 		if err != nil || len(offered) == 0 {
-			return total.Plus(catalog.Attached{Left: x.skipped}), err
+			total.Counts = total.Counts.Plus(catalog.Attached{Left: x.skipped})
+			return err
 		}
-		counts, err := a.Replica.Attach(ctx, request.gate(), inStore(request.Day), offered)
+		counts, saved, err := a.Replica.Attach(ctx, request.gate(), inStore(request.Day), offered)
 		if err != nil {
-			return total, err
+			return err
 		}
-		total = total.Plus(counts)
+		total.Counts, total.Saved = total.Counts.Plus(counts), saved
 	}
 }

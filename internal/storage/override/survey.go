@@ -36,6 +36,8 @@ type Survey struct {
 	NeedsRefill bool
 	// LacksCut says that it has caught up, and is still from before a split.
 	LacksCut bool
+	// LacksConfirmed says that its log has gone on without an entry which a query server has confirmed.
+	LacksConfirmed bool
 	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.
 	IsBusy, IsHalted bool
 	// Report is what it would tell the map, if it has recovered.
@@ -183,6 +185,11 @@ func (s *shardSurvey) isOutOfReach() bool {
 	return isHeldUp && !s.isWell()
 }
 
+// hasLostConfirmed reports whether a replica lacks a confirmed entry. One that is alone in its history may only have missed an override.
+func (s *shardSurvey) hasLostConfirmed(v Survey) bool {
+	return v.LacksConfirmed && s.count(func(other Survey) bool { return other.History == v.History }) > 1
+}
+
 // A need is what an override would have to do for a shard.
 type need int
 
@@ -210,7 +217,7 @@ func (s *shardSurvey) need() need {
 		return giveUp
 	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0:
 		return salvage
-	case s.count(func(v Survey) bool { return v.LacksCut }) == present:
+	case s.count(func(v Survey) bool { return v.LacksCut }) == present, s.count(s.hasLostConfirmed) > 0:
 		return giveUp
 	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:
 		return nothing

@@ -24,6 +24,8 @@ func (r *Replica) ReadyStore() (*store.Store, error) {
 	switch v := s.view.Load(); {
 	case !v.readable || !v.caughtUp || v.behind || v.needed > 0 || s.ctx.Err() != nil:
 		return nil, s.notReady()
+	case s.lostEntry.stops(v):
+		return nil, errLacksConfirmed
 	case v.Version < raft.NamesNodes:
 		return nil, fault.New(fault.Unavailable, "some replica of its shard has yet to be upgraded")
 	}
@@ -94,11 +96,11 @@ func (r *Replica) Leads(shard int) (wire.Edit, bool) {
 // Attach implements archive.Replica. It takes some series of an archived day through the log, on a write's conditions.
 func (r *Replica) Attach(
 	ctx context.Context, gate *wire.WriteRequest, day store.ArchivedDay, offered []*piece.RemoteSeries,
-) (catalog.Attached, error) {
+) (catalog.Attached, wire.Receipt, error) {
 	for s := r.session.Load(); ; {
 		v, counts, err := s.store.Load().JudgeAttachment(&s.queue.pending, day, offered)
 		if err != nil {
-			return counts, unavailable(err)
+			return counts, wire.Receipt{}, unavailable(err)
 		}
 		saved, err := s.propose(ctx, &proposal{verdict: v, request: gate})
 		s.queue.pending.Close(v, s.store.Load().Applied())
@@ -108,7 +110,7 @@ func (r *Replica) Attach(
 			err = attachmentFailure(saved)
 		}
 		if err != nil || !saved.isStale {
-			return counts, err
+			return counts, wire.Receipt{Position: wire.Position(saved.position), ThirdIsAway: s.view.Load().isThirdAway()}, err
 		}
 	}
 }

@@ -142,7 +142,7 @@ func (s *shard) writeDay(start int64, points []point, values map[point]float64) 
 
 // attachDay attaches a day of the first backup.
 func (s *shard) attachDay(day catalog.Day) (catalog.Attached, error) {
-	return archive.Attach(s.t.Context(), s.topology, s.process(s.topology.Tier(1)[0]), nthAttempt(0), catalog.Attachment{Run: 1, Day: day})
+	return archive.Attach(s.t.Context(), s.topology, s.process(s.topology.Tier(1)[0]), s.writers[0].Floors(), nthAttempt(0), catalog.Attachment{Run: 1, Day: day})
 }
 
 // archivedDays counts those of all replicas that run.

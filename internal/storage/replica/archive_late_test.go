@@ -28,7 +28,7 @@ func TestALateAttachmentUndoesNoDeletion(t *testing.T) {
 				})
 				var late sync.WaitGroup
 				late.Go(func() {
-					if _, err := archive.Attach(s.t.Context(), s.topology, s.process(cutOff), withdrawal.Attempt{}, catalog.Attachment{Run: 1, Day: day}); !fault.Is(err, fault.Unavailable) {
+					if _, err := archive.Attach(s.t.Context(), s.topology, s.process(cutOff), s.writers[1].Floors(), withdrawal.Attempt{}, catalog.Attachment{Run: 1, Day: day}); !fault.Is(err, fault.Unavailable) {
 						s.t.Errorf("the late attachment gets %v", err)
 					}
 				})

@@ -121,13 +121,13 @@ func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
 	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(); return cut != nil }) != nil || cut.Child != child {
 		return nil, fault.New(fault.Unavailable, "the replica that it copies cannot confirm the cut")
 	}
-	return cbor.Marshal(heir.News{Cut: cut})
+	return cbor.Marshal(heir.News{Cut: cut, Leaps: b.view.Load().Leaps})
 }
 
 func (b *bequest) news(req heir.Request, last uint64) heir.News {
 	v, follower := b.view.Load(), &b.followers[req.Seat.Replica]
 	news := heir.News{History: v.History.ID, Line: v.Line(), IsForeign: req.Applied > 0 && !v.Continues(req.Line), Base: b.entries.Base()}
-	if news.IsForeign || req.Applied < news.Base {
+	if news.Leaps = v.Leaps; news.IsForeign || req.Applied < news.Base {
 		return news
 	}
 	if follower.durable, follower.heard = req.Durable, b.loop.now; req.Applied < last {

@@ -2,10 +2,14 @@ package replica
 
 import (
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -27,8 +31,13 @@ func (s *shard) loseY() (leader int) {
 	return leader
 }
 
+// confirmed returns the first writer's floors.
+func (s *shard) confirmed() stream.Floors {
+	return s.writers[0].Floors().For(s.topology.Placement(), s.topology.AllShards())
+}
+
 // standingFor returns what a replica tells a reader who knows that an entry is saved.
-func (s *shard) standingFor(replica int, confirmed map[int]stream.Entry) (*stream.Standing, error) {
+func (s *shard) standingFor(replica int, confirmed stream.Floors) (*stream.Standing, error) {
 	req := stream.Request{Confirmed: confirmed, KnownEdit: stream.NoEditKnown}
 	source, err := s.live(replica).Scan(s.t.Context(), req, selector.Filter{})
 	if err != nil {
@@ -56,7 +65,7 @@ func TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites(t *testing.T) {
 			}
 		}
 		for i := range raft.Size {
-			if _, err := s.standingFor(i, s.writers[0].Confirmed([]int{0})); !errors.Is(err, errLacksConfirmed) {
+			if _, err := s.standingFor(i, s.confirmed()); !errors.Is(err, errLacksConfirmed) {
 				s.t.Errorf("a scan of %s gets %v", letter(i), err)
 			}
 		}
@@ -64,17 +73,15 @@ func TestAWriterConfirmsNothingInAHistoryThatLacksItsWrites(t *testing.T) {
 }
 
 func TestAQuietServerReadsAShardThatHasForgottenItsLeaps(t *testing.T) {
-	knownbug.Expect(t, "has gone on without writes", func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			s.restartAll(1)
-			confirmed := map[int]stream.Entry{0: stream.Entry(s.raftStatus(A).Commit)}
-			s.restartAll(manyRestarts)
-			s.write("since", 200, A, B, C)
-			s.dropLeaps(A, B, C)
-			s.restartAll(1)
-			_, err := s.standingFor(A, confirmed)
-			s.must(err)
-		})
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restartAll(1)
+		confirmed := stream.Floors{1: {0: stream.Entry(s.raftStatus(A).Commit)}}
+		s.restartAll(manyRestarts)
+		s.write("since", 200, A, B, C)
+		s.dropLeaps(A, B, C)
+		s.restartAll(1)
+		_, err := s.standingFor(A, confirmed)
+		s.must(err)
 	})
 }
 
@@ -85,7 +92,7 @@ func TestAWriterGoesOnAfterAnOverride(t *testing.T) {
 		time.Sleep(noticeTime)
 		s.mustOverride()
 		s.awaitReady(A, B, C)
-		if standing, err := s.standingFor(A, s.writers[0].Confirmed([]int{0})); err != nil || standing.IsBehind {
+		if standing, err := s.standingFor(A, s.confirmed()); err != nil || standing.IsBehind {
 			s.t.Errorf("a scan gets %+v, %v", standing, err)
 		}
 		s.save(y.with(3))
@@ -100,9 +107,170 @@ func TestAReplicaSaysThatItIsBehindWhatWasConfirmed(t *testing.T) {
 		s.freeze(laggard)
 		s.save(y.with(2))
 		for i := range raft.Size {
-			if standing, err := s.standingFor(i, s.writers[0].Confirmed([]int{0})); err != nil || standing.IsBehind != (i == laggard) {
+			if standing, err := s.standingFor(i, s.confirmed()); err != nil || standing.IsBehind != (i == laggard) {
 				s.t.Errorf("%s says %+v, %v", letter(i), standing, err)
 			}
+		}
+	})
+}
+
+// goBackUnnoticed returns all three disks to where they were before some changes. The servers are silent while the replicas start.
+func (s *shard) goBackUnnoticed(change func()) {
+	a, b, c := s.backup(A), s.backup(B), s.backup(C)
+	change()
+	s.restore(A, a)
+	s.restore(B, b)
+	s.restore(C, c)
+	s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
+	s.start(A, B, C)
+	s.awaitReady(A, B, C)
+	time.Sleep(noticeTime)
+}
+
+func TestALossThatOneServerShowsStopsAllUntilAnOverride(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.restartWriterWith(filepath.Join(s.t.TempDir(), "floors"))
+		s.save(x.with(1))
+		s.goBackUnnoticed(func() { s.save(y.with(2)); time.Sleep(noticeTime) })
+		time.Sleep(time.Minute) // the server neither reads nor writes
+		if _, err := s.writers[1].Write(s.t.Context(), []write.Series{y.with(3)}); err == nil || !strings.Contains(err.Error(), "has confirmed") {
+			s.t.Errorf("another server's write gets %v", err)
+		}
+		for i := range raft.Size {
+			if _, err := s.standingFor(i, nil); !errors.Is(err, errLacksConfirmed) || !s.status(i).Blocked {
+				s.t.Errorf("another server's scan of %s gets %v", letter(i), err)
+			}
+		}
+		s.mustOverride()
+		time.Sleep(noticeTime)
+		s.awaitReady(A, B, C)
+		_, err := s.standingFor(A, s.confirmed())
+		s.must(err)
+		s.save(y.with(3))
+	})
+}
+
+func TestAServerRemembersItsAttachments(t *testing.T) {
+	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
+		s.save(x.with(1))
+		day := s.publish(map[point]float64{{"old", daysAgo(5)}: 1}).Days[0]
+		s.goBackUnnoticed(func() {
+			_, err := s.attachDay(day)
+			s.must(err)
+		})
+		if _, err := s.attachDay(day); err == nil || !strings.Contains(err.Error(), "has confirmed") {
+			s.t.Errorf("another attachment gets %v", err)
+		}
+		if _, err := s.standingFor(A, s.confirmed()); !errors.Is(err, errLacksConfirmed) {
+			s.t.Errorf("a scan gets %v", err)
+		}
+	})
+}
+
+func TestANewShardMustHoldWhatItsParentHadConfirmed(t *testing.T) {
+	for name, want := range map[string]error{"sound": nil, "lost": errLacksConfirmed} {
+		t.Run(name, func(t *testing.T) {
+			inFamily(t, func(f *family) {
+				if want != nil {
+					f.goBackUnnoticed(func() { f.saveMore() })
+				}
+				for range 10 { // so that the log is the longer one
+					f.must(f.writers[1].Probe(f.t.Context()))
+				}
+				f.arm()()
+				f.pass(time.Minute)
+				for _, i := range f.heirs {
+					source, err := f.live(i).Scan(f.t.Context(), stream.Request{Confirmed: f.confirmed(), Modulus: 2}, selector.Filter{})
+					if err == nil {
+						source.Close()
+					}
+					if !errors.Is(err, want) {
+						f.t.Errorf("a scan of %s gets %v", letter(i), err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// restartWriterWith kills the first writer, and starts one that has its floors in a file.
+func (s *shard) restartWriterWith(file string) {
+	node, old := s.topology.Tier(1)[0], s.writers[0]
+	e := s.newEndpoint(node)
+	s.plug(node, e)
+	s.writers[0] = write.New(write.Config{
+		Topology: s.layouts[0], Network: e, Ledger: s.newLedger(flow.NewLedger), Log: slog.New(traceHandler{&s.trace, node.Name}), FloorFile: file,
+	})
+	s.restartRoots()
+	old.Close()
+}
+
+// loseWhatCMisses leaves all replicas down, on disks that lack a confirmed write. Only those of A and B have gone back.
+func (s *shard) loseWhatCMisses(afterWrite time.Duration) {
+	a, b := s.backup(A), s.backup(B)
+	s.save(x.with(1))
+	time.Sleep(afterWrite)
+	s.crash(C)
+	s.restore(A, a)
+	s.restore(B, b)
+}
+
+const unnoticedLoss = "answer without a saved write"
+
+func (s *shard) requireLossToBeNoticed() {
+	s.start(A, B, C)
+	time.Sleep(time.Minute)
+	if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
+		s.t.Fatal("two replicas", unnoticedLoss)
+	}
+}
+
+func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
+	for name, lose := range map[string]func(*shard){
+		"the third is dead":   func(s *shard) { s.crash(C); time.Sleep(noticeTime); s.loseWhatCMisses(0) },
+		"the third is silent": func(s *shard) { s.isolate(C); s.loseWhatCMisses(3 * time.Second); s.healAll() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{preferred: new(A)}, func(s *shard) {
+				file := filepath.Join(s.t.TempDir(), "floors")
+				s.restartWriterWith(file)
+				lose(s)
+				s.restartWriterWith(file)
+				s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
+				s.requireLossToBeNoticed()
+			})
+		})
+	}
+}
+
+func TestALossIsNoticedWhileTheServerThatKnowsOfItIsAway(t *testing.T) {
+	knownbug.Expect(t, unnoticedLoss, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			s.restartWriterWith(filepath.Join(s.t.TempDir(), "floors"))
+			s.crash(C)
+			s.loseWhatCMisses(0)
+			away := s.topology.Tier(1)[0]
+			s.impose(false, func(r route) bool { return r.from.Is(away) || r.to.Is(away) })
+			s.requireLossToBeNoticed()
+		})
+	})
+}
+
+func TestAServerThatRestartsLetsAllDisksGoBack(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		file := filepath.Join(s.t.TempDir(), "floors")
+		s.restartWriterWith(file)
+		s.crash(C)
+		time.Sleep(noticeTime)
+		s.save(x.with(1))
+		_, err := os.Stat(file)
+		s.must(err)
+		s.start(C)
+		s.awaitReady(C)
+		time.Sleep(noticeTime)
+		s.save(y.with(2))
+		if s.restartWriterWith(file); s.confirmed() != nil {
+			s.t.Errorf("the server still requires %v, which all three replicas have", s.confirmed())
 		}
 	})
 }

@@ -48,7 +48,7 @@ func inherit(s *session) {
 		s.end(errRestart)
 	default:
 		s.cfg.Log.Info("the shard has been split off", "series", s.store.Load().Residue())
-		s.node.Inherit(inheritance.Birth, inheritance.From, inheritance.IsSure)
+		s.node.Inherit(inheritance.Birth, inheritance.From, inheritance.Leaps, inheritance.IsSure)
 		if s.liaison.mark = inheritance.Birth.Roster.Index; *s.cfg.preferred == s.self {
 			s.node.Campaign()
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -74,25 +73,6 @@ func TestAReplicaRestartsOnItsOwnDiskBesideADeadOne(t *testing.T) {
 			s.crash(C, A) // before C is fenced
 			s.start(A)
 			s.requireWritable()
-		})
-	})
-}
-
-func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
-	const unnoticed = "answer without a saved write"
-	knownbug.Expect(t, unnoticed, func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.crash(C)
-			copyOfA, copyOfB := s.backup(A), s.backup(B)
-			s.save(x.with(1))
-			s.restore(A, copyOfA)
-			s.restore(B, copyOfB)
-			s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
-			s.start(A, B, C)
-			time.Sleep(time.Minute)
-			if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
-				s.t.Fatal("two replicas", unnoticed)
-			}
 		})
 	})
 }

@@ -55,7 +55,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
-	survey.LacksCut = s.bequest.lacksCut()
+	survey.LacksCut, survey.LacksConfirmed = s.bequest.lacksCut(), s.lostEntry.stops(v)
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
 	if v.blocked {
@@ -86,6 +86,9 @@ func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.D
 	return ask(ctx, s.loop, func() func() raft.Disk {
 		s.borrowers.stop()
 		disk := s.node.Freeze(req.History)
+		if lost := s.lostEntry.in(s.view.Load()); disk.Saved.Less(lost) {
+			disk.Saved = lost
+		}
 		s.liaison.noteFreeze()
 		return func() raft.Disk { return disk }
 	})

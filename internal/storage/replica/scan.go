@@ -33,8 +33,8 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
-	confirmed := v.holdsConfirmed(raft.Position(req.Confirmed[r.cfg.Self.Shard]))
-	if confirmed.MayBeLost() {
+	confirmed := s.lostEntry.check(v, raft.Position(req.Confirmed.Of(r.cfg.Self.Shard)))
+	if s.lostEntry.stops(v) {
 		return nil, errLacksConfirmed
 	}
 	if req.MinEdit > v.Commit.Index {

@@ -33,6 +33,7 @@ type session struct {
 	queue      queue
 	bequest    *bequest
 	salvager   *salvager
+	lostEntry  lostEntry
 
 	// The rest belongs to the loop.
 	node     *raft.Node

@@ -116,7 +116,7 @@ func (s *schedule) attach() {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
 			defer cancel()
 			gate := &wire.WriteRequest{Kind: wire.Samples, LastEdit: lastEdit, NamesAttempts: true}
-			counts, err := r.Attach(ctx, gate, store.ArchivedDay{Start: p.time, Source: list}, []*piece.RemoteSeries{offered})
+			counts, _, err := r.Attach(ctx, gate, store.ArchivedDay{Start: p.time, Source: list}, []*piece.RemoteSeries{offered})
 			if err != nil || counts.Added == 0 || s.live(i) != r {
 				s.history.end(o, unknown)
 				return

@@ -67,14 +67,14 @@ func (r *Replica) Status() Status {
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || s.bequest.lacksCut()) && s.ctx.Err() == nil, Halted: s.isHalted(),
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || s.bequest.lacksCut() || s.lostEntry.stops(v)) && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
 	}
-	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding()
+	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding() || s.bequest.lacksCut()
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
 		status.Cutoff = cutoff
@@ -118,6 +118,8 @@ func (s *session) waiting() string {
 	case s.bequest.lacksCut():
 		return "its disk is from before a split that other nodes know of; to go back to that time, stop all nodes, put all copies " +
 			"back again, and empty the disks that have none; to keep the split, see `sluice override`"
+	case s.lostEntry.stops(v):
+		return errLacksConfirmed.Message
 	case v.awaitedSeed != raft.None:
 		return "waits for " + s.name(v, v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
 	case v.full:

@@ -42,6 +42,8 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 	switch v := s.view.Load(); {
 	case v.Role == raft.Recovering:
 		return nil, refusal(s.notReady())
+	case s.lostEntry.stops(v):
+		return nil, refusal(errLacksConfirmed)
 	case v.alone:
 		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
@@ -58,6 +60,7 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.edit(s.store.Load().LastEdit())
+	reply.ThirdIsAway = v.isThirdAway()
 	return reply.Append(nil), nil
 }
 

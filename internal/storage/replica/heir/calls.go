@@ -34,12 +34,14 @@ type Request struct {
 
 // News is what an heir is to do next.
 type News struct {
-	// Cut is set, and nothing else, once the heir's shard has been split off.
+	// Cut is set, and else only Leaps, once the heir's shard has been split off.
 	Cut *placer.Cut
 	// History and Line are the replica's. IsForeign says that the heir's store is not of that line.
 	History   raft.HistoryID
 	Line      raft.Line
 	IsForeign bool
+	// Leaps are those of the line.
+	Leaps raft.Leaps
 	// Entries follow the last that the heir has applied, unless that is before Base.
 	Base    uint64
 	Entries []raft.Entry

@@ -72,12 +72,15 @@ type Heir struct {
 	failure atomic.Pointer[error]
 	// hasCopied says that the store has come from a parent since New.
 	hasCopied bool
+	// leaps are the parent's, as of its last news.
+	leaps raft.Leaps
 }
 
 // An Inheritance is what a replica's log begins with, as raft.Node.Inherit takes it.
 type Inheritance struct {
 	Birth  raft.Reseed
 	From   raft.Line
+	Leaps  raft.Leaps
 	IsSure bool
 }
 
@@ -148,6 +151,9 @@ func (h *Heir) Run() (*Inheritance, error) {
 
 func (h *Heir) step() (_ *Inheritance, isOver bool, _ error) {
 	news, err := h.askParent()
+	if err == nil && !news.IsForeign {
+		h.leaps = news.Leaps
+	}
 	switch hasBegun := !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self); {
 	case hasBegun, news.Cut != nil:
 		inheritance, err := h.inherit(news.Cut)
@@ -254,7 +260,7 @@ func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
 		}
 	}
 	isSure := reply.Row.Incarnations[self.Replica] == h.cfg.Incarnation
-	return &Inheritance{birth, from, isSure}, own.Flush(h.ctx)
+	return &Inheritance{birth, from, h.leaps, isSure}, own.Flush(h.ctx)
 }
 
 // Hold answers HoldCall.

@@ -41,16 +41,18 @@ func (s *Status) Birth(id HistoryID, heirs [Size]NodeID) Reseed {
 }
 
 // Inherit makes an heir's blank log that of the new shard. Its store must be durable through the cut.
+// With its parent's leaps, it can tell which entries from before the cut it holds.
 //
 // isSure says that the cut names this incarnation. That is older than the shard, and so can have forgotten no promise
 // to it. It need not recover, and two such replicas begin without the third.
-func (n *Node) Inherit(birth Reseed, from Line, isSure bool) {
+func (n *Node) Inherit(birth Reseed, from Line, leaps Leaps, isSure bool) {
 	first := birth.Roster
 	n.stored = first.Index
 	n.enter(birth.History)
 	n.reset(Base{first.Position(), first})
 	n.state.Lost, n.state.Version = false, NamesNodes
 	n.state.Override, n.state.EraBegan = from.Override, from.EraBegan
+	n.state.Leaps = leaps.through(first.Index)
 	n.enterTerm(first.Term)
 	n.reseat()
 	if isSure {

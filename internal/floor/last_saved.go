@@ -1,4 +1,4 @@
-package write
+package floor
 
 import (
 	"cmp"
@@ -29,38 +29,43 @@ type inquiries struct {
 
 // answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (c *Coordinator) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Position, error) {
+func (k *Keeper) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Position, error) {
 	shard := *cmp.Or(req.Shard, &from.Shard)
 	if shard < 0 {
 		return wire.Position{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
 	}
-	last := c.confirmedBelow()[shard]
-	if known := c.table.Load().shards; shard < len(known) && last.Less(known[shard].shard.lastSaved()) {
-		last = known[shard].shard.lastSaved()
+	last := k.confirmedBelow()[shard]
+	if own := k.of(shard); last.Less(own) {
+		last = own
 	}
 	return last, nil
 }
 
-func (s *shard) lastSaved() wire.Position {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.saved
+// answerConfirmed answers wire.Confirmed.
+func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Position, error) {
+	floors := make(map[int]wire.Position)
+	for shard := range k.cfg.Topology.Snapshot().Shards {
+		if floor := k.of(shard); floor != (wire.Position{}) {
+			floors[shard] = floor
+		}
+	}
+	return floors, nil
 }
 
 // confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
-func (c *Coordinator) confirmedBelow() map[int]wire.Position {
-	if c.cfg.Topology.Snapshot().Height() == 1 {
+func (k *Keeper) confirmedBelow() map[int]wire.Position {
+	if k.cfg.Topology.Snapshot().Height() == 1 {
 		return nil
 	}
-	q := &c.inquiries
+	q := &k.inquiries
 	q.mu.Lock()
 	if q.next == nil {
 		q.next = sync.OnceValue(func() map[int]wire.Position {
-			timing.Sleep(c.ctx, inquiryDelay)
+			timing.Sleep(k.ctx, inquiryDelay)
 			q.mu.Lock()
 			q.next = nil
 			q.mu.Unlock()
-			return c.inquire()
+			return k.inquire()
 		})
 	}
 	inquiry := q.next
@@ -69,19 +74,19 @@ func (c *Coordinator) confirmedBelow() map[int]wire.Position {
 }
 
 // inquire does without the servers that do not answer.
-func (c *Coordinator) inquire() map[int]wire.Position {
-	ctx, cancel := context.WithTimeout(c.ctx, inquiryTimeout)
+func (k *Keeper) inquire() map[int]wire.Position {
+	ctx, cancel := context.WithTimeout(k.ctx, inquiryTimeout)
 	defer cancel()
 	var (
 		calls sync.WaitGroup
 		mu    sync.Mutex
 		last  = make(map[int]wire.Position)
 	)
-	t := c.cfg.Topology.Snapshot()
+	t := k.cfg.Topology.Snapshot()
 	for tier := 1; tier < t.Height(); tier++ {
 		for _, server := range t.Tier(tier) {
 			calls.Go(func() {
-				saved, _ := wire.CallJSON[map[int]wire.Position](ctx, c.cfg.Network, server, wire.Confirmed, struct{}{})
+				saved, _ := wire.CallJSON[map[int]wire.Position](ctx, k.cfg.Network, server, wire.Confirmed, struct{}{})
 				mu.Lock()
 				defer mu.Unlock()
 				for shard, position := range saved {
