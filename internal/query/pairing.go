@@ -53,12 +53,15 @@ func (m member) disowns(other member) string {
 		return "has another history than"
 	}
 	seat := slices.Index(m.Voters[:], other.node.ID())
+	if !m.HasVoters() && !other.HasVoters() { // no seat has changed hands yet
+		seat = other.node.Replica
+	}
 	switch {
-	case !m.HasVoters():
+	case seat < 0 && !m.HasVoters():
 		return ""
 	case seat < 0:
 		return "does not count the vote of"
-	case m.Incarnations[seat] != 0 && other.HasVoters() && m.Incarnations[seat] != other.Incarnations[seat]:
+	case m.Incarnations[seat] != 0 && other.Incarnations[seat] != 0 && m.Incarnations[seat] != other.Incarnations[seat]:
 		return "knows another process as"
 	}
 	return ""

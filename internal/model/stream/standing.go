@@ -19,6 +19,8 @@ type Standing struct {
 	Applied uint64
 	// IsBehind says that it has yet to commit the entry in Request.Confirmed.
 	IsBehind bool
+	// Incarnations has the replica's own in its seat. For a peer it has the one that last answered at that peer's address, or 0.
+	Incarnations [topology.Replicas]uint64
 
 	// The fields below are zero while the shard's replicas are at version 4. The sender is the node at the end of the link.
 
@@ -27,8 +29,6 @@ type Standing struct {
 	History uint64
 	// Voters has the topology.Node.ID of the voter in each seat, by the replica's own log, or 0 for a seat that is out.
 	Voters [topology.Replicas]uint64
-	// Incarnations has the replica's own in its seat. For a peer it has the one that last answered at that peer's address, or 0.
-	Incarnations [topology.Replicas]uint64
 }
 
 // NoEditKnown as a Request's KnownEdit has every replica send its Standing.
@@ -45,7 +45,7 @@ func (s Standing) Token() uint64 {
 			token = series.Mix(series.Mix(token) + term)
 		}
 	}
-	if s.HasVoters() {
+	if s.hasMembership() {
 		for _, field := range s.membership() {
 			token = series.Mix(series.Mix(token) + field)
 		}
@@ -56,7 +56,11 @@ func (s Standing) Token() uint64 {
 	return token
 }
 
-// membership returns the fields of version 5, in their order in a record.
+func (s Standing) hasMembership() bool {
+	return s.HasVoters() || s.Incarnations != [topology.Replicas]uint64{}
+}
+
+// membership returns the fields that release fd531f7c lacks, in their order in a record.
 func (s Standing) membership() (fields [2 + 2*topology.Replicas]uint64) {
 	fields[0], fields[1] = uint64(s.Shard), s.History
 	copy(fields[2:], s.Voters[:])
@@ -72,7 +76,7 @@ func (s Standing) IsReplaced(replica int, peer Standing) bool {
 // AppendStanding appends an Edit record to dst. A reader of fd531f7c ignores what follows Applied.
 func AppendStanding(dst []byte, s Standing) Record {
 	body, _ := binary.Append(nil, le, s.Joined) // integers always encode
-	if body = le.AppendUint64(body, s.Applied); s.HasVoters() || s.IsBehind {
+	if body = le.AppendUint64(body, s.Applied); s.hasMembership() || s.IsBehind {
 		body, _ = binary.Append(body, le, s.membership())
 	}
 	if s.IsBehind {

@@ -125,3 +125,14 @@ func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamNamesIncarnationsBeforeVersion5(t *testing.T) {
+	inShard(t, options{knows: raft.NamesNodes - 1}, func(s *shard) {
+		s.save(x.with(1))
+		a, err := s.standingFor(A, nil)
+		s.must(err)
+		if a.HasVoters() || a.Incarnations[A] != s.raftStatus(A).Incarnation || a.Incarnations[B] != s.raftStatus(B).Incarnation {
+			s.t.Errorf("A says %+v", a)
+		}
+	})
+}

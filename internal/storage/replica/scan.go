@@ -70,14 +70,17 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 // standing returns what a reader needs to judge this replica beside another. v must be from before its store was read.
 func (s *session) standing(v *view, lastEdit, applied uint64) stream.Standing {
 	standing := stream.Standing{Edit: lastEdit, Joined: v.Joined, Applied: applied}
+	for seat := range standing.Incarnations {
+		standing.Incarnations[seat] = s.identities.known[seat].Load()
+	}
+	standing.Incarnations[s.self] = v.Incarnation
 	if v.Version < raft.NamesNodes {
 		return standing
 	}
 	standing.Shard, standing.History = s.cfg.Self.Shard, uint64(v.History.ID)
 	for seat, voter := range v.readSet {
-		standing.Voters[seat], standing.Incarnations[seat] = uint64(voter), s.identities.known[seat].Load()
+		standing.Voters[seat] = uint64(voter)
 	}
-	standing.Incarnations[s.self] = v.Incarnation
 	return standing
 }
 
