@@ -127,6 +127,19 @@ func (s *shard) goBackUnnoticed(change func()) {
 	time.Sleep(noticeTime)
 }
 
+func TestAWriterSendsNothingToANewLeaderThatLacksItsWrites(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		var former int
+		s.goBackUnnoticed(func() { s.save(y.with(2)); former = s.leading() })
+		s.stop(former)
+		time.Sleep(time.Minute)
+		before := s.raftStatus(s.leading()).Last
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(3)}); err == nil || s.raftStatus(s.leading()).Last != before {
+			s.t.Errorf("a write gets %v, and takes the log from %v to %v", err, before, s.raftStatus(s.leading()).Last)
+		}
+	})
+}
+
 func TestALossThatOneServerShowsStopsAllUntilAnOverride(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.restartWriterWith(filepath.Join(s.t.TempDir(), "floors"))
