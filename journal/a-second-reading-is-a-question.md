@@ -68,7 +68,7 @@ A third tester [broke those repairs too](bugs/imports-second-repair-misread-plai
 
 Four passes moved one border back and forth. A sound table and a misread one often have the same shape, so a wider question refuses the first, and a narrower one [guesses at the second](bugs/narrower-rules-let-misreadings-back-in.md). What falls outside a rule is read in silence, and each rule was fitted to the last tester's files.
 
-The missing fact is in no file. The next mechanism should be the option rejected above: keep each feed's mapping in the cluster, once a user has confirmed it, and read later files and corrections by it. Questions can then be wide, since each is asked once.
+The missing fact is in no file. The next mechanism should be the option rejected above: keep each feed's mapping in the cluster, once a user has confirmed it, and read later files and corrections by it. Questions can then be wide, since each is asked once. [What was built](saved-samples-choose-between-readings.md) takes that fact from the saved samples instead, and ends most of the next list.
 
 ## What no file shows
 

@@ -83,6 +83,8 @@ func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&mapping.ValueColumns, "value-column", nil, "`name` of a column of readings; may repeat")
 	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil,
 		"`name` of a column of labels, and no others are; may repeat")
+	flags.StringArrayVar(&mapping.ClockColumns, "clock-column", nil,
+		"`name` of a column like 12:00 or H17 that holds one time of a row's day, as do those named like it; may repeat")
 	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
 	flags.StringVar(&f.config.RepeatedHour, "repeated-hour", upload.Fail,
 		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")

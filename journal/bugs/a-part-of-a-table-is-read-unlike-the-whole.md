@@ -1,6 +1,6 @@
 # A part of a table is read unlike the whole
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** independent testers (models), and by reading the code.
 
@@ -17,6 +17,8 @@ Likewise, sort the hourly rows of autumn's long day the other way by local time,
 
 **Cause.** Each part is also a common table with another meaning: ISO times, tariffs, periods from 1. The cluster does not keep how a table was read.
 
-**Fix.** None. Guessing the other way [misread plain tables](imports-second-repair-misread-plain-tables.md), and asking would stop them. Correct with the whole day's table.
+**Fix.** Guessing the other way [misread plain tables](imports-second-repair-misread-plain-tables.md), and always asking stopped them. Now import asks if [the saved samples](../saved-samples-choose-between-readings.md) fit the whole table. They cannot show whether periods count from 0, or whether a lone `04:00-05:00` had an offset, since both readings hit saved times. There, `--replace` always asks. The sorted autumn day stays as it was.
 
-**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/transfer/upload`, expected to fail.
+**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/dev/e2e/planners`.
+
+**Cost.** Those two kinds of correction need a flag.

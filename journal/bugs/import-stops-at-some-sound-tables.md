@@ -1,6 +1,6 @@
 # Import stops at some sound tables
 
-**Class:** outage. **State:** open.
+**Class:** outage. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -16,6 +16,8 @@
 
 **Cause.** Each has the shape of a table that was misread.
 
-**Fix.** None. Narrower questions [let misreadings back in](narrower-rules-let-misreadings-back-in.md). Follow the printed command, or import each file by itself.
+**Fix.** Numbered columns and the lone midnight are read as by cbf88cf3, unless [the saved samples](../saved-samples-choose-between-readings.md) speak against that. An upper line is a title if it is wider than the rows, or begins with a setting or a word like "export". Titles are compared without their periods. `fuel`, `scenario` and the codes of states are known names, and `voltage_level` is no dead twin of `water_level`. A row of units no longer makes a steady id change.
 
-**Test.** `TestSoundTablesNeedNoFlag` in `internal/transfer/upload`, expected to fail, has cases of the first four.
+**Test.** `TestSoundTablesNeedNoFlag` in `internal/transfer/upload`, and `TestSoundFeedsNeedNoFlag` in `internal/dev/e2e/planners`.
+
+**Cost.** One more read of the cluster for such tables.

@@ -1,6 +1,6 @@
 # Meters that only titles name merge across runs
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause.** A title is passed over, and the cluster keeps none.
 
-**Fix.** Within one run, [import now stops](sheets-lost-rows-labels-and-digits.md). Across runs it could only refuse every table with such a title and no label, which would stop jobs that follow the manual. That was not done.
+**Fix.** Within one run, [import stops](sheets-lost-rows-labels-and-digits.md). Across runs it now asks if [the saved samples](../saved-samples-choose-between-readings.md) include others in the same series. A first import and its rerun need no flag.
 
-**Test.** `TestMetersThatOnlyTitlesNameStayApartAcrossRuns` in `internal/transfer/upload`, expected to fail.
+**Test.** `TestMetersThatOnlyTitlesNameStayApartAcrossRuns` in `internal/dev/e2e/planners`.
+
+**Cost.** The same meter's second file looks like another meter's first. A regular job with such a title and no label for it needs `--drop-label meter`.

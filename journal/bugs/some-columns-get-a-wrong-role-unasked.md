@@ -13,6 +13,14 @@
 
 **Cause.** Each looks like a plain table: `time,site,pump,kw`, a steady reading, a label. Only the meaning of a word tells them apart.
 
-**Fix.** None. Wider questions [refused plain tables](four-plain-tables-were-refused.md). Flags that name the columns avoid it.
+**Fix.** In part. Wider questions [refused plain tables](four-plain-tables-were-refused.md), so:
 
-**Test.** `TestNoColumnGetsAWrongRoleInSilence` in `internal/transfer/upload`, expected to fail.
+- A short code like `E` may be a status wherever it stands, unless its column has a known name, such as `pump`.
+- Whole floats raise a question under a name like `pump`, or as one number where the device would stand. So does a range of hours under any name but a thing's.
+- A word in place of readings raises one if it is a known word, or if [the saved samples](../saved-samples-choose-between-readings.md) have readings of that column.
+
+**What stays open.** In a first import, `time,Harbour,Mill` with an unknown word has the shape of `Zeit,Wert,Einheit`, and nothing is saved that could tell them apart. A `site` that holds an unknown status, or turns to `OK`, likewise looks like several sites. So does, without `--replace`, a long unknown status under an unknown name before the readings.
+
+**Test.** `TestNoColumnGetsAWrongRoleInSilence` in `internal/transfer/upload`, and `TestAColumnKeepsItsRoleAcrossRuns` in `internal/dev/e2e/planners`. `TestAnUnknownWordForAnOutageIsNoLabelInAFirstImport` is expected to fail.
+
+**Cost.** A file for each thing, with names of up to three letters under an unknown header, needs `--label-column` or `--new-series` once two meet in the cluster.

@@ -79,7 +79,7 @@ func checkTitle(lines []header, h header) (header, error) {
 	seen := make(map[string]bool)
 	for _, line := range lines[:h.line-1] {
 		h.annotated = h.annotated || isAnnotation(line.names)
-		h.title = append(h.title, strings.Join(line.names, " "))
+		h.title = append(h.title, strings.Join(line.names, ", "))
 		at := timeInRow(line.names)
 		switch {
 		case blank(line.names):

@@ -47,7 +47,7 @@ func chooseOfTwo(lines []header, lower header, row []string) (header, error) {
 	case namesAll && areUnits && !lowerNamesTime && (upperNamesTime || isUnderName && !mayBeTitle):
 		return chooseOfTwo(lines, upper, row)
 	case hasTwins:
-	case lowerNamesTime && (!upperNamesTime || mayBeTitle || upper.hasDate()), mayBeTitle && !isUnderName, upper.line < lower.line-1:
+	case lowerNamesTime && (!upperNamesTime || mayBeTitle || upper.isTitle(len(row))), mayBeTitle && !isUnderName, upper.line < lower.line-1:
 		return lower, nil
 	}
 	two := &TwoHeadersError{upperLine: upper.line, lowerLine: lower.line}
@@ -72,9 +72,16 @@ func (e *TwoHeadersError) Error() string {
 		"and give --header names like %.200q, or the lower names if the upper line is a title", e.upperLine, e.lowerLine, strings.Join(e.Joined, ","))
 }
 
-// hasDate tells a title from a line of names.
-func (h header) hasDate() bool {
-	return slices.ContainsFunc(h.names, func(name string) bool { return cell.IsTime(name) && !cell.IsNumber(name) })
+// titleSpelling matches what titles have, and the names of columns do not: a word for the file, a month, or a setting with its value.
+var titleSpelling = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^[^,]*\b(export|report|series|data),|` +
+		`^(interval|period|resolution),(\d+ ?(s|sec|min|minutes?|h|hours?)|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL* \d{4})(,|$)|^time ?zone,`)
+})
+
+// isTitle tells a title from a line that names so many columns.
+func (h header) isTitle(columns int) bool {
+	hasDate := slices.ContainsFunc(h.names, func(name string) bool { return cell.IsTime(name) && !cell.IsNumber(name) })
+	return hasDate || !blank(h.names[min(columns, len(h.names)):]) || titleSpelling().MatchString(strings.Join(h.names, ","))
 }
 
 // namesTimes reports whether the cell above a column of times is its name, and not its zone or its format.

@@ -29,6 +29,7 @@ type Roles struct {
 	loose map[string]bool
 	// makesKeys says that some table does not spell its series out, as an export does.
 	makesKeys bool
+	rivals    []Rival
 }
 
 type namedLayout struct {
@@ -36,7 +37,10 @@ type namedLayout struct {
 	table string
 }
 
-type titledTable struct{ table, subject string }
+type titledTable struct {
+	table    string
+	subjects []subject
+}
 
 // NewRoles returns Roles that know no table.
 func NewRoles() *Roles {
@@ -54,6 +58,7 @@ func (roles *Roles) Add(table string, r *Reader) error {
 		roles.unknown[c.name] = namedLayout{l, table}
 	}
 	roles.noteLoose(l)
+	roles.noteRivals(table, l)
 	roles.makesKeys = roles.makesKeys || l.allLabels == nil
 	roles.noteNamed(table, l)
 	if err := cmp.Or(roles.checkSubject(table, l), roles.checkColumnLabel(table, l)); err != nil {
@@ -110,23 +115,42 @@ func (roles *Roles) CheckNamed() (err error) {
 
 // checkSubject fails if only their titles tell the series of two tables apart.
 func (roles *Roles) checkSubject(table string, l *layout) error {
-	if l.subject == "" || slices.ContainsFunc(l.labels, (*column).namesDevice) || len(l.columns[0].cells) == 0 {
+	subjects := l.unlabelled()
+	if len(subjects) == 0 {
 		return nil
 	}
-	labels := make(map[string]string)
-	for _, c := range l.labels {
-		labels[c.name] = c.cells[l.firstTimedRow()]
-	}
+	labels := l.firstLabels()
 	for _, c := range l.values {
 		key := fmt.Sprintf("%q%q", c.name, labels)
-		if other, ok := roles.titled[key]; ok && other.subject != l.subject {
-			return fmt.Errorf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-				"import each by itself, with its own --label if they are of different things", l.subject, other.table, other.subject)
+		if other, ok := roles.titled[key]; ok && !slices.Equal(other.subjects, subjects) {
+			return &Question{
+				Reason: fmt.Sprintf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
+					"if they are of different things, import each by itself, with its own --label", subjects, other.table, other.subjects),
+				Choices: []Choice{asOneThing("all as readings of one thing", slices.Concat(subjects, other.subjects))},
+			}
 		}
-		roles.titled[key] = titledTable{table, l.subject}
+		roles.titled[key] = titledTable{table, subjects}
 	}
 	return nil
 }
+
+// noteRivals joins those of tables that are alike, so that one query serves a whole folder.
+func (roles *Roles) noteRivals(table string, l *layout) {
+	for _, r := range l.rivals {
+		isAlike := func(other Rival) bool {
+			return other.id == r.id && other.nameLabel == r.nameLabel && slices.Equal(other.Ignored, r.Ignored)
+		}
+		if at := slices.IndexFunc(roles.rivals, isAlike); at >= 0 {
+			maps.Copy(roles.rivals[at].names, r.names)
+		} else {
+			r.table = table
+			roles.rivals = append(roles.rivals, r)
+		}
+	}
+}
+
+// Rivals returns the other ways to read the tables, which the caller must look for in the cluster.
+func (roles *Roles) Rivals() []Rival { return roles.rivals }
 
 // checkColumnLabel fails if the series of one table would get the label ColumnLabel, and those of another would not.
 func (roles *Roles) checkColumnLabel(table string, l *layout) error {
@@ -164,6 +188,9 @@ func (roles *Roles) MixesColumns() bool { return len(roles.loneColumns) > 1 }
 func (roles *Roles) MayBeStatus(label string) bool {
 	return roles.HasStatusColumn(label) || roles.labels[label] == "" && nameOf(label).isStatus()
 }
+
+// NamesVersion reports whether a label sets readings apart from the measured ones, which they so cannot correct.
+func NamesVersion(label string) bool { return nameOf(label).is(versions) }
 
 // HasStatusColumn is MayBeStatus for the columns of the tables.
 func (roles *Roles) HasStatusColumn(label string) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -24,13 +25,16 @@ type assigner struct {
 	unsureValues []*column
 	// hasUnnamed says that a column is left out only because the flags name others.
 	hasUnnamed bool
+	// nameLabel is the label that gets the name of a column of readings.
+	nameLabel string
 }
 
 func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, error) {
 	a := assigner{head: head, layout: &layout{
 		Options: o, isCSV: schema.Delimiter != 0, hasHeader: schema.HeaderLine > 0, fromPandas: schema.FromPandas,
-		subject: subjectOf(schema.Title...),
+		subjects: subjectsOf(schema.Title...),
 	}}
+	a.unplaced = sync.OnceValue(func() *column { return a.unplacedRows(head) })
 	for _, text := range o.Absent {
 		if number, err := (&cell.Parser{PreferPoint: true}).Number(text); err == nil {
 			a.absentNumbers = append(a.absentNumbers, number)
@@ -49,11 +53,12 @@ func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, er
 	if line := schema.HeaderLine; line > 1 {
 		a.note("the header is line %d; what precedes it is taken for a title", line)
 	}
-	for _, step := range []func() error{a.renameTwins, a.takeNamed, a.findTimes, a.findSlots, a.assignOthers, a.checkMissing, a.check, a.checkEmptyLabels} {
+	for _, step := range []func() error{a.renameTwins, a.takeNamed, a.findTimes, a.findSlots, a.checkClockColumns, a.assignOthers, a.checkMissing, a.check, a.checkEmptyLabels} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
+	a.findRivals()
 	a.describe()
 	return a.layout, nil
 }

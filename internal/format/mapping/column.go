@@ -43,8 +43,6 @@ type column struct {
 	partition bool
 	// given says that a flag names the column.
 	given bool
-	// leads says that it is a label which stands before the readings, in a table where none names a device.
-	leads bool
 
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
@@ -86,7 +84,7 @@ func newColumn(index int, header string, head []*table.Batch, namingRows int, o 
 	for i := range min(len(present), sampleCells) {
 		c.sample = append(c.sample, present[i*1_000_003%len(present)])
 	}
-	c.ranges = c.holdsRanges(o.namesAsTime(c) || c.word.isClock(), o.AfterDash)
+	c.ranges = c.holdsRanges(o.namesAsTime(c) || c.word.isClock(), o)
 	c.content = c.classify(kind)
 	if (c.content == date || c.content == clock) && (c.namesID() || c.namesThing()) && !c.saysWhen() && !o.namesAsTime(c) {
 		c.content = text // ids like 2104-01
@@ -169,6 +167,10 @@ func (c *column) namesID() bool {
 
 func (c *column) namesThing() bool { return c.word.endsIn(things + " " + measuredThings) }
 
+func (c *column) namesKind() bool {
+	return c.word.endsIn(kinds) || c.word.isIDOf(kinds) || c.word.is(idWords) && c.word != "code"
+}
+
 func (c *column) namesPlace() bool { return c.word.endsIn(places) || c.word.isIDOf(places) }
 
 // namesDevice recognises a thing that is neither a place, nor only one side of a device.
@@ -187,10 +189,13 @@ func (c *column) holdsStatuses() bool {
 	return c.content == text && c.all(func(text string) bool { return nameOf(text).is(statusWords) })
 }
 
-// mayBeStatus takes a state that leads for a place.
+// holdsStates recognises the likes of CA and TX under the name state.
+func (c *column) holdsStates() bool {
+	return c.word == "state" && c.content == text && c.all(func(text string) bool { return isAmong(stateCodes, text) })
+}
+
 func (c *column) mayBeStatus() bool {
-	isNamed := c.word.isStatus() && !c.namesID() && !c.namesThing()
-	return isNamed && (!c.leads || c.word != "state") || c.holdsStatuses()
+	return c.word.isStatus() && !c.namesID() && !c.namesThing() && !c.holdsStates() || c.holdsStatuses()
 }
 
 func isNaN(text string) bool { return strings.EqualFold(text, "nan") }
@@ -198,6 +203,10 @@ func isNaN(text string) bool { return strings.EqualFold(text, "nan") }
 func (c *column) isWhole() bool { return c.content == integer || c.content == code }
 
 func (c *column) isNumeric() bool { return c.isWhole() || c.content == fraction }
+
+func (c *column) holdsPlainReadings() bool {
+	return c.content == fraction || c.isNumeric() && c.word.has(units)
+}
 
 // all reports whether every cell of the sample is of some sort.
 func (c *column) all(is func(text string) bool) bool {

@@ -108,21 +108,20 @@ func (f *family) mayBePartOfDay() bool {
 			return false
 		}
 	}
-	// H1 to H20 may be houses, and any few like P3 are tariffs.
-	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && !slices.Contains(f.numbers, 1)
+	// H1 to H20 may be houses, H2 alone is hydrogen, and any few like P3 are tariffs.
+	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && len(f.numbers) > 1 && !slices.Contains(f.numbers, 1)
 }
 
-// isSpeltAsTime reports whether the names suggest times of day even beside other readings.
-// HE1 may be a heat exchanger, and 24hr a total.
-func (f *family) isSpeltAsTime() bool {
-	return f.clocks != nil && f.stem == "" ||
-		f.stem.is(hourStems) && !slices.Contains(f.numbers, 1) && !hasDigit(f.columns[0].name[:1])
+// isRunOfHours reports whether the names suggest hours even beside other readings. HE1 and HE2 may be heat exchangers.
+func (f *family) isRunOfHours() bool {
+	return f.stem.is(hourStems) && len(f.numbers) > 1 && !slices.Contains(f.numbers, 1) && !hasDigit(f.columns[0].name[:1])
 }
 
 // givesTimesAlone reports whether each name is a clock or an hour. Only the whole day shows what 0015 is.
 func (f *family) givesTimesAlone() bool {
 	isPacked := func(c *column) bool { return len(numberInName().FindStringSubmatch(c.name)[2]) > 2 }
-	return f.clocks != nil || !f.hasFractions() && !f.stem.is("hh period") && !slices.ContainsFunc(f.columns, isPacked)
+	return f.clocks != nil || !f.hasFractions() && (f.stem == "" || f.stem.is(hourStems+" h p")) && slices.Max(f.numbers) <= 24 &&
+		!slices.ContainsFunc(f.columns, isPacked)
 }
 
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }

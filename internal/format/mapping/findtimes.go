@@ -143,32 +143,7 @@ func (a *assigner) findDate() error {
 	q := &Question{Reason: fmt.Sprintf("none of the columns %s holds dates in a known spelling; name the one with --time-column, "+
 		"or if the file has no header, name its columns with --header", list(a.columns...))}
 	for _, c := range a.find((*column).mayHoldTimes) {
-		q.Choices = append(q.Choices, Choice{"times from " + list(c), flagWords(timeFlag, c)})
-	}
-	return q
-}
-
-func (a *assigner) askForDate(found []*column) error {
-	q := &Question{Reason: "it is not clear which column gives the time, among " + list(found...)}
-	_, clocks := a.clocks()
-	for _, c := range found {
-		columns := []*column{c}
-		if c.holdsDays() && a.times.clock == nil && len(clocks) == 1 && clocks[0].word.isClock() {
-			columns = append(columns, clocks[0])
-		}
-		flags := flagWords(timeFlag, columns...)
-		if a.hasMonths() {
-			flags = append(flags, flagWords(dropFlag, a.find(named(yearNames+" "+monthNames+" "+dayNames))...)...)
-		}
-		q.Choices = append(q.Choices, Choice{"times from " + list(columns...), flags})
-	}
-	if a.hasMonths() {
-		calendar := "the year and month"
-		if a.hasCalendar() {
-			calendar = "the year, month and day"
-		}
-		q.Reason += " and " + calendar
-		q.Choices = append(q.Choices, Choice{"times from " + calendar, flagWords(dropFlag, a.find((*column).holdsTimes)...)})
+		q.Choices = append(q.Choices, a.withSpelling(c, Choice{"times from " + list(c), flagWords(timeFlag, c)})...)
 	}
 	return q
 }
@@ -247,7 +222,7 @@ func (a *assigner) clocks() (found, best []*column) {
 	otherDay := slices.ContainsFunc(a.free, func(c *column) bool { return c.partition && (c.holdsTimes() || c.word.is("day dd")) })
 	found = a.find(func(c *column) bool {
 		counts := c.isNumeric() && c.word.is(hourNames+" "+periodNames) && !c.holdsTimes()
-		return (c.content == clock || counts) && (!c.partition || !otherDay)
+		return (c.content == clock || counts || c.holdsRangesOfHours()) && (!c.partition || !otherDay)
 	})
 	isKnown := func(c *column) bool { return c.word.isClock() || c.word.is(periodNames) }
 	return found, leading(found, func(c, other *column) bool {
@@ -316,7 +291,7 @@ func (a *assigner) checkClock() error {
 	if greatest > 25*60 && t.packedDigits == 0 {
 		return fmt.Errorf("the column %s has %d, which is no hour or period; write its times like 14:30", list(t.clock), greatest)
 	}
-	if t.clock.word.is(periodNames) || greatest > 24 && t.packedDigits == 0 {
+	if t.clock.word.is(periodNames) && !t.clock.ranges || greatest > 24 && t.packedDigits == 0 {
 		return &Question{
 			Reason:  fmt.Sprintf("the column %s seems to count the periods of each day from 1, and --period must give their length", list(t.clock)),
 			Choices: []Choice{periodChoice(list(t.clock), greatest)},

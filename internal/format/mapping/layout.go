@@ -23,8 +23,11 @@ type layout struct {
 	watched []watchedLabel
 	// missing are the columns that a flag names, and that only other tables may have.
 	missing []missingColumn
-	// subject is the thing that the title names, such as "Meter 12".
-	subject string
+	// subjects are the things that the title names.
+	subjects []subject
+	rivals   []Rival
+	// unplaced returns the result of unplacedRows, which only questions need.
+	unplaced func() *column
 	// absentNumbers are those of Options.Absent that are numbers.
 	absentNumbers []float64
 	// notes say what the columns are taken for.

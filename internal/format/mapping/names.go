@@ -11,8 +11,8 @@ import (
 // These are the known names. docs/importing.md gives examples of each list.
 const (
 	// things have readings, and their numbers are no readings.
-	things = "meter feeder substation phase site station region device customer client user " + registered +
-		" location host hostname instance job replica zähler zaehler gerät compteur contador medidor contatore måler mätare"
+	things = meters + " feeder substation phase site station region customer client user location host hostname instance job replica"
+	meters = "meter device zähler zaehler gerät compteur contador medidor contatore måler mätare " + registered
 	// registered are the things that are only a number, and so show none.
 	registered = "account serial mpan mprn nmi ean gsrn pod cups esiid ptid dataid zip postcode zählpunkt"
 	// measuredThings also lend their names to their readings, as in the temperatures "ambient" and "transformer".
@@ -20,6 +20,13 @@ const (
 		"inverter turbine room raum flat asset machine vehicle series"
 	// parts name things only with a number or an id. Alone they as often say how a thing is, as battery does.
 	parts = "cell module panel battery rack string charger"
+	// kinds are other things, and sorts of readings, that often come in a file each. They are no status.
+	kinds = equipment + " store shop branch office school hospital farm park field well tenant department floor county " +
+		"district town province utility company supplier fuel technology product commodity sector direction " +
+		"abgang anlage standort filiale kunde richtung " + versions
+	equipment = "pump fan motor compressor boiler chiller generator engine tank valve oven furnace trafo pumpe"
+	// versions name readings that stand beside the measured ones.
+	versions = "scenario forecast"
 	// seriesNames tell series apart if they are a column's whole name.
 	seriesNames = "name metric measurement field tag tagname variable parameter register obis topic mac symbol " +
 		"city country shift " + zoneNames
@@ -34,12 +41,27 @@ const (
 	remarks = "note notes comment comments remark remarks"
 	// statistics sum up other readings.
 	statistics = "total totals subtotal sum summe gesamt min max minimum maximum peak avg average mean"
+	// steadyWords name readings that may well keep one whole number.
+	steadyWords = "setpoint limit capacity rating level tap pf factor phi speed rpm"
 	// statusNames are those of columns, and statusWords the cells, that say how good a reading is and not whose it is.
 	statusNames = "status state quality qualität flag flags validity validation revision"
 	statusWords = "ok good bad fault faulty error alarm valid invalid validated estimate estimated actual measured " +
-		"corrected revised substituted provisional preliminary final suspect online offline"
+		"corrected revised substituted provisional preliminary final suspect online offline " +
+		"running stopped idle standby maintenance warning failed tripped raw cleaned draft confirmed verified unverified " +
+		"interpolated metered ersatzwert messwert wahrer geschätzt gemessen vorläufig endgültig"
 	// outageWords stand in place of readings.
-	outageWords = "nodata noreading novalue err error offline bad badinput commfail iotimeout"
+	outageWords = "nodata noreading novalue err error offline bad badinput commfail iotimeout " +
+		"shutdown outage outofservice unavailable notavailable nosignal noconnection ausfall störung"
+	// classNames end the names of columns that sort things, as voltage_level does.
+	classNames = "level class type category group band"
+	stateCodes = "AL AK AZ AR CA CO CT DC DE FL GA HI ID IL IN IA KS KY LA ME MD MA MI MN MS MO MT NE NV NH NJ NM NY NC ND " +
+		"OH OK OR PA RI SC SD TN TX UT VT VA WA WV WI WY ACT NSW NT QLD SA TAS VIC"
+	// reportWords say in a title what a table has, and not whose it is.
+	reportWords = "reading readings values data report export profile log history overview summary statement details portal system management monitoring " +
+		"measurements output production generation performance interval hourly daily weekly monthly annual " +
+		"utc gmt for of from to until in on at and lastgang werte daten bericht vom von bis"
+	monthWords = "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july august " +
+		"september october november december januar februar märz mai juni juli oktober dezember"
 	// indexNames are those of row numbers. pandas writes the first two.
 	indexNames = "unnamed0 indexlevel0 index idx row"
 

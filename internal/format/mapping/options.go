@@ -21,13 +21,15 @@ const (
 
 	dashFlag, dashEnd, dashOffset = "--after-dash", "end", "offset"
 
-	dayStartFlag = "--day-start"
+	dayStartFlag, clockFlag = "--day-start", "--clock-column"
 )
 
 // Options are what the user says about a table. All may be empty.
 type Options struct {
 	// TimeColumns are a time, or a date and a time of day, and perhaps columns of AM and PM, milliseconds and offsets.
 	TimeColumns, ValueColumns, LabelColumns []string
+	// ClockColumns hold readings under their time of day, such as 12:00 or H17. So do those with like names.
+	ClockColumns []string
 	// Labels are set on every series. An empty value drops the label, and the column of that name.
 	Labels  map[string]string
 	Dialect cell.Dialect
@@ -36,7 +38,6 @@ type Options struct {
 	// Period, if set, is the length of the periods that a column counts from 1 each day.
 	Period time.Duration
 	// DayStart, if set, is when the day of a row's date begins. Earlier times of day belong to the next date.
-	// It also says that a few columns like 12:00 or HE17 are times of day.
 	DayStart *time.Duration
 	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
 	IntervalEnd bool

@@ -3,26 +3,33 @@ package mapping
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-// partOfDay is for a few columns that may be times of day, as in a correction. It returns them if the user
-// has said that they are, and otherwise asks. It returns nil if there are none.
-func (a *assigner) partOfDay(all []*family) (part *family, err error) {
+// isNamedAsClocks reports whether the user has said that the columns of f are times of day.
+func (o Options) isNamedAsClocks(f *family) bool {
+	return slices.ContainsFunc(o.ClockColumns, func(header string) bool { return slices.ContainsFunc(f.columns, called(header)) })
+}
+
+// checkPartOfDay asks about a few columns that are more likely times of day than series. The others get a Rival.
+func (a *assigner) checkPartOfDay(all []*family) error {
+	const fewThings = 4
 	readings := a.find(func(c *column) bool {
 		return c.isNumeric() && !c.namesID() && !c.namesThing() && !c.word.has(statistics)
 	})
-	at := slices.IndexFunc(all, func(f *family) bool {
-		// Columns 1, 2, 3 with nothing beside them number the things.
-		numbersThings := f.stem == "" && slices.Contains(f.numbers, 1) && len(f.columns) == len(a.free)
+	for _, f := range all {
+		// With nothing beside them, columns 1, 2, 3 or 11, 12, 14 number the things.
+		numbersThings := f.stem == "" && len(f.numbers) == len(a.free) &&
+			(slices.Contains(f.numbers, 1) || len(f.numbers) <= fewThings && !f.padded && !f.hasFractions())
 		others := len(without(readings, f.columns...))
-		return f.mayBePartOfDay() && !numbersThings && others < len(readings) && (others == 0 && a.mayHoldDays() || f.isSpeltAsTime())
-	})
-	if at >= 0 && a.isToldPart(all[at]) {
-		part = all[at]
-	} else if at >= 0 {
-		err = a.askAboutPart(all[at], readings)
+		isLikely := f.clocks != nil && f.stem == "" || a.mayHoldDays() && (others == 0 || f.isRunOfHours())
+		if f.mayBePartOfDay() && !numbersThings && others < len(readings) && isLikely {
+			return a.askAboutPart("", f, readings)
+		}
 	}
-	return part, err
+	return nil
 }
 
 // mayHoldDays reports whether each row may stand for a day.
@@ -31,22 +38,52 @@ func (a *assigner) mayHoldDays() bool {
 	return !t.hasTimeOfDay || t.areMidnights && !t.main.word.is(timeNames)
 }
 
-// isToldPart reports whether DayStart says that f has times of day, though too few to show it.
-// Among several tables, that flag may be meant for another.
-func (a *assigner) isToldPart(f *family) bool {
-	return a.DayStart != nil && !a.AmongOthers && f.givesTimesAlone() && !f.mayHoldTimesOfDay(false)
+// rivalTimesOfDay is for numbered columns, which may be cut from a table with a row for each day.
+// The one series that such a table has made shows it.
+func (a *assigner) rivalTimesOfDay() {
+	if a.slots != nil || !a.times.mayTakeClock() || a.ValueColumns != nil {
+		return
+	}
+	for _, f := range families(a.values) {
+		isHourly := f.clocks != nil || f.stem == "" || f.stem.is(periodStems)
+		if f.stem.has(things+" "+measuredThings+" "+parts+" "+gauges) || !isHourly && !a.mayHoldDays() {
+			continue
+		}
+		a.addRival(Rival{
+			id: "times of day " + string(f.stem), Reach: NearbyMillis, Fits: a.fitsWholeDay, move: a.moveToWholeDay,
+			ask: func() *Question { return a.askAboutPart(" that the cluster has", f, a.values) },
+		}, f.columns...)
+	}
 }
 
-func (a *assigner) askAboutPart(f *family, readings []*column) error {
-	q := &Question{Reason: fmt.Sprintf("the columns %s may be some times of day of one series", list(f.columns...))}
-	if f.givesTimesAlone() && a.Period == 0 && !a.AmongOthers {
-		flags := []string{dayStartFlag, "00:00"}
-		if !a.holdsPlainDates() {
-			flags = append(flags, flagWords(timeFlag, a.times.main)...)
-		}
-		q.Choices = []Choice{{"times of day on their rows' dates, in the zone of --tz", flags}}
-	} else {
-		q.Reason += "; if so, keep the day's other columns too, and leave their cells empty"
+// moveToWholeDay removes the name of a column from the labels of its series.
+func (a *assigner) moveToWholeDay(labels map[string]string) {
+	if a.Labels[a.nameLabel] == "" {
+		delete(labels, a.nameLabel)
+	}
+	if len(labels) == 0 {
+		labels[metricName] = table.Value
+	}
+}
+
+// fitsWholeDay tells the series of whole days from the table's own, which may have the same labels and a sample a day.
+func (a *assigner) fitsWholeDay(at, next int64) bool {
+	return a.nameLabel == metricName || next-at < 23*hourMillis && (a.mayHoldDays() || a.times.main.given || a.times.main.word.is("date"))
+}
+
+func (a *assigner) askAboutPart(which string, f *family, readings []*column) *Question {
+	q := &Question{Reason: fmt.Sprintf("the columns %s may be some times of day of one series%s", list(f.columns...), which)}
+	flags := []string{clockFlag, f.columns[0].name}
+	if !a.holdsPlainDates() {
+		flags = append(flags, flagWords(timeFlag, a.times.main)...)
+	}
+	switch {
+	case a.Period != 0 && f.clocks == nil:
+		q.Choices = []Choice{{periodsFromOne, flags}}
+	case f.givesTimesAlone():
+		q.Choices = []Choice{{"times of day on their rows' dates, with the --tz or --period that the whole day had", flags}}
+	default:
+		q.Reason += "; if so, " + wholeDayAdvice
 	}
 	if len(readings) == 1 && a.hasMetricName() {
 		// Such a command would put the reading at midnight of the whole day's series.
@@ -55,6 +92,25 @@ func (a *assigner) askAboutPart(f *family, readings []*column) error {
 		q.Choices = append(q.Choices, Choice{"a series each", flagWords(valueFlag, readings...)})
 	}
 	return q
+}
+
+const (
+	wholeDayAdvice = "keep the day's other columns too, and leave their cells empty"
+	periodsFromOne = "periods of a day that has no period 0"
+)
+
+// checkFirstPeriod asks before some of a day's periods replace others, unless they show whether the day counts from 0 or 1.
+func (a *assigner) checkFirstPeriod(f *family, numbers []int) error {
+	least, greatest := slices.Min(numbers), slices.Max(numbers)
+	end := time.Duration(greatest) * a.Period
+	isShortDay := a.Zone != nil && len(numbers) == greatest && end == 23*time.Hour
+	if !a.Replaces || least == 0 || end >= 24*time.Hour || isShortDay || f.stem.is("he hourending") || a.isNamedAsClocks(f) {
+		return nil
+	}
+	return &Question{
+		Reason:  fmt.Sprintf("the columns %s do not show whether the day's periods count from 0 or 1; if from 0, %s", list(f.columns...), wholeDayAdvice),
+		Choices: []Choice{{periodsFromOne, []string{clockFlag, f.columns[0].name}}},
+	}
 }
 
 // checkNamedSlot fails if one of a day's times is named as the reading, and so would replace that of midnight.
@@ -71,6 +127,14 @@ func (a *assigner) checkNamedSlot() error {
 	return nil
 }
 
-func (a *assigner) hasMetricName() bool {
-	return a.Labels[metricName] != "" || slices.ContainsFunc(a.columns, called(metricName))
+// checkClockColumns fails if one of the ClockColumns has not become a time of day.
+func (a *assigner) checkClockColumns() error {
+	for _, header := range a.ClockColumns {
+		isRead := a.slots != nil && slices.ContainsFunc(a.values, called(header))
+		if !isRead && (!a.AmongOthers || slices.ContainsFunc(a.columns, called(header))) {
+			return fmt.Errorf("%s %q: that must be a column like 12:00 or H17 beside plain dates, without %s; the columns are %s",
+				clockFlag, header, valueFlag, list(a.columns...))
+		}
+	}
+	return nil
 }

@@ -1,10 +1,12 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -192,24 +194,36 @@ func (q *Question) choose(roles []role) (choice Choice, ok bool) {
 // neededAmong returns those of some columns that tell apart rows with the same time and labels, but other readings.
 func (l *layout) neededAmong(columns, labels, readings []*column) []*column {
 	own := func(some []*column) []*column { return without(l.columns, withoutNames(l.columns, some)...) }
-	key := append(l.times.all(), own(labels)...)
+	key := slices.Concat(l.times.all(), own(labels), []*column{l.unplaced()})
 	changes := func(c *column) bool { return c.changesWithin(key) }
-	if l.HasDuplicates || l.mayRepeatTimes() || !slices.ContainsFunc(own(readings), changes) {
+	if l.HasDuplicates || !slices.ContainsFunc(own(readings), changes) {
 		return nil
 	}
 	return slices.DeleteFunc(own(columns), func(c *column) bool { return !changes(c) })
 }
 
-// mayRepeatTimes reports whether two of the first rows may have the same cells for their time, and yet not clash:
-// they have no time, or the clocks go back among them.
-func (l *layout) mayRepeatTimes() bool {
-	if l.SkipUntimed || l.Zone == nil || l.times.main == nil {
-		return l.SkipUntimed || l.Zone != nil
+// unplacedRows returns a made-up column that sets each of those first rows apart which cannot clash with
+// another of the same cells: it has no time, or one that the clocks show twice.
+func (l *layout) unplacedRows(head []*table.Batch) *column {
+	c := &column{cells: make([]string, len(l.columns[0].cells))}
+	for _, order := range []string{cell.DayFirst, cell.MonthFirst} {
+		dialect, at := l.Dialect, 0
+		dialect.DateOrder = cmp.Or(dialect.DateOrder, order)
+		for _, batch := range head {
+			m := newMapper(l, batch, cell.Parser{Told: dialect, Known: dialect})
+			for row := range batch.Lines {
+				if batch.Faults[row] != nil {
+					continue
+				}
+				t, err := m.rowTime(row)
+				if _, repeated, _ := m.zone.Instant(t); repeated || errors.Is(err, cell.ErrNoTime) {
+					c.cells[at] = strconv.Itoa(at)
+				}
+				at++
+			}
+		}
 	}
-	return slices.ContainsFunc(slices.Compact(slices.Clone(l.times.main.cells)), func(text string) bool {
-		t, _ := l.times.main.parseTime(text, l.Dialect.TimeUnit)
-		return l.offsetAt(cell.Time{Millis: t.Millis - cell.DayMillis}) > l.offsetAt(cell.Time{Millis: t.Millis + cell.DayMillis})
-	})
+	return c
 }
 
 // flagWords returns a flag for each column that the command does not name yet.

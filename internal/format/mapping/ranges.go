@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,7 @@ func cutRange(text string) (from, to int64, ok bool) {
 // holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. An offset has up to
 // 12 hours, whereas the end of a range follows its start, and is the start of the next.
 // With neither a date nor a colon, the cells are ranges only in a column that isTime.
-func (c *column) holdsRanges(isTime bool, afterDash string) bool {
+func (c *column) holdsRanges(isTime bool, o Options) bool {
 	starts, ends, lengths := make(map[int64]bool), make(map[int64]bool), make(map[int64]bool)
 	var length, latest int64
 	count, forward := 0, true
@@ -44,10 +45,13 @@ func (c *column) holdsRanges(isTime bool, afterDash string) bool {
 	if count > 0 && (isISO(c.sample[0]) || !strings.Contains(c.sample[0], ":")) {
 		regular = regular && (len(ends) > 2 || len(ends) == 2 && !isISO(c.sample[0])) // summer time makes two offsets
 	}
-	if 2*count <= len(c.sample) {
+	switch {
+	case 2*count <= len(c.sample):
 		return false
+	case o.AfterDash != "" && !o.AmongOthers: // the flag can be meant for no other table
+		return o.AfterDash == dashEnd || c.lacksOffsets() || latest > 12*hourMillis
 	}
-	return regular || forward && (links > 1 || c.lacksOffsets()) || latest > 12*hourMillis || afterDash == dashEnd && c.hasUnclearDash()
+	return regular || forward && (links > 1 || c.lacksOffsets()) || latest > 12*hourMillis || o.AfterDash == dashEnd && c.hasUnclearDash()
 }
 
 // lacksOffsets reports whether no cell can be read as a time with an offset.
@@ -65,14 +69,10 @@ const dashAdvice = "write an offset after the seconds, as in 04:00:00-05:00, or 
 func (a *assigner) checkRanges(columns ...*column) error {
 	for _, c := range without(columns, nil) {
 		switch {
-		case a.AfterDash == "" && !c.ranges && c.hasUnclearDash():
-			return &Question{
-				Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges", list(c), c.sample[0]),
-				Choices: []Choice{
-					{"ranges, each read as its start", []string{dashFlag, dashEnd}},
-					{"times with an offset from UTC", []string{dashFlag, dashOffset}},
-				},
-			}
+		case a.AfterDash == "" && !c.ranges && c.hasUnclearDash(),
+			// An hourly series has samples at both times, so the cluster cannot tell which would be overwritten rightly.
+			a.AfterDash == "" && c.ranges && a.Replaces && c.mayShareOffset() && !c.lacksOffsets():
+			return askAboutDash(c, "")
 		case a.AfterDash == dashEnd && !c.ranges && slices.ContainsFunc(c.sample, isSpeltAsRange),
 			a.AfterDash == dashOffset && c.ranges && !c.lacksOffsets():
 			return fmt.Errorf("the column %s has cells like %.40q, which are read otherwise without %s; "+
@@ -89,11 +89,58 @@ func (c *column) hasUnclearDash() bool {
 	if !c.mayHoldRanges() {
 		return false
 	}
-	isLone := c.distinct() == 1
 	return c.all(func(text string) bool {
 		from, to, ok := cutRange(text)
 		length := sinceMidnight(to - from)
-		return !ok || !isISO(text) || cell.DayMillis%length == 0 && from%length == 0 && (from > 0 || length < 3*hourMillis || isLone)
+		return !ok || !isISO(text) || cell.DayMillis%length == 0 && from%length == 0 && (from > 0 || length < 3*hourMillis)
+	})
+}
+
+// rivalRanges is for a few times that are read with an offset, and may be cut from a table of ranges.
+// A saved sample at the start of such a range shows it, if no other lies within the range.
+func (a *assigner) rivalRanges() {
+	c := cmp.Or(a.times.clock, a.times.main)
+	if c == nil || c.ranges || a.AfterDash != "" || !c.mayHoldRanges() && c.distinct() > 1 {
+		return
+	}
+	o, lengths := a.Options, make(map[int64]int64)
+	for _, text := range c.sample {
+		if from, to, _ := cutRange(text); isSpeltAsRange(text) && from != to {
+			lengths[from] = sinceMidnight(to - from)
+		}
+	}
+	if len(lengths) == 0 {
+		return
+	}
+	q := askAboutDash(c, ", and the cluster has readings where such ranges start")
+	if a.AmongOthers {
+		q.Choices, q.Hint = q.Choices[1:], "If they are ranges, import that table by itself."
+	}
+	a.addRival(Rival{id: fmt.Sprint("ranges", lengths), ask: func() *Question { return q }, Reach: 2 * cell.DayMillis, Fits: func(at, next int64) bool {
+		offset := o.offsetAt(cell.Time{Millis: at})
+		from := sinceMidnight(at + offset)
+		length, ok := lengths[from]
+		isZonesOwn := sinceMidnight(from+length) == -offset // then both readings give one time
+		return ok && !isZonesOwn && next-at >= length
+	}}, a.values...)
+}
+
+func askAboutDash(c *column, more string) *Question {
+	return &Question{
+		Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges%s", list(c), c.sample[0], more),
+		Choices: []Choice{
+			{"ranges, each read as its start", []string{dashFlag, dashEnd}},
+			{"times with an offset from UTC", []string{dashFlag, dashOffset}},
+		},
+	}
+}
+
+// holdsRangesOfHours recognises text like 07-08 or 0700-0730, under a name that does not say what it is.
+func (c *column) holdsRangesOfHours() bool {
+	return c.content == text && !c.namesID() && !c.namesThing() && c.all(func(text string) bool {
+		from, to, ok := cutRange(text)
+		isPadded := len(text) >= len("07-08") || c.word.has(clockAdjectives)
+		return ok && isPadded && strings.Trim(text, "0123456789") == "-" && (from < to || to == 0)
 	})
 }
 

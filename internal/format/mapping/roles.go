@@ -60,7 +60,6 @@ func (a *assigner) assignOthers() error {
 		a.values, doubts = []*column{doubts[0].column}, nil
 	}
 	if doubts == nil {
-		a.markLeadingLabels()
 		a.unknown = without(a.unknown, a.seriesColumns()...)
 		return nil
 	}
@@ -123,6 +122,8 @@ func (r rules) rolesOf(c *column) []role {
 		return []role{unread}
 	case namesLabels && r.wide && roles[0] == asValue && !r.mayBeSpareID(c):
 		return roles[:1]
+	case r.Labels[c.name] != "" && slices.Contains(roles, asLabel): // the flag overrules its cells
+		return []role{asLabel}
 	}
 	return roles
 }
@@ -217,7 +218,9 @@ func (r rules) mayBeDead(c *column) bool {
 	isOutage := func(text string) bool {
 		return nameOf(text).is(outageWords) || text[0] == '#' && strings.ContainsAny(text, "!?")
 	}
-	isSibling := func(other *column) bool { return other.content == fraction && c.word.isLike(other.word) }
+	isSibling := func(other *column) bool {
+		return other.content == fraction && c.word.isLike(other.word) && !c.word.endsIn(classNames)
+	}
 	return c.all(isOutage) || len(c.words()) == 1 && !hasDigit(c.words()[0]) && slices.ContainsFunc(r.columns, isSibling)
 }
 
@@ -236,7 +239,8 @@ func (r rules) rolesOfNumbers(c *column) []role {
 	isThing := c.namesThing()
 	saysID := c.namesID() || c.word.endsIn(idWords)
 	isMeasured := c.word.has(units) && !saysID && !isThing || r.numbered[c] && !saysID
-	isFloatedID := (saysID || isThing || c.word.is(parts)) && c.holdsWholeFloats(0) || c.holdsWholeFloats(math.Pow10(floatDigits)) ||
+	isFloatedID := (saysID || isThing || c.word.is(parts) || r.standsForDevice(c)) && c.holdsWholeFloats(0) ||
+		c.holdsWholeFloats(math.Pow10(floatDigits)) ||
 		!c.word.has(statistics) && c.mayNumberDevices() && c.changesWithin(r.identifying(c))
 	switch {
 	case isMeasured || c.content == fraction && !isFloatedID:
@@ -253,6 +257,16 @@ func (r rules) rolesOfNumbers(c *column) []role {
 	return []role{asLabel, asValue, unread}
 }
 
+// standsForDevice reports whether whole floats may say whose the readings of a known unit are:
+// under a name like pump, or as one number before them, where no other column names a device.
+func (r rules) standsForDevice(c *column) bool {
+	at := slices.IndexFunc(r.columns, func(other *column) bool { return other.isNumeric() && other.word.has(units+" "+table.Value) })
+	if at < 0 || !c.holdsWholeFloats(1) || c.word.has(statistics+" "+steadyWords) {
+		return false
+	}
+	return c.namesKind() || c.index < at && c.distinct() == 1 && c.recurs() && !slices.ContainsFunc(r.columns, (*column).namesDevice)
+}
+
 // numbersThings reports whether whole numbers under a name like meter are ids, and not what the meter shows.
 func (r rules) numbersThings(c *column) bool {
 	hasValue := !r.wide && r.ValueColumns == nil
@@ -264,7 +278,8 @@ func (r rules) numbersThings(c *column) bool {
 	case len(c.word.words()) > 1 && !c.word.endsIn(registered): // as "main meter" and "A phase" have
 		return c.recurs() && r.tellsRowsApart(c)
 	}
-	return hasValue || r.tellsRowsApart(c) || !c.changesWithin(r.identifying(c))
+	return hasValue || r.tellsRowsApart(c) || len(slices.Compact(slices.Clone(c.cells[r.firstTimedRow():]))) == 1 ||
+		!c.changesWithin(r.identifying(c))
 }
 
 // mayBeOnlyID tells a code from a register that is padded with zeros.

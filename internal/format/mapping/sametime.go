@@ -31,20 +31,15 @@ func (a *assigner) seriesColumns() (found []*column) {
 	return found
 }
 
-// markLeadingLabels uses the order of columns: a table says whose a reading is before it, and how good it is after.
-func (a *assigner) markLeadingLabels() {
-	if slices.ContainsFunc(a.labels, (*column).namesDevice) {
-		return
-	}
-	for _, c := range a.labels {
-		c.leads = !slices.ContainsFunc(a.values, func(value *column) bool { return value.index < c.index })
-	}
-}
-
-// saysWhose reports whether an unknown label is all that can name the table's device, as pump does beside site.
+// saysWhose reports whether an unknown label tells things apart, and so is no status. Its name may show that, as pump does.
+// Where no other label can name the device, so do ids like P7, and names that stand before the readings. Codes like E do not.
 func (l *layout) saysWhose(c *column) bool {
-	isRival := func(other *column) bool { return other != c && (!other.namesPlace() || c.word.isStatus()) }
-	return !slices.ContainsFunc(l.labels, isRival) && (c.leads || c.all(hasDigit)) && !c.word.has("read reading")
+	mayNameDevice := func(other *column) bool { return other != c && !other.namesPlace() }
+	leads := !slices.ContainsFunc(l.values, func(value *column) bool { return value.index < c.index })
+	isName := func(text string) bool { return len(text) > len("EST") && !nameOf(text).has(statusWords) }
+	namesThings := c.all(hasDigit) || leads && c.content == text && c.all(isName)
+	isOnlyName := namesThings && !c.word.isStatus() && !slices.ContainsFunc(l.labels, mayNameDevice)
+	return (isOnlyName || c.namesKind() || c.holdsStates()) && !c.word.has("read reading")
 }
 
 // recurs reports whether the cells come twice on average, as the ids of rows do not.

@@ -34,13 +34,9 @@ func (a *assigner) findSlots() error {
 		return a.checkNamedSlot()
 	}
 	all := families(a.find(func(c *column) bool { return !c.renamed && !c.partition }))
-	found := slices.DeleteFunc(slices.Clone(all), func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) })
+	found := slices.DeleteFunc(slices.Clone(all), func(f *family) bool { return !f.mayHoldTimesOfDay(a.Period != 0) && !a.isNamedAsClocks(f) })
 	if len(found) == 0 {
-		part, err := a.partOfDay(all)
-		if part == nil {
-			return err
-		}
-		found = append(found, part)
+		return a.checkPartOfDay(all)
 	}
 	// A few others, such as tariff1 and tariff2, are no second set.
 	slices.SortStableFunc(found, func(f, g *family) int { return len(g.columns) - len(f.columns) })
@@ -101,13 +97,15 @@ func (a *assigner) checkSlots(f *family, others []*family) error {
 	if !a.holdsPlainDates() {
 		dates = flagWords(timeFlag, a.times.main)
 	}
-	switch isPlain := a.Period != 0 || f.timesOfDay() != nil || f.holdsHours() || a.isToldPart(f); {
+	switch isPlain := a.Period != 0 || f.timesOfDay() != nil || f.holdsHours() || a.isNamedAsClocks(f) && f.givesTimesAlone(); {
 	case len(others) > 0 && 2*len(others[0].columns) > len(f.columns):
 		q.Reason = fmt.Sprintf("the columns like %s seem to be two sets of times of day", list(f.columns[0], others[0].columns[0]))
 		q.Choices = []Choice{
 			{"the first set as times of day", flagWords(dropFlag, others[0].columns...)},
 			{"the second set as times of day", flagWords(dropFlag, f.columns...)},
 		}
+	case !isPlain && !f.mayHoldTimesOfDay(false):
+		return fmt.Errorf("the names %s do not show their times of day; give --period, or %s", list(f.columns...), wholeDayAdvice)
 	case !isPlain && f.hasFractions():
 		q.Reason += "; times of day must be written like 00:30"
 	case !isPlain:
@@ -118,7 +116,7 @@ func (a *assigner) checkSlots(f *family, others []*family) error {
 		return nil
 	}
 	each := a.find(func(c *column) bool {
-		return slices.Contains(f.columns, c) || c.content == fraction || c.isNumeric() && c.word.has(units)
+		return slices.Contains(f.columns, c) || c.holdsPlainReadings()
 	})
 	q.Choices = append(q.Choices, Choice{"a series each", flagWords(valueFlag, each...)})
 	return q
@@ -162,9 +160,9 @@ func (a *assigner) numberPeriods(f *family, clocks []cell.Time) error {
 			return fmt.Errorf("the column %s is no period of %v in a day; write the columns' times like 00:30, "+
 				"or name them with --value-column to make each a series", list(f.columns[i]), a.Period)
 		}
-		a.slots = append(a.slots, slot{period: n})
+		a.slots, numbers[i] = append(a.slots, slot{period: n}), n-1+first
 	}
-	return nil
+	return a.checkFirstPeriod(f, numbers)
 }
 
 // placeClocks gives each column its time. It asks if their order suggests that a row runs past midnight.

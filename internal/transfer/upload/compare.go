@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -16,15 +15,11 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-const (
-	// These bound what one query compares. The bytes keep its selectors within a server's limit.
-	batchSeries, batchSamples, batchBytes = 1 << 14, 1 << 20, 128 << 10
-	// nearbyMillis is how far from a table's times a comparison looks for the series of the table before it.
-	nearbyMillis = 35 * cell.DayMillis
-)
+// These bound what one query compares. The bytes keep its selectors within a server's limit.
+const batchSeries, batchSamples, batchBytes = 1 << 14, 1 << 20, 128 << 10
 
 // A comparison finds what the cluster holds against the spool's samples, for some series at a time:
-// another value, or a sample of one of the series' kin.
+// another value, a sample of one of the series' kin, or one that speaks for a mapping.Rival.
 type comparison struct {
 	*importJob
 	batch     []*comparedSeries
@@ -59,7 +54,7 @@ const (
 
 // checkAgainstCluster fails if the cluster would refuse some of the tables' samples, or count them twice.
 func (j *importJob) checkAgainstCluster(ctx context.Context) error {
-	if !j.roles.MakesKeys() || j.Replace && j.NewSeries {
+	if !j.roles.MakesKeys() || j.Replace && j.NewSeries && j.roles.Rivals() == nil {
 		return nil
 	}
 	c := &comparison{importJob: j}
@@ -78,6 +73,9 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 
 // checkUnseen is for a token that may not read. That will do unless the table may well correct other series.
 func (j *importJob) checkUnseen() error {
+	if rivals := j.roles.Rivals(); j.Replace && rivals != nil {
+		return fmt.Errorf("%w (or it may be so, and the token may not read)", rivals[0].Question())
+	}
 	unknown := j.roles.Unknown()
 	isUnsure := j.Replace && (unknown != nil || j.roles.CountsColumns()) || slices.ContainsFunc(unknown, j.roles.LooksLikeStatus)
 	if !isUnsure || j.NewSeries {
@@ -111,6 +109,11 @@ func (c *comparison) compare(ctx context.Context) error {
 	if len(c.batch) == 0 {
 		return nil
 	}
+	for _, rival := range c.roles.Rivals() {
+		if err := c.compareRival(ctx, rival); err != nil {
+			return err
+		}
+	}
 	err := c.compareSamples(ctx)
 	if err == nil && c.roles.CountsColumns() && !c.NewSeries {
 		err = c.compareColumns(ctx)
@@ -128,16 +131,29 @@ func (c *comparison) search(some []*comparedSeries, more ...string) (fetch.Query
 	query := fetch.Query{Written: true, Start: series.MaxTime, End: series.MinTime}
 	for _, s := range some {
 		selected.add(s.labels)
-		query.Start, query.End = min(query.Start, s.samples.Times[0]), max(query.End, s.samples.Times[s.samples.Len()-1])
+		s.extend(&query, 0)
 	}
 	query.Match = selected.selectors(c.strictness, more...)
 	return query, newKinIndex(some, selected.shared(c.strictness))
 }
 
+// extend makes a query cover the times of s, and so many milliseconds around them.
+func (s *comparedSeries) extend(query *fetch.Query, around int64) {
+	query.Start = max(min(query.Start, s.samples.Times[0]-around), series.MinTime)
+	query.End = min(max(query.End, s.samples.Times[s.samples.Len()-1]+around), series.MaxTime)
+}
+
+// isUnreadable reports whether a read has failed at a sample that no retry would get.
+func isUnreadable(err error) bool {
+	return slices.Contains([]fault.Reason{fault.Contested, fault.ArchiveUnreadable}, fault.ReasonOf(err))
+}
+
 // compareSamples reads, for a replacement, only what its kin make necessary. It may well be of samples that cannot be read.
 func (c *comparison) compareSamples(ctx context.Context) error {
 	unsure := c.batch
-	if c.Replace {
+	if c.Replace && c.NewSeries {
+		return nil
+	} else if c.Replace {
 		unsure = c.listWithKin(ctx)
 	}
 	if len(unsure) == 0 {
@@ -155,7 +171,7 @@ func (c *comparison) compareSamples(ctx context.Context) error {
 		}
 		return nil
 	})
-	if c.Replace && slices.Contains([]fault.Reason{fault.Contested, fault.ArchiveUnreadable}, fault.ReasonOf(err)) {
+	if c.Replace && isUnreadable(err) {
 		return &mapping.Question{
 			Reason:  fmt.Sprintf("the table may correct series with other labels, and a sample that would show it cannot be read (%v)", err),
 			Choices: []mapping.Choice{{Meaning: "into the series with just the table's labels", Flags: asNewSeries().Flags}},
@@ -222,7 +238,7 @@ func (c *comparison) compareColumns(ctx context.Context) error {
 		inverse = mapping.ColumnLabel + `=""`
 	}
 	query, index := c.search(c.batch, inverse)
-	query.Start, query.End = max(query.Start-nearbyMillis, series.MinTime), min(query.End+nearbyMillis, series.MaxTime)
+	query.Start, query.End = max(query.Start-mapping.NearbyMillis, series.MinTime), min(query.End+mapping.NearbyMillis, series.MaxTime)
 	return c.readSaved(ctx, query, func(key series.Key, _ chunk.Samples) error {
 		labels := key.Map()
 		for _, s := range index.find(labels) {

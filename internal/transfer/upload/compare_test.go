@@ -59,6 +59,15 @@ func TestAReplacementHasAWayPastAContestedSample(t *testing.T) {
 	}
 }
 
+func TestAReplacementAsksIfItCannotLookForARival(t *testing.T) {
+	for _, failure := range []*fault.Error{fault.New(fault.Internal, "contested").Because(fault.Contested), fault.New(fault.Unauthorized, "no reading")} {
+		cfg := piped("date,meter,H17\n2027-05-14,n,1.5\n")
+		cfg.Replace, cfg.Cluster = true, failingReads(t, time.Hour, failure)
+		got, _ := delivered(t, cfg)
+		require(t, got, "![--clock-column H17] [--value-column H17]")
+	}
+}
+
 func TestEverySelectorOfANamelessSeriesIsLimitedToItsMeter(t *testing.T) {
 	var s selection
 	s.add(map[string]string{"area": "north", "meter": "m1"})

@@ -21,7 +21,7 @@ const (
 func (j *importJob) strictness(label string) strictness {
 	value, isStated := j.Mapping.Labels[label]
 	switch {
-	case j.NewSeries || label == "__name__":
+	case j.NewSeries || label == "__name__" || mapping.NamesVersion(label):
 		return mustEqual
 	case label == mapping.ColumnLabel:
 		return mayLack

@@ -49,7 +49,10 @@ func TestTablesCatchMutants(t *testing.T) {
 		"every status is a label":    {"cli", scripts, mapping + "/sametime.go", " || a.HasDuplicates", ""},
 		"a saved status is no kin":   {planners, corrections, here + "/kin.go", "j.roles.MayBeStatus(label)", "false"},
 		"a conflict is sent":         {planners, corrections, here + "/compare.go", "case c.Replace ||", "case true ||"},
-		"other days show no columns": {planners, corrections, here + "/compare.go", "35 * cell", "0 * cell"},
+		"no rival is looked for":     {planners, "TestMetersThatOnlyTitlesNameStayApartAcrossRuns", here + "/compare.go", "range c.roles.Rivals()", "range c.roles.Rivals()[:0]"},
+		"any sample shows a rival":   {planners, "TestSoundFeedsNeedNoFlag", here + "/rivals.go", "e.rival.Fits == nil", "true"},
+		"a rerun shows a rival":      {planners, "TestMetersThatOnlyTitlesNameStayApartAcrossRuns", here + "/rivals.go", "t, !ok ||", "t, true || !ok ||"},
+		"other days show no columns": {planners, corrections, mapping + "/rivals.go", "35 * cell", "0 * cell"},
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -95,10 +97,12 @@ func makeUpTable(seed uint64, zone *time.Location) *madeUpTable {
 	return m
 }
 
-func (m *madeUpTable) read(t *testing.T, options mapping.Options) (map[string]float64, error) {
+// read imports the table with some options, and then the flags that a question has offered.
+func (m *madeUpTable) read(t *testing.T, options mapping.Options, flags ...string) (map[string]float64, error) {
 	j := &importJob{Config: piped(m.text), spool: newSpool()}
 	defer j.close()
 	j.Mapping = options
+	applyFlags(t, &j.Config, flags)
 	if err := j.check(t.Context()); err != nil {
 		return nil, err
 	}
@@ -109,6 +113,52 @@ func (m *madeUpTable) read(t *testing.T, options mapping.Options) (map[string]fl
 		}
 		return nil
 	})
+}
+
+func applyFlags(t *testing.T, cfg *Config, words []string) {
+	flags, o := pflag.NewFlagSet("import", pflag.ContinueOnError), &cfg.Mapping
+	for name, list := range map[string]*[]string{
+		"time-column": &o.TimeColumns, "value-column": &o.ValueColumns, "label-column": &o.LabelColumns, "absent": &o.Absent,
+	} {
+		flags.StringArrayVar(list, name, *list, "")
+	}
+	for name, text := range map[string]*string{
+		"after-dash": &o.AfterDash, "repeated-hour": &cfg.RepeatedHour, "duplicates": &cfg.Duplicates,
+		"time-unit": &o.Dialect.TimeUnit, "date-order": &o.Dialect.DateOrder,
+	} {
+		flags.StringVar(text, name, *text, "")
+	}
+	flags.DurationVar(&o.Period, "period", 0, "")
+	flags.Func("day-start", "", func(clock string) error {
+		start, err := time.ParseDuration(strings.Replace(clock, ":", "h", 1) + "m")
+		o.DayStart = &start
+		return err
+	})
+	dropped := flags.StringArray("drop-label", nil, "")
+	if err := flags.Parse(words); err != nil {
+		t.Fatal(err)
+	}
+	o.Labels = make(map[string]string)
+	for _, name := range *dropped {
+		o.Labels[name] = ""
+	}
+}
+
+// follow tries each answer to each question, and reports whether some read the table exactly. None may fail.
+func (m *madeUpTable) follow(t *testing.T, options mapping.Options, flags ...string) (isExact bool) {
+	got, err := m.read(t, options, flags...)
+	question, _ := errors.AsType[*mapping.Question](err)
+	switch {
+	case err == nil:
+		return maps.Equal(got, m.samples)
+	case question == nil || question.Choices == nil || len(flags) > 40:
+		t.Errorf("the offered %q fails: %v\n%s", flags, err, m.text)
+		return false
+	}
+	for _, choice := range question.Choices {
+		isExact = m.follow(t, options, slices.Concat(flags, choice.Flags)...) || isExact
+	}
+	return isExact
 }
 
 func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
@@ -123,12 +173,15 @@ func TestAMadeUpTableIsReadExactlyOrAskedAbout(t *testing.T) {
 		if m.isPlain {
 			plain++
 		}
-		got, err := m.read(t, mapping.Options{Zone: oslo, SkipUntimed: m.stated.SkipUntimed})
+		unstated := mapping.Options{Zone: oslo, SkipUntimed: m.stated.SkipUntimed}
+		got, err := m.read(t, unstated)
 		switch question, _ := errors.AsType[*mapping.Question](err); {
 		case err == nil && !maps.Equal(got, m.samples):
 			t.Errorf("seed %d is misread:\n%s", seed, m.text)
 		case err != nil && (m.isPlain || question == nil || question.Choices == nil):
 			t.Errorf("seed %d is refused: %v\n%s", seed, err, m.text)
+		case err != nil && !m.follow(t, unstated):
+			t.Errorf("seed %d has no right answer: %v\n%s", seed, err, m.text)
 		case err != nil:
 			asked++
 		}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -87,16 +86,6 @@ func TestATokenThatMayNotReadSavesNoTableWithAStatus(t *testing.T) {
 			t.Errorf("with %s: %v after %d requests", column, err, requests)
 		}
 	}
-}
-
-func TestMetersThatOnlyTitlesNameStayApartAcrossRuns(t *testing.T) {
-	knownbug.Expect(t, `both meters go to {__name__="kw"}`, func(t *testing.T) {
-		first, _ := delivered(t, piped("Meter,12\ntime,kw\n2027-05-14,1.5\n"))
-		second, _ := delivered(t, piped("Meter,13\ntime,kw\n2027-05-15,1.5\n"))
-		if first == second && first[0] != '!' {
-			t.Errorf("both meters go to %s", first)
-		}
-	})
 }
 
 func TestRefusalCountsWhatWasSaved(t *testing.T) {

@@ -24,7 +24,7 @@ func TestNoPrintedCorrectionMovesOtherSeries(t *testing.T) {
 	c.Sluice("import", sheet(t, "time,meter,feeder,amps|T1,a,f1,1.5|T2,b,f2,50.5")).Succeeded()
 	for hint, args := range map[string][]string{
 		"No flag takes every row":   {sheet(t, "time,meter,amps|T1,a,2.5|T1,b,50.5")},
-		"no --label that they lack": {"--label=scenario=high", sheet(t, "time,meter,feeder,amps|T1,a,f1,2.5")},
+		"no --label that they lack": {"--label=site=north", sheet(t, "time,meter,feeder,amps|T1,a,f1,2.5")},
 		"apart from the others":     {sheet(t, "time,meter,kw,status|T1,a,12,actual|T1,b,10,actual")},
 		"each table by itself":      {"--label=__name__=load", sheet(t, "time,meter,kw|T1,a,12"), sheet(t, "time,meter,kvar|T2,a,3")},
 	} {
@@ -70,9 +70,11 @@ func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 		{"time,__name__,meter,status,value|T1,kw,m,E,10", "time,__name__,meter,status,value|T1,kw,m,A,12", "", "--replace", "--label status=E", "[12]"},
 		{"time,meter,kw,Schätzung|T1,m,10,Y", "time,meter,kw,Schätzung|T1,m,12,", "", "", "--label Schätzung=Y --replace", "[12]"},
 		{"time,kw,Art|T1,10,E", "time,kw,Art|T1,12,W", "", "", "--label Art=E --replace", "[12]"},
-		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12", "", "--replace --label scenario=high", "--new-series", "[10][12]"},
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12", "", "--replace --label feeder=f", "--new-series", "[12][10]"},
 		{"time,site,state,kw|T1,s,E,10", "time,site,state,kw|T1,s,A,12", "", "", "--label state=E --replace", "[12]"},
+		{"time,site,Art,kw|T1,s,E,10", "time,site,Art,kw|T1,s,W,12", "", "", "--label Art=E --replace", "[12]"},
 		// These correct nothing, and so need no answer.
+		{"time,meter,kw|T1,m,10", "time,meter,kw|T1,m,12", "", "--replace --label scenario=high", "", "[10][12]"},
 		{"time,meter,kw,tariff|T1,a,10,home", "time,meter,kw,tariff|T1,b,12,farm", "", "--replace", "", "[10][12]"},
 		{"time,site,pump,kw|T1,s,a,10", "time,site,pump,kw|T1,s,b,12", "", "", "", "[10][12]"},
 		{"time,store,kw|T1,a,10", "time,store,kw|T1,b,12", "", "", "", "[10][12]"},

@@ -1,0 +1,206 @@
+package mapping
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A subject is a thing that a title names, as "Meter no. 12" does.
+type subject struct {
+	kind, name string
+	// isPlain is false if the name may be any other words, as in "Smart Meter Web".
+	isPlain bool
+}
+
+func (s subject) String() string { return s.kind + " " + s.name }
+
+// subjectsOf returns the things that some lines name.
+func subjectsOf(lines ...string) (found []subject) {
+	for _, line := range lines {
+		fields := titleWords(line)
+		for i, field := range fields {
+			word := nameOf(field)
+			describesReport := word.is("unit job user series") ||
+				i > 0 && (word.is("zone phase") || nameOf(fields[i-1]).is("by per each every all pro je"))
+			if !isKindOfThing(field) || describesReport {
+				continue
+			}
+			if name := nameIn(fields[i+1:], i == 0); name != "" {
+				isKey := strings.ContainsAny(field, ":,")
+				found = append(found, subject{string(word), name, hasDigit(name) || isKey || i == 0 && isProperName(name)})
+			}
+		}
+	}
+	return found
+}
+
+// titleWords parts a line at its spaces, and between the word for a thing and its id, as in meter=12 or Meter12.
+func titleWords(line string) (words []string) {
+	for field := range strings.FieldsSeq(line) {
+		if at := strings.IndexAny(field, "0123456789=#:"); at > 0 && (isKindOfThing(field[:at]) || nameOf(field[:at]).is(idWords)) {
+			words, field = append(words, field[:at]+":"), strings.TrimLeft(field[at:], "=#:")
+		}
+		if field != "" {
+			words = append(words, field)
+		}
+	}
+	return words
+}
+
+func isKindOfThing(field string) bool {
+	const all = things + " " + measuredThings + " " + equipment + " point anlage standort"
+	word := name(strings.TrimSuffix(string(nameOf(field)), "nummer"))
+	return word.is(all) || word.isIDOf(all)
+}
+
+// nameIn returns the name among the words that follow that for a thing, or "". If that word began a short line, all the
+// rest is the name. Otherwise the name has capitals or digits, and ends with its number or at a comma.
+func nameIn(fields []string, beganLine bool) string {
+	const mostWords = 3
+	for len(fields) > 0 && (nameOf(fields[0]) == "" || nameOf(fields[0]).is(idWords)) {
+		fields = fields[1:]
+	}
+	endsName := func(field string) bool { return isKindOfThing(field) || nameOf(field).is("all type model count") }
+	if next := slices.IndexFunc(fields, endsName); next >= 0 {
+		fields = fields[:next]
+	}
+	fields = slices.DeleteFunc(withoutPeriods(fields), isReportWord)
+	isShort := beganLine && (len(fields) < mostWords || len(fields) == mostWords && slices.ContainsFunc(fields, hasDigit))
+	var words []string
+	for _, field := range fields[:min(len(fields), mostWords)] {
+		if !isShort && !isProperName(field) {
+			break
+		}
+		word := strings.TrimRight(field, ",;")
+		if words = append(words, word); !isShort && (hasDigit(word) || word != field) {
+			break
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func isReportWord(field string) bool {
+	return nameOf(field) == "" || len(nameOf(field)) > 1 && nameOf(field).is(reportWords+" "+units)
+}
+
+func isProperName(text string) bool {
+	return hasDigit(text) || strings.ContainsFunc(text, unicode.IsUpper)
+}
+
+var periodInTitle = sync.OnceValue(func() *regexp.Regexp {
+	const year = `(19[89]|20[0-6])\d`
+	return regexp.MustCompile(`(?i)^((week|wk|cw|kw|woche|day|month|quarter|page),? \d\d?|(q[1-4]|[ck]?w\d\d?|\d\d?)[-/.]` + year + `|q[1-4]|` +
+		`v\d|\d+[- ]?(min|minutes?|hours?)|` +
+		year + `([-/.]([wq]?\d\d?))?|(\d\d?\.? )?(` + strings.ReplaceAll(monthWords, " ", "|") + `)\.?( \d\d?)?|\d\d?:\d\d(:\d\d)?)[,;]?( |$)`)
+})
+
+// withoutPeriods drops the dates, months and weeks in which the titles of one thing differ.
+// The first word and its number are the thing's name however they look, as in "Feeder MAR 2001",
+// unless that word is a month's whole name before a year.
+func withoutPeriods(fields []string) (kept []string) {
+	periodAt := func(i int) (words int) {
+		if i < len(fields) && isFullDate(fields[i]) {
+			return 1
+		}
+		return len(strings.Fields(periodInTitle().FindString(strings.Join(fields[i:min(i+3, len(fields))], " "))))
+	}
+	for i := 0; i < len(fields); {
+		isMonth := len(fields[i]) > len("MAR") && !hasDigit(fields[i]) && periodAt(i+1) > 0
+		numbersName := i == 1 && len(kept) == 1 && !hasDigit(kept[0]) && !isReportWord(kept[0]) && cell.IsNumber(strings.TrimRight(fields[i], ",;"))
+		if words := periodAt(i); words > 0 && (i > 0 || isMonth || strings.Contains(fields[i], "min")) && !numbersName {
+			i += words
+		} else {
+			kept, i = append(kept, fields[i]), i+1
+		}
+	}
+	return kept
+}
+
+var recentYear = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\b(19|20)\d\d\b`) })
+
+// isFullDate is false for what may be an id, such as 2104-01 or 4711-01-02.
+func isFullDate(field string) bool {
+	field = strings.TrimRight(field, ",;")
+	return len(field) > len("12-03-14") && cell.IsTime(field) && !cell.IsNumber(field) && recentYear().MatchString(field)
+}
+
+// unlabelled returns the subjects of the title that neither a label nor a flag accounts for.
+func (l *layout) unlabelled() []subject {
+	if len(l.columns[0].cells) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(l.subjects), func(s subject) bool {
+		return l.drops(s.kind) || slices.ContainsFunc(l.labels, s.isImpliedBy)
+	})
+}
+
+// isImpliedBy reports whether a label names a device that only one thing of s's kind has. A feeder has many meters.
+func (s subject) isImpliedBy(c *column) bool {
+	return c.namesDevice() && !c.word.is("job "+seriesNames) && (c.word.has(meters) || !name(s.kind).has(meters))
+}
+
+// firstLabels returns the labels that the columns give to the first row.
+func (l *layout) firstLabels() map[string]string {
+	labels := make(map[string]string)
+	for _, c := range l.labels {
+		labels[c.name] = c.cells[l.firstTimedRow()]
+	}
+	return labels
+}
+
+// asOneThing is the choice that passes some subjects over.
+func asOneThing(meaning string, subjects []subject) Choice {
+	choice := Choice{Meaning: meaning}
+	for _, s := range subjects {
+		if !slices.Contains(choice.Flags, s.kind) {
+			choice.Flags = append(choice.Flags, dropFlag, s.kind)
+		}
+	}
+	return choice
+}
+
+// rivalSubjects is for a table in which only the title says whose the readings are.
+// Other samples in its series may be those of another thing.
+func (a *assigner) rivalSubjects() {
+	subjects := slices.DeleteFunc(a.unlabelled(), func(s subject) bool { return !s.isPlain || a.hasLabelFor(s) })
+	saysNotWhose := func(c *column) bool { return !c.word.has(meters+" feeder") || c.word.has(units+" reading") }
+	if len(subjects) == 0 || !slices.ContainsFunc(a.values, saysNotWhose) {
+		return
+	}
+	own := Choice{Meaning: "as series of its own"}
+	for _, s := range subjects {
+		own.Flags = append(own.Flags, "--label", s.kind+"="+s.name)
+	}
+	if a.Replaces {
+		own.Flags = append(own.Flags, "--new-series")
+	}
+	q := &Question{
+		Reason:  fmt.Sprintf("only the title names %.60q, and the cluster has other readings in the table's series, which may be another's", subjects[0]),
+		Choices: []Choice{own, asOneThing("into the saved series", subjects)},
+	}
+	if a.AmongOthers { // a label would hold for those too
+		q.Choices, q.Hint = q.Choices[1:], "For series of its own, import that table by itself."
+	}
+	a.addRival(Rival{id: "title", Reach: series.MaxTime - series.MinTime, ask: func() *Question { return q }}, a.values...)
+}
+
+// hasLabelFor reports whether the series tell s from others of its kind.
+func (a *assigner) hasLabelFor(s subject) bool {
+	for _, labels := range []map[string]string{a.firstLabels(), a.Labels} {
+		for label, value := range labels {
+			c, words := &column{word: nameOf(label)}, "_"+string(nameOf(value))+"_"
+			hasName := strings.Contains(strings.ReplaceAll(words, s.kind, "_"), "_"+string(nameOf(s.name))+"_")
+			if value != "" && (c.word.has(s.kind) || label == s.kind || s.isImpliedBy(c) || hasName) {
+				return true
+			}
+		}
+	}
+	return false
+}
