@@ -43,6 +43,12 @@ So no file of either set is newly refused. These others are, and each has two re
 - Ranges like `07-08` beside dates, whole floats where a device would stand, and `Shutdown` in place of readings.
 - A second file for the same times that differs in a short code under an unknown name.
 
+The questions of earlier passes stay, such as those about a daily `12:00`, `HE17` or `H17,H18`, and a file for each `state` by its full name.
+
+## What it costs
+
+A million rows for 20,000 meters with one rival, into one shard, took 3.1 to 4.2 s in three runs, for 2.3 to 3.5 s before. That was on 32 cores at a load near 100. A table without rivals sends no more queries.
+
 ## Tests
 
 Besides the 1,000 single tables, 410 seeded feeds go into a real cluster, file by file. Each file is read exactly or saves nothing, a plain one is never refused, and every printed command is run. That found [commands that failed](bugs/printed-commands-failed-or-went-in-circles.md).
