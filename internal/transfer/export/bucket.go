@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"path"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -216,7 +215,10 @@ func (b *bucketDestination) earlier() (earlier, error) {
 		was := earlierOf(found.Manifest)
 		was.isUnsettled = found.Unsettled
 		was.has = func(f table.File) bool {
-			return slices.Contains(found.Names, f.Name) || !b.format.folder && f.Bytes == found.Bytes
+			if b.format.folder {
+				return f.Bytes == found.Sizes[f.Name]
+			}
+			return f.Bytes == found.Bytes
 		}
 		return was, err
 	}

@@ -240,3 +240,15 @@ func TestANewClusterDoesNotOverwriteGoodNights(t *testing.T) {
 	}
 	r.run("verify", "--server", r.URL, r.url("")).Succeeded()
 }
+
+func TestACutFileOfANightIsWrittenAgain(t *testing.T) {
+	r := newRig(t, "--synthetic-series", "10")
+	job := r.night("2027-01-03", "night", "--format", "parquet", "--if-changed")
+	r.run(job...).Succeeded()
+	key := strings.TrimPrefix(r.url("night/"), "s3://lake/") + r.manifest(r.url("night")).Files[0].Name
+	if content, found := r.store.Read(key); !found || !r.store.Write(key, content[:len(content)/2]) {
+		t.Fatalf("%s cannot be cut", key)
+	}
+	r.run(job...).Succeeded()
+	r.run("verify", r.url("night")).Succeeded()
+}

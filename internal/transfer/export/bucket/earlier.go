@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,8 +23,8 @@ type Earlier struct {
 	Unreadable error
 	// Bytes is the size of a single file.
 	Bytes int64
-	// Names are a folder's entries.
-	Names []string
+	// Sizes has a folder's entries.
+	Sizes map[string]int64
 	// Unsettled says that some run has not ended, and may yet publish unless another takes the place.
 	Unsettled bool
 }
@@ -42,11 +43,11 @@ func (p *Place) findFile(ctx context.Context) (Earlier, error) {
 	if err != nil {
 		return Earlier{}, err
 	}
-	found, names, err := p.look(ctx)
+	found, err := p.look(ctx)
 	if err != nil {
 		return Earlier{}, err
 	}
-	if len(names) > 0 {
+	if len(found.Sizes) > 0 {
 		return Earlier{}, fault.New(fault.BadRequest, "%v is a folder, and this format writes a file; name a file inside it", at)
 	}
 	object, err := p.head(ctx, at.Key)
@@ -63,9 +64,9 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 		if err != nil {
 			return Earlier{}, err
 		}
-		found, names, err := p.look(ctx)
-		found.Names, found.Unsettled = names, r.isUnsettled()
-		stranger := p.firstStranger(names, p.ownFiles(r, found.Manifest))
+		found, err := p.look(ctx)
+		found.Unsettled = r.isUnsettled()
+		stranger := p.firstStranger(slices.Sorted(maps.Keys(found.Sizes)), p.ownFiles(r, found.Manifest))
 		switch {
 		case err != nil || stranger == "":
 			return found, err
@@ -77,19 +78,21 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 	}
 }
 
-// look returns the manifest, and the names below the place.
-func (p *Place) look(ctx context.Context) (found Earlier, names []string, _ error) {
+// look returns the manifest, and the entries below the place.
+func (p *Place) look(ctx context.Context) (found Earlier, _ error) {
+	var sizes map[string]int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		found, err = p.loadManifest(ctx)
 		return err
 	})
 	group.Go(func() (err error) {
-		names, err = p.config.Store.List(ctx, p.config.At.Child(""))
+		sizes, err = p.config.Store.Sizes(ctx, p.config.At.Child(""))
 		return err
 	})
 	err := group.Wait()
-	return found, names, err
+	found.Sizes = sizes
+	return found, err
 }
 
 // ownFiles returns the sorted keys in a folder that r or m names. m may be nil, or an edit that points elsewhere.
