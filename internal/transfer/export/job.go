@@ -322,6 +322,9 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 		return err
 	}
 	r.noteInput(ctx, lineage, dailyBefore)
+	if ctx.Err() != nil { // which may be why the lineage or the input is unknown
+		return context.Cause(ctx)
+	}
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
 	}

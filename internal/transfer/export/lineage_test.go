@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -64,5 +65,24 @@ func TestABackupLearnsItsStartBesideADeadServer(t *testing.T) {
 	requireRun(t, job, data)
 	if m, err := files.LoadFileManifest(job.Out); err != nil || m.History.Forked || m.History.Shards[0].From != 5 {
 		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+func TestARunThatIsStoppedAtItsLastQuestionPublishesNothing(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var hasRead atomic.Bool
+	job := newJob(t, apitest.Serve(t, apitest.Options{Data: apitest.Generate(5, 10), Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/v1/export" {
+				hasRead.Store(true)
+			} else if r.URL.Path == result.LineagePath && hasRead.Load() {
+				stop()
+			}
+			next.ServeHTTP(w, r)
+		})
+	}}), "out.parquet")
+	_, err := Run(ctx, job)
+	if m, _ := files.LoadManifest(files.ManifestOf(job.Out, true)); m != nil || err == nil {
+		t.Errorf("the run gives %v, and has published %+v", err, m)
 	}
 }
