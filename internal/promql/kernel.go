@@ -161,6 +161,7 @@ func (w *window) fromTable() stepFunc {
 		matrix   = make(prometheus.Matrix, 1)
 		args     = make([]prometheus.Vector, len(w.Args))
 		ends     = endsUsed[w.Function]
+		usesTime = w.usesTimeOfStep()
 	)
 	return func(times []int64, values []float64, step int) float64 {
 		if ends.first > 0 {
@@ -176,9 +177,12 @@ func (w *window) fromTable() stepFunc {
 		for i, arg := range w.Args {
 			args[i] = append(args[i][:0], prometheus.Sample{F: arg.at(step)})
 		}
-		helper.Ts = w.Grid.Time(step)
+		// The range's end stands for the step's time where it can, since an offset of centuries fits no time.Duration.
 		start, end := w.bounds(step)
-		selector.Offset, ranged.Range = milliseconds(helper.Ts-end), milliseconds(end-start)
+		if helper.Ts = end; usesTime {
+			helper.Ts = w.Grid.Time(step)
+		}
+		ranged.Range = milliseconds(end - start)
 		out, _ := function(args, matrix, exprs, helper)
 		helper.Out = out[:0]
 		if len(out) == 0 {

@@ -12,8 +12,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// watchedTime is the least time of which a series must be seen to judge its pace: four readings of a common meter.
-const watchedTime = 60 * 60 * 1000
+// watchedTime is the least time of which a series must be seen to judge its pace: two readings of an hourly meter.
+const watchedTime = 2 * 60 * 60 * 1000
 
 // watchedAfter returns the time after which w's samples are read, if its look-back is to be checked.
 func (w *window) watchedAfter() int64 {
@@ -44,10 +44,8 @@ type pace struct {
 	near, far int
 	// interval is the shortest far gap, and age the least age of a sample at a step that missed it. Zero is none.
 	interval, age int64
-	// streak is the latest gaps, and steady the longest interval of any streak that was too sparse.
-	// It finds a meter that was slow for only a part of the range, which most of its gaps would hide.
+	// streak finds a meter that was slow for only a part of the range, which most of its gaps would hide.
 	streak streak
-	steady int64
 }
 
 // A streak is far gaps that follow each other, and are about as long as the first.
@@ -57,7 +55,7 @@ type streak struct {
 	hasMiss  bool
 }
 
-// minStreak gaps are no outages: they are those between the readings of watchedTime.
+// minStreak gaps are a pace. Two may be an outage in which the meter came back for one reading.
 const minStreak = 3
 
 // add reports whether the series has kept its pace, and still missed a step.
@@ -69,7 +67,8 @@ func (s *streak) add(gap int64, hasMiss bool) (isSparse bool) {
 	return s.gaps >= minStreak && s.hasMiss
 }
 
-func (p *pace) add(w *window, run chunk.Samples) {
+// add returns the longest interval of a streak that is too sparse, or 0.
+func (p *pace) add(w *window, run chunk.Samples) (sparse int64) {
 	gaps := run.Len() - 1
 	if gaps > 0 && run.Times[gaps]-run.Times[0] <= int64(gaps)*(w.Range/2) && !mayHoldStreak(run.Times, w.Range) {
 		// Most of its gaps are near, as in almost all series, which therefore need not be counted.
@@ -84,11 +83,12 @@ func (p *pace) add(w *window, run chunk.Samples) {
 		default:
 			p.far, p.interval = p.far+1, min(cmp.Or(p.interval, gap), gap)
 			if p.streak.add(gap, p.noteMiss(w, t)) {
-				p.steady = max(p.steady, p.streak.interval)
+				sparse = max(sparse, p.streak.interval)
 			}
 		}
 		p.seen, p.last, p.isStale = true, t, series.IsStale(run.Values[i])
 	}
+	return sparse
 }
 
 // mayHoldStreak looks at every few times, which for a series that reports often lie less than two far gaps apart.
@@ -113,14 +113,6 @@ func (p *pace) noteMiss(w *window, next int64) (found bool) {
 
 // end reports whether the series missed steps although it kept its pace, and the least that its interval can be.
 func (p *pace) end(w *window) (interval int64, isSparse bool) {
-	if interval, isSparse = p.overall(w); isSparse {
-		return max(interval, p.steady), true
-	}
-	return p.steady, p.steady > 0
-}
-
-// overall is end by the majority of the gaps, which needs no streak.
-func (p *pace) overall(w *window) (interval int64, isSparse bool) {
 	if p.near > p.far {
 		return 0, false
 	}

@@ -53,3 +53,18 @@ func TestAPinnedTimeKeepsItsOffsetAndIgnoresItsSubquerys(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinnedRangeIsTheSameCenturiesFromItsStep(t *testing.T) {
+	const year = 365 * 1440 * minute
+	key, _ := series.KeyFromMap(map[string]string{"__name__": "kwh"})
+	s := stored{key: key}
+	for i := range int64(200) {
+		s.Append(i*minute, float64(1000+i))
+	}
+	for _, step := range []int64{0, -1000 * year, 1000 * year} {
+		result, _, err := newTree([]stored{s}, 1).query(stream.Request{Query: "increase(kwh[1h] anchored @ 6000)", Start: step, End: step, Step: minute})
+		if err != nil || len(result) != 1 || result[0].Floats[0].F != 60 {
+			t.Errorf("the step at %d gives %v, %v", step, result, err)
+		}
+	}
+}

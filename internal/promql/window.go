@@ -41,8 +41,13 @@ const (
 
 // isSameAtEachStep reports whether @ pins the range, and the function looks at nothing that moves.
 func (w *window) isSameAtEachStep() bool {
-	_, usesTime := prometheus.AtModifierUnsafeFunctions[w.Function]
-	return w.At != nil && !usesTime && !slices.ContainsFunc(w.Args, (*scalar).varies)
+	return w.At != nil && !w.usesTimeOfStep() && !slices.ContainsFunc(w.Args, (*scalar).varies)
+}
+
+// usesTimeOfStep is true of predict_linear, which in turn does not ask where its range ends.
+func (w *window) usesTimeOfStep() bool {
+	_, uses := prometheus.AtModifierUnsafeFunctions[w.Function]
+	return uses
 }
 
 // selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
@@ -109,7 +114,10 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		s.landmarks.forget()
 	}
 	if s.selectsNewest() {
-		s.pace.add(s.window, run)
+		// A streak is reported at once, since the stream may break before the series ends.
+		if interval := s.pace.add(s.window, run); interval > 0 && s.env.Sparse != nil {
+			s.env.Sparse(milliseconds(interval))
+		}
 	}
 	if err := s.env.worked(runWork + run.Len()); err != nil {
 		return err

@@ -22,7 +22,7 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params
 	return AnswerJSON(w, r, func() (any, error) {
 		answer, err := s.tally(r, reads)
 		if answer.Input != nil && plan != nil {
-			answer.Input.Engine = promql.Edition
+			answer.Input.Engine = promql.Edition(req.Query)
 		}
 		return answer, err
 	})

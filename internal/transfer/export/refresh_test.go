@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // refreshing returns job as a refresh from a cluster with the given data, which cannot tell its lineage.
@@ -144,11 +143,11 @@ func TestAnExportOfAnotherEngineIsComputedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	m, err := files.LoadManifest(files.ManifestPath(job.Out))
-	if err != nil || m.Input == nil || m.Input.Engine != promql.Edition {
+	if err != nil || m.Input == nil || m.Input.Engine != 1 {
 		t.Fatalf("the manifest is %+v, %v", m, err)
 	}
 	m.Ranges[0].Trailer.Checksum++ // as if the same input had given other values
-	for engine, want := range map[int]bool{0: promql.Edition > 1, promql.Edition: false, promql.Edition + 1: true} {
+	for engine, want := range map[int]bool{0: false, 1: false, 2: true} {
 		m.Input.Engine = engine
 		if isStale, err := IsStale(t.Context(), job.Client, m); isStale != want || err != nil {
 			t.Errorf("engine %d: stale is %v, %v", engine, isStale, err)

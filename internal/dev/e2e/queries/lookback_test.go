@@ -35,3 +35,22 @@ func TestPartOfARememberedRangeKeepsItsLookBackWarning(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	}
 }
+
+func TestAnHourlyMeterAndAResumedSeriesHaveTheirLookBackWarning(t *testing.T) {
+	t.Parallel()
+	const first, hour = 1767225600, 60 * 60
+	c, samples := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0"), e2e.Samples{}
+	for i := range int64(24) {
+		samples[e2e.Point{Name: "kw", Time: (first + i*hour + 300) * 1000}] = 1
+	}
+	c.Save(samples)
+	noon := fmt.Sprint(first + 12*hour)
+	expect(t, "an instant", post(t, c, "/api/v1/query", "query", "sum(kw)", "time", noon, "lookback_delta", "16m"), 200, "lie 1h or more apart")
+	rest := post(t, c, "/api/v1/export", "match[]", "kw", "start", fmt.Sprint(first), "end", fmt.Sprint(first+24*hour), "step", "1m",
+		"after", `{"__name__":"kw"}`, "after_time", noon+"000")
+	expect(t, "the rest of a series", rest, 200, "lie 1h or more apart")
+
+	c.Save(e2e.Samples{{Name: "kw", Time: (first + 660) * 1000}: 1})
+	hours := post(t, c, "/api/v1/query_range", "query", "sum(kw)", "start", fmt.Sprint(first), "end", noon, "step", "1h")
+	expect(t, "beside an extra reading", hours, 200, "or more apart")
+}
