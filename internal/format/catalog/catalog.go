@@ -71,7 +71,7 @@ type Restore struct {
 	Cluster  string    `json:"cluster"`
 	Run      int       `json:"run"`
 	Finished time.Time `json:"finished"`
-	// Incomplete has the starts of the days in which it, or an earlier restore into that cluster, has met a lost object.
+	// Incomplete has the starts of the days in which it, or an earlier restore into that cluster, has met a lost object or another value.
 	Incomplete []int64 `json:"incomplete_ms,omitempty"`
 }
 
@@ -240,15 +240,8 @@ func (l List) IsWhole() bool {
 // PartsOf returns the parts that may have series of a shard, in any cluster with that shard_by.
 func (l List) PartsOf(shard series.Residue, shardBy string) []Part {
 	return slices.DeleteFunc(slices.Clone(l.Parts), func(p Part) bool {
-		return len(p.Files) == 0 || shardBy == l.ShardBy && (p.Remainder-shard.Remainder)%gcd(p.Modulus, shard.Modulus) != 0
+		return len(p.Files) == 0 || shardBy == l.ShardBy && !p.Overlaps(shard)
 	})
-}
-
-func gcd(a, b int) int {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }
 
 // Files returns each file of the parts once. Two halves of a shard share some.

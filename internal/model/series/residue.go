@@ -32,8 +32,14 @@ func (r Residue) Contains(other Residue) bool {
 	return other.Modulus%r.Modulus == 0 && r.Holds(uint64(other.Remainder))
 }
 
-// Overlaps reports whether two residues of one cluster have any hash in common.
-func (r Residue) Overlaps(other Residue) bool { return r.Contains(other) || other.Contains(r) }
+// Overlaps reports whether two residues have any hash in common. They may be of clusters of different shapes.
+func (r Residue) Overlaps(other Residue) bool {
+	gcd, rest := r.Modulus, other.Modulus
+	for rest != 0 {
+		gcd, rest = rest, gcd%rest
+	}
+	return r.Remainder%gcd == other.Remainder%gcd
+}
 
 // CoverOnce reports whether the residues are of one cluster, and every hash is in exactly one of them.
 func CoverOnce(residues []Residue) bool {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/catalog"
@@ -80,15 +79,15 @@ func sizeOf(files []catalog.File) (bytes int64) {
 	return bytes
 }
 
-// orphans returns plans to rewrite the files that two halves of a split shard shared, and that one half has dropped.
-// Otherwise the other half would keep such a file in the backup, with all the samples that the first has deleted.
+// orphans returns plans to rewrite the files that several shards have series in, as after a split, and that one has dropped.
+// Otherwise another would keep such a file in the backup, with all the samples that the first has deleted.
 func orphans(parts []catalog.Part, cluster series.Placement, earlier ...catalog.List) (plans []plan) {
 	givenUp := make(map[string]bool)
 	for _, list := range earlier {
-		for shard, was := range inherit(list, cluster) {
-			for _, old := range cmp.Or(was, new(catalog.Part)).Files {
-				if !slices.ContainsFunc(parts[shard].Files, func(f catalog.File) bool { return f.Name == old.Name }) {
-					givenUp[old.Name] = true
+		for _, was := range list.Parts {
+			for _, heir := range parts {
+				if list.ShardBy == cluster.By && heir.Overlaps(was.Residue) {
+					noteDropped(givenUp, was.Files, heir.Files)
 				}
 			}
 		}
@@ -99,4 +98,12 @@ func orphans(parts []catalog.Part, cluster series.Placement, earlier ...catalog.
 		}
 	}
 	return plans
+}
+
+func noteDropped(names map[string]bool, before, now []catalog.File) {
+	for _, old := range before {
+		if !slices.ContainsFunc(now, func(f catalog.File) bool { return f.Name == old.Name }) {
+			names[old.Name] = true
+		}
+	}
 }

@@ -84,3 +84,12 @@ func TestBothHalvesGiveUpTheirParentsFileTogether(t *testing.T) {
 		}
 	}
 }
+
+// Three shards have taken over from two, and one of the three has split. Only its halves can go on with the files.
+func TestAFileIsGivenUpIfAShardOfAnotherShapeHasSeriesInIt(t *testing.T) {
+	earlier := catalog.List{Parts: []catalog.Part{partOf(0, 2, 100, "a", 0), partOf(1, 2, 100, "b", 0)}}
+	parts := []catalog.Part{partOf(0, 6, 33, "a", 0), partOf(1, 3, 60, "c", 0), partOf(2, 3, 67, "d", 0), partOf(3, 6, 33, "b", 0)}
+	if plans := orphans(parts, series.Placement{Shards: 4, First: 3}, earlier); len(plans) != 2 {
+		t.Errorf("the plans are %+v", plans)
+	}
+}
