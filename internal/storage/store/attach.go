@@ -54,6 +54,8 @@ func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDa
 	}
 	r, cmd := newViewReader(v, day.times()), command.Attachment{Day: day.Start, Source: day.Source}
 	defer r.close()
+	// Another version's files may be the very damage that this one is to mend. Only a write would read them.
+	readsOthers := slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.isStub() && day.overlaps(f) && f.Stub.Source != day.Source })
 	var newIDs []series.ID
 	for i, one := range offered {
 		var own chunk.Summary
@@ -64,7 +66,7 @@ func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDa
 			}
 		}
 		switch archived := one.Total(); {
-		case own == archived:
+		case own == archived && !readsOthers:
 			counts.Present += int64(archived.Count)
 		case own.Count > 0:
 			counts.Left += int64(archived.Count)

@@ -75,6 +75,6 @@ func (r *backupRun) closes(m catalog.Manifest, gap catalog.Gap) bool {
 }
 
 func (r *backupRun) noteGap(gap catalog.Gap) {
-	r.Notify(fmt.Sprintf("warning: the cluster may lack samples of %[1]s, which was damaged in backup %[2]d, so that day's earlier files stay; "+
+	r.Notify(fmt.Sprintf("warning: the cluster may lack samples of %[1]s, which was damaged in backup %[2]d or has other values there, so that day's earlier files stay; "+
 		"restore what you can with --day %[1]s and --as-of, and then add --release %[1]s once", catalog.Date(gap.Start), gap.Through))
 }

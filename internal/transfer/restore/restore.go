@@ -77,7 +77,7 @@ type restoreRun struct {
 	mu          sync.Mutex
 	report      Report
 	done, total int64
-	incomplete  []int64 // the starts of the days with a lost object
+	incomplete  []int64 // the starts of the days with a lost object, or with other values in the cluster
 }
 
 // Run restores. The report counts the tasks that were finished, also after a failure.
@@ -113,7 +113,10 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 }
 
 func (r *restoreRun) advice() string {
-	const elsewhere = "another copy, or an earlier backup (--as-of), may have those days"
+	elsewhere := "another copy, or an earlier backup (--as-of), may have those days"
+	if r.hasArchive {
+		elsewhere += "; first delete each one that the cluster cannot read"
+	}
 	if r.asked.IsDoneExcept(catalog.IsUnusable) && r.report.Refused == 0 {
 		return "nothing else was left out; " + elsewhere
 	}
@@ -217,6 +220,7 @@ func (r *restoreRun) restoreDays(ctx context.Context, written, attachable []cata
 	if err := cmp.Or(tasks.Wait(), err); err != nil {
 		return err
 	}
+	r.checkReplaced(ctx, slices.Concat(written, left))
 	r.record(ctx) // already, since the cluster has all that it can get, and should not wait for the check to have backups
 	return r.checkAttached(ctx, slices.DeleteFunc(attachable, func(day catalog.Day) bool { return slices.Contains(left, day) }))
 }
@@ -248,7 +252,7 @@ func (r *restoreRun) startDay(ctx context.Context, tasks *errgroup.Group, day ca
 	}
 	list, err := r.From.List(ctx, day)
 	if err != nil {
-		r.noteLosses(day.Start, err)
+		r.noteDoubt(day.Start, catalog.IsLost(err))
 		return err
 	}
 	for _, part := range list.Parts {
@@ -286,12 +290,13 @@ func (r *restoreRun) restorePart(ctx context.Context, order driver.Order, item *
 		item.End(fault.New(fault.Internal, "%s has stopped, and may lack sound files too: %v", order.Name, err))
 		return task.Restored{}, nil
 	}
-	r.noteLosses(order.Day.Start, done.Losses()...)
+	// The cluster's other value may be an outdated one, which an earlier restore has saved past a lost patch.
+	r.noteDoubt(order.Day.Start, done.Restored.Conflicts > 0 || slices.ContainsFunc(done.Losses(), catalog.IsLost))
 	return done.Restored, repository.End(item, err, append(done.Losses(), unreplaced)...)
 }
 
-func (r *restoreRun) noteLosses(start int64, failures ...error) {
-	if slices.ContainsFunc(failures, catalog.IsLost) {
+func (r *restoreRun) noteDoubt(start int64, isIncomplete bool) {
+	if isIncomplete {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.incomplete = append(r.incomplete, start)

@@ -232,14 +232,38 @@ func age(t *testing.T, dir string, days ...int) {
 	must(t, err)
 }
 
-func TestARestoreSavesNothingOutdatedPastAnUnreadablePatch(t *testing.T) {
-	t.Parallel()
-	c, dir, file := up(t), t.TempDir(), filepath.Join(t.TempDir(), "correction.jsonl")
+// backUpACorrection makes two backups, of which the second is a patch, and returns the samples of that.
+func backUpACorrection(t *testing.T, c *e2e.Cluster, dir string) e2e.Samples {
+	file, corrected := filepath.Join(t.TempDir(), "correction.jsonl"), meters()
 	c.Save(meters())
 	c.Sluice("backup", "--to", dir).Succeeded()
 	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"metric":{"__name__":"m0"},"values":[7],"timestamps":[%d]}`+"\n", midnight), 0o600))
 	c.Sluice("import", "--replace", "--unchecked", file).Succeeded()
 	c.Sluice("backup", "--to", dir).Succeeded()
+	corrected[e2e.Point{Name: "m0", Time: midnight}] = 7
+	return corrected
+}
+
+func TestKeepSparesACorrectionThatAPartialRestoreHasPassedOver(t *testing.T) {
+	t.Parallel()
+	heir, dir := up(t), t.TempDir()
+	want := backUpACorrection(t, up(t), dir)
+	age(t, dir, 50, 40)
+	patch, away := latestFiles(t, dir)[1], filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(patch, away))
+	heir.Sluice("restore", "--from", dir, "--day", "2027-01-03").Exited(1)
+	must(t, os.Rename(away, patch))
+	heir.Sluice("restore", "--from", dir).Exited(1, "--replace")
+	heir.Sluice("backup", "--to", dir, "--take-over").Succeeded()
+	heir.Sluice("backup", "--to", dir, "--keep", "0s").Exited(0, "--release 2027-01-03")
+	heir.Sluice("restore", "--from", dir, "--as-of", "-35d", "--replace").Succeeded()
+	heir.RequireHolds(0, want)
+}
+
+func TestARestoreSavesNothingOutdatedPastAnUnreadablePatch(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t), t.TempDir()
+	want := backUpACorrection(t, c, dir)
 	c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
 
 	patch := latestFiles(t, dir)[1]
@@ -248,8 +272,6 @@ func TestARestoreSavesNothingOutdatedPastAnUnreadablePatch(t *testing.T) {
 	c.Sluice("restore", "--from", dir, "--replace").Exited(1, filepath.Base(patch))
 	thaw()
 	c.Sluice("restore", "--from", dir).Succeeded()
-	want := meters()
-	want[e2e.Point{Name: "m0", Time: midnight}] = 7
 	c.RequireHolds(0, want)
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
@@ -112,4 +113,29 @@ func TestATokenThatMayNotAttachRestoresFromTheArchive(t *testing.T) {
 	r.environment = append(r.environment, "SLUICE_TOKEN="+strings.TrimSpace(token))
 	r.run("restore", "--from", r.url("backup")).Succeeded()
 	r.run("verify", r.url("backup"), "--server", r.URL).Succeeded()
+}
+
+func TestARestoreDoesNotSucceedOverADamagedFileOfItsDay(t *testing.T) {
+	r, day := newRig(t), today()-10*oneDay
+	saved := meterDays(day, 1, 10, 24)
+	r.save(saved)
+	r.backUp().Succeeded()
+	earlier := []string{"--as-of", time.Now().UTC().Format(time.RFC3339Nano), "--retry-for", "1s"}
+	r.save(meterDays(day, 1, 20, 24)) // so many that the day is written anew
+	r.backUp().Succeeded()
+	r.Down()
+	r.archiving(e2e.New(t), "--shards", "1")
+	r.restore(r.Cluster).Succeeded()
+	r.intercept(func(w http.ResponseWriter, request *http.Request, pass func()) {
+		if readsDayFile(request) && !readsFirstFileOf(day, request) {
+			s3test.Refuse(http.StatusNotFound, "NoSuchKey")(w, request, nil)
+		} else {
+			pass()
+		}
+	})
+	r.restore(r.Cluster, earlier...).Exited(1, "archive")
+	r.restore(r.Cluster, append(earlier, "--replace")...).Exited(1, "delete the day")
+	r.run("delete", "--match", "*", "--day", catalog.Date(day), "--yes").Succeeded()
+	r.restore(r.Cluster, earlier[:2]...).Succeeded()
+	r.RequireHolds(0, saved)
 }
