@@ -32,9 +32,9 @@ The file helps only after two faults elsewhere, so it must cause none. If it is 
 - **All three disks go back, and the servers restart.** That is the manual's procedure, and it is not noticed, on purpose.
 - **The server that knows is away,** or has lost its file too. Others answer until it is back. To close that, a cold start would have to wait for every server that takes writes, and one dead root would need an operator.
 - **The first seconds of a silent third replica,** if the server or the leader is then killed within 3 s of the write. Closing that takes the first option above.
-- **Any later override ends a floor,** also one in a line of disks that had been abandoned before the write. Eras do not order such lines. An override could list the floors that it gives up, but each server that was silent just then would need another.
+- **Any later era ends a floor,** also that of an override in a line which was abandoned before the write. One attempt to force this brought all three disks of such a line back; the map then saw two lines, and stopped the shard first. An override could list the floors that it gives up, but each server that was silent just then would need another.
 - **Replicas of cbf88cf3** cannot be asked, and do not say that the third is away.
 
 ## Cost
 
-While a replica is away, each call to its shard waits for two syncs on the server. Otherwise there is one call for each server and shard every 30 s, if that server has written there and does not now.
+While a replica is away, each call to its shard waits for two syncs on the server. The median of 60 single writes to one local shard went from 4 ms to 8 ms, in one run on a busy machine. Otherwise there is one call for each server and shard every 30 s, if that server has written there and does not now.

@@ -58,48 +58,34 @@ func (q *quorum) isLabels() bool {
 // judge returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
 // reopened the inputs instead, the caller must move the cursor past them all.
 func (q *quorum) judge(key series.Key, doubts []doubt, decoder *chunk.Decoder) (out []doubt, reopened bool, _ error) {
-	defer func() {
-		if !reopened {
-			q.recheck.waitsSince = time.Time{}
-		}
-	}()
-	patience := q.run.patienceForThird()
-	if q.recheck.waitsIn(key) {
-		patience, q.third.restUntil = maxThirdWait, time.Time{}
-	}
 	if !time.Now().Before(q.third.restUntil) {
-		if out, reopened, decided := q.outvote(key, doubts, decoder, patience, false); decided {
+		if out, reopened, decided := q.outvote(key, doubts, decoder, false); decided {
 			return out, reopened, nil
 		}
 	}
-	open, isLasting := q.findOpen(key, doubts, decoder)
-	if open == nil {
+	lasting, found := q.findLasting(key, doubts, decoder)
+	if !found {
 		return nil, false, nil
 	}
-	if !isLasting {
-		return nil, true, q.awaitAgreement(key, *open)
-	}
-	patience = q.run.req.ShardWait + maxThirdWait
-	if out, reopened, decided := q.outvote(key, doubts, decoder, patience, true); decided {
+	if out, reopened, decided := q.outvote(key, doubts, decoder, true); decided {
 		return out, reopened, nil
 	}
-	return nil, false, fault.New(fault.Internal, "%s, and no third replica can say which is right; "+
-		"see the runbook for SluiceReplicasDiffer", q.describe(key, *open))
-}
-
-func (q *quorum) describe(key series.Key, d doubt) string {
-	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, d.at)
+	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, lasting.at)
 	if q.isLabels() {
 		what = "a label"
-	} else if d.at == series.EndOfSeries {
+	} else if lasting.at == series.EndOfSeries {
 		what = fmt.Sprint("the series ", key)
 	}
-	return fmt.Sprintf("%s has %s that %s lacks", nodes[1-d.lacker].Name, what, nodes[d.lacker].Name)
+	return nil, false, fault.New(fault.Internal, "%s has %s that %s lacks, and no third replica can say which is right; "+
+		"see the runbook for SluiceReplicasDiffer", nodes[1-lasting.lacker].Name, what, nodes[lasting.lacker].Name)
 }
 
 // outvote is judge by the third replica alone. If it is needed, the read waits for it as for a shard.
-func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, patience time.Duration, isNeeded bool) (_ []doubt, reopened, decided bool) {
-	t, began := &q.third, time.Now()
+func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, isNeeded bool) (_ []doubt, reopened, decided bool) {
+	t, patience, began := &q.third, q.run.patienceForThird(), time.Now()
+	if isNeeded {
+		patience = q.run.req.ShardWait + maxThirdWait
+	}
 	var lone []doubt
 	answered := q.turnToThird(isNeeded)
 	if answered {

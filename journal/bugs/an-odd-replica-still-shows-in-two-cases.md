@@ -1,6 +1,6 @@
 # A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** open, in the case that is named below.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
@@ -18,12 +18,12 @@ A guess that a third replica which trails the others would use up the leaf's pat
 **Second fix.** While the third replica was down, silent or far behind, the sample still showed. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.
 The leaf now [reads those two in turn](../asking-the-third-replica.md#without-a-third-replica) until they agree. If they never do, it waits for the third as for a shard, and then fails.
 
-**Third fix.** The sample still showed if the third could not decide, and one of the other two was behind or failed as well. Nothing then tells it from a write on its way, and the leaf took that for one.
-It now opens its streams again until a second replica has the sample or a vote is possible, and fails after `shard_wait`. So a sample shows only if two replicas have it, or its holder drops it during the query.
-The cost: with one replica away, a read of a new sample waits for the other to apply it, where it gave up waiting after half a second.
+**Limit.** The sample still shows if the third cannot decide and one of the other two is behind or fails as well. Nothing then tells it from a write that is on its way.
 
-A first version repeated only the looks, and four schedules of growth failed: a shard that has been split refuses each look, and only the inputs notice that.
-`TestAReplicaThatLagsFailsNoRead` required the opposite answer in the very same state, since its replica lagged for ever. It now catches up after up to 8 s. The replicas that lag beside stale ones in other tests now catch up too.
+**A third fix was built, and taken out.** The leaf opened its streams again until a second replica had the sample, and failed after `shard_wait`. That ended the case.
+But a confirmed write looks just the same while one replica is cut off from its peers and another is frozen. Those reads succeed today, from the one replica that has the write, and with the fix they all failed.
+The simulation showed that first, and its replicas that lag for ever were wrongly taken for an artefact. `TestReplicasThatMissedWritesGiveOneAnswer` then showed it on real processes.
+So the choice is between an outage after two ordinary faults, and a wrong sample after the same two and bad memory. To end both, a replica would have to show the log entry that has brought the sample.
 
 **Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported`, `TestAnOddSampleIsLeftOutWhileAReplicaIsDown` and the others in `internal/dev/treesim/third_test.go`, with mutants, and those in `internal/dev/e2e/replicas/odd_test.go`.
-`TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind` has the last case.
+`TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind` has that case, and is expected to fail.
