@@ -8,8 +8,7 @@
 
 - Upgrade all but one root, and restart that one or freeze it for 2.5 s. All shards go to version 5. A server counts as old only if it says so within 1 s (`placer/tend.go`).
 - Keep one replica old, upgrade the last root, take that root back, and upgrade the replica. The shard rises, since the map's `IsOpen` is never cleared. `token add` trusts the same flag.
-- Cut the power while both followers sync their first state of version 5. Both logs move to `damaged`. The file of 2,048 bytes is overwritten in place by one of 5,120 (`wal/state.go`), so no whole slot is left if the new size is lost.
 
-**Fix.** None was tried. Every query server should answer as upgraded just before a shard rises, and the state file should be replaced by a rename.
+**Fix.** None was tried. Every query server should answer as upgraded just before a shard rises.
 
 **Test.** No test yet.

@@ -133,13 +133,19 @@ func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
 }
 
 func TestBadSectorsInEntriesThatTheStoresHoldCostNothing(t *testing.T) {
+	t.Run("of commands", func(t *testing.T) { loseStoredSectors(t, 1024, 4096) })
+	t.Run("of a roster", func(t *testing.T) { loseStoredSectors(t, 0, 0) })
+}
+
+// loseStoredSectors takes an offset in each of the first logs.
+func loseStoredSectors(t *testing.T, offsets ...int) {
 	for _, running := range []time.Duration{0, 10 * time.Minute} {
 		inShard(t, options{}, func(s *shard) {
 			written := s.fill("x", 100)
 			s.flush(A, B, C)
 			s.save(y.with(1)) // only the logs have this
 			written[y] = 1
-			for i, offset := range []int{1024, 4096} {
+			for i, offset := range offsets {
 				s.damage(i, s.files(i, "log/*.log")[0], offset, 512)
 			}
 			if time.Sleep(running); running > 0 && (s.live(A).damages.Load() == 0 || s.live(B).damages.Load() == 0) {

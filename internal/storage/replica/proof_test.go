@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
@@ -17,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -223,6 +225,26 @@ func TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf(t *testing.T
 	}
 }
 
+// withholdLeaps has the parent tell its heirs none, as release cbf88cf3 does.
+func (f *family) withholdLeaps() {
+	for i := range raft.Size {
+		parent := f.process(f.machines[i].node)
+		answer := parent.handler(heir.FollowCall)
+		parent.Handle(heir.FollowCall, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
+			reply, err := answer(ctx, from, request)
+			if err != nil {
+				return nil, err
+			}
+			var news heir.News
+			if err := cbor.Unmarshal(reply, &news); err != nil {
+				return nil, err
+			}
+			news.Leaps = raft.Leaps{}
+			return cbor.Marshal(news)
+		})
+	}
+}
+
 func TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother(t *testing.T) {
 	inFamily(t, func(f *family) {
 		var disks []*vfs.MemFS
@@ -249,6 +271,7 @@ func TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother(t *testing.T) {
 			f.awaitReady(A, B, C)
 			f.saveMore()
 		}
+		f.withholdLeaps()
 		f.arm()()
 		f.expectHalves()
 		if slices.Contains(f.heirs, shelved) {

@@ -92,6 +92,11 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 	if err := l.saveLeaps(next.Raft.Leaps); err != nil {
 		return err
 	}
+	if l.state.Raft.Version < raft.NamesNodes && next.Raft.Version >= raft.NamesNodes {
+		if err := l.growState(); err != nil {
+			return err
+		}
+	}
 	l.state, l.encoded, l.commit = next, encoded, commit
 	if err := l.writeState(); err != nil {
 		return err
@@ -100,6 +105,18 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 		return disk.WriteError(err)
 	}
 	return l.dropTrimmed()
+}
+
+// growState makes room for the large slots. They overwrite both small ones, so a power cut must not lose the new size.
+func (l *Log) growState() error {
+	info, err := l.stateFile.Stat()
+	if err != nil || info.Size() == 0 || info.Size() >= maxStateBytes {
+		return err
+	}
+	if _, err := l.stateFile.WriteAt(make([]byte, maxStateBytes-info.Size()), info.Size()); err != nil {
+		return disk.WriteError(err)
+	}
+	return disk.WriteError(l.stateFile.SyncData())
 }
 
 // writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
