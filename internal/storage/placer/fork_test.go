@@ -262,6 +262,26 @@ func TestOnlyAnOperatorGivesAShardBackToOldDisks(t *testing.T) {
 	}
 }
 
+func TestTheLayoutOfALineThatWasGivenUpDoesNotReturn(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		f.forkSeats(20)
+		kept := f.look().Placers[0]
+		givenUp, err := f.placers[f.former[0]].Change(f.t.Context(), func(m *Map) {
+			for range 100 {
+				m.Relayout(func(l *topology.Layout) { l.SeatedAt[0] = topology.Seating{Term: 200, Index: 20} })
+			}
+		})
+		f.must(err)
+		f.cutOff(nil)
+		time.Sleep(moveAfter)
+		f.must(f.rebuild(kept))
+		f.placers[kept].Adopt(givenUp.Layout) // as from a node that was away
+		m, err := f.placers[kept].Change(f.t.Context(), nil)
+		f.must(err)
+		f.requireSeated(m.Layout, "storage-4-a")
+	})
+}
+
 // Here the old disks have the longer log too, so only the other map shows what they are.
 func TestPlacersThatHearOfALaterLayoutLookForAnotherMap(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -95,9 +96,11 @@ func (m *Map) followMarks(t *topology.Topology) {
 }
 
 // preferMarks has the map's marks decide the seats, whichever line the layout is from.
-// That also raises the layout's revision, since the two lines may have given one to different layouts.
+// Layouts spread by their revision, and an absent node may have any of the other line's. So that leaps to the time,
+// which no count of changes reaches, and which puts an operator's later choice above an earlier one.
 func (m *Map) preferMarks() {
 	m.Relayout(func(l *topology.Layout) {
+		l.Revision = max(l.Revision, uint64(time.Now().UnixMilli()))
 		for shard := range l.SeatedAt {
 			if row := m.Rows[shard]; row.Mark.Term > 0 {
 				l.SeatedAt[shard] = row.seating()

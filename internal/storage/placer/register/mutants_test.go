@@ -52,13 +52,17 @@ func TestTestsCatchMutants(t *testing.T) {
 			"if AreForked(a.Accepted, r.cached)", "if false"},
 		"a line that went back wins by its ballots": {"TestALineFromOldDisksOutrunsNothing", "descent.go",
 			"c.After.Compare(earlier.Chosen) < 0 &&", "false &&"},
+		"a forced round gives up later rounds too": {"TestAnAbandonedLineWithAForcedRoundOrManyRestartsIsAFork", "descent.go",
+			"round.At >= d.ForcedAt", "false"},
+		"a forced round gives up nothing": {"TestAForcedRoundGivesUpEarlierRestartsThatItNeverSaw", "descent.go",
+			"round.At >= d.ForcedAt", "true"},
 		"a cold round is not settled at once": {"TestADiskFromAnAbandonedLineUndoesNothing", "proposer.go",
 			"_, err = p.run(ctx, Change{})", ""},
 		"a later value does not replace the cached one": {simulated, "proposer.go",
 			"if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {", "if r.cached.Ballot == (Ballot{}) {"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			planted, symptom := mutant.New(t, m[1], m[2:]...), "register_test.go"
+			planted, symptom := mutant.New(t, m[1], m[2:]...), "_test.go"
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}

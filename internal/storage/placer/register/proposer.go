@@ -142,6 +142,8 @@ type round struct {
 	ballot Ballot
 	// have is the value that the members need not send.
 	have Value
+	// lastTime is the latest in any descent that the round has seen.
+	lastTime int64
 }
 
 type answer struct {
@@ -247,6 +249,7 @@ func (r *round) note(a answer) error {
 	if a.Accepted.Ballot == r.have.Ballot {
 		a.Accepted = r.have
 	}
+	r.lastTime = max(r.lastTime, a.Accepted.Descent.lastTime())
 	if r.change.Keep != nil && AreForked(a.Accepted, *r.change.Keep) {
 		a.Accepted = Value{}
 	}
@@ -311,13 +314,13 @@ func (r *round) descent(promises map[string]Promise) Descent {
 	if latest.Ballot == r.chosen || hasMajority(latest, func(name string) bool { return promises[name].Accepted.Ballot == latest.Ballot }) {
 		d.Chosen = latest.Ballot
 	}
-	switch {
+	switch now := max(time.Now().UnixMilli(), r.lastTime+1, d.lastTime()+1); {
 	case r.change.Force: // it may lack anything
-		return Descent{Since: r.ballot}
+		return Descent{Since: r.ballot, ForcedAt: now}
 	case isReadable(latest, promises, true):
 		return d
 	default:
-		return d.after(ColdRound{r.ballot, latest.Ballot})
+		return d.after(ColdRound{r.ballot, latest.Ballot, now})
 	}
 }
 
