@@ -50,7 +50,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a gap hides no roster":       {gap, "wal/gap.go", " || !l.state.Rosters.RulesOut(last.Index, end.Index)", ""},
 		"any gap is committed":        {gap, "wal/gap.go", "if end.Index > l.commit.Index", "if false"},
 		"no mark restores the commit": {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/torn.go", "h.mark == afterCommit", "false"},
-		"a later append is torn too":  {torn, "wal/torn.go", " || at != s.place() && h.mark != unmarked", ""},
+		"a later append is torn too":  {torn, "wal/torn.go", "h.mark != unmarked", "false"},
 		"any later record is damage":  {torn, "wal/torn.go", " && h.mark != unmarked", ""},
 		"a crash may flip a bit":      {torn, "wal/torn.go", "slices.Max(sector) == 0", "slices.Max(sector) >= 0"},
 

@@ -291,6 +291,7 @@ func TestADiskOfANewShardIsNotKeptAfterAStandIn(t *testing.T) {
 		f.expectHalves()
 		first, second, seed := f.heirs[0], f.heirs[1], f.heirs[2]
 		early, born := f.backup(second), f.raftStatus(seed).History.ID
+		before := inventoryOf(f.live(second).session.Load())
 		f.crash(first)
 		f.await("fenced", func() bool { return f.status(seed).Fenced != "" })
 		f.crash(second)
@@ -298,6 +299,10 @@ func TestADiskOfANewShardIsNotKeptAfterAStandIn(t *testing.T) {
 		f.await("stood in", func() bool { return f.raftStatus(seed).History.ID != born })
 		f.start(second)
 		f.expectHalves()
+		// A real disk may or may not have joined the new history by the time that it leaves.
+		if p := (prover{session: f.live(second).session.Load(), disk: before, shard: 1}); p.run(f.t.Context()) == datadir.Unproven {
+			f.t.Error("the former history is not held")
+		}
 		(&cluster{shard: f.shard}).replace(second)
 		if f.bringBack(second, early); f.has(second, datadir.OverriddenDir) {
 			f.t.Error("the disk is kept for nothing")
