@@ -2,8 +2,11 @@ package export
 
 import (
 	"context"
+	"maps"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // Raw samples are their own input, so their tally is summed up on their way to the files, and costs next to nothing.
@@ -67,4 +70,19 @@ func (c *checkpoint) rawInput(was earlier, lineage result.Lineage) *result.Input
 		input.Tally = input.Plus(lane.tally())
 	}
 	return input
+}
+
+// needsNewRecord reports whether a fresh export is to be published again, to record an input that has changed to no effect.
+// Once its look-back has expired, nobody could tell that change from one that matters.
+func (r *exportRun) needsNewRecord(ctx context.Context) (bool, error) {
+	now, m := r.comparison.daily, r.comparison.manifest
+	if now == nil || !now.MayReadBefore(chunk.WindowStart(r.Query.Start)) || maps.Equal(now, m.DailyInput) {
+		return false, nil
+	}
+	cutoff, err := r.Client.RetainedFrom(ctx)
+	if err != nil || cutoff == series.MinTime {
+		return false, err
+	}
+	r.Notify(r.Out + " is fresh, and gets a manifest with its changed input")
+	return true, nil
 }

@@ -75,6 +75,9 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 	case !all(m.Files, was.has):
 		return nil, nil
 	}
+	if isDue, err := r.needsNewRecord(ctx); isDue || err != nil {
+		return nil, err
+	}
 	if err := r.checkMinimum(m.Trailer.Totals, was); err != nil {
 		return nil, err
 	}
@@ -163,7 +166,9 @@ func (r *exportRun) keepFreshRanges() {
 		c.Before = r.comparison.lineage
 	}
 	c.Warnings = result.WithWarnings(c.Warnings, m.Warnings...)
-	r.Notify(fmt.Sprintf("%s is stale; keeping %d of its %d files", r.Out, len(c.keptFiles()), len(m.Files)))
+	if kept := len(c.keptFiles()); kept < len(m.Files) {
+		r.Notify(fmt.Sprintf("%s is stale; keeping %d of its %d files", r.Out, kept, len(m.Files)))
+	}
 }
 
 // lanesOf returns a lane for each of m's ranges, and the stem of its files' names. It returns none if m's ranges do not fit its files.

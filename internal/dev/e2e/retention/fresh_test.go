@@ -60,3 +60,24 @@ func TestANightThatLooksFarBackGetsItsCorrections(t *testing.T) {
 	refresh("load").Exited(0, "is fresh")
 	refresh("rating").Exited(0, "is fresh")
 }
+
+func TestALateReadingThatChangedNothingStaysHarmlessAsTheLookBackExpires(t *testing.T) {
+	c, dir := up(t), t.TempDir()
+	c.Save(e2e.Samples{{Name: "kw", Time: daysAgo(6)}: 10})
+	retain(t, c, 0, 9)
+	yesterday := time.UnixMilli(daysAgo(1)).UTC().Format(time.DateOnly)
+	refresh := func() e2e.Outcome {
+		return c.Sluice("export", "--query", "max_over_time(kw[7d])", "--step", "1h", "--day", yesterday, "--if-changed", "--out", dir+"/night")
+	}
+	refresh().Succeeded()
+	parts, _ := filepath.Glob(dir + "/night/*.parquet")
+	c.Save(e2e.Samples{{Name: "kw", Time: daysAgo(1)}: 1})
+	refresh().Exited(0, "is fresh")
+	refresh().Exited(0, "is fresh\n")
+	retain(t, c, 0, 3)
+	refresh().Exited(0, "is left as it is")
+	e2e.Run(t, "verify", dir).Succeeded()
+	if _, err := os.Stat(parts[0]); err != nil {
+		t.Errorf("the night's file has not stayed: %v", err)
+	}
+}
