@@ -30,9 +30,10 @@ const (
 	second release = "a9136c6"  // adds the replicated log, deletions and replacements
 	third  release = "3d8839f"  // adds buckets
 	fourth release = "fd531f7c" // adds withdrawals in the log
+	fifth  release = "cbf88cf3" // adds the map
 )
 
-var releases = []release{first, second, third, fourth}
+var releases = []release{first, second, third, fourth, fifth}
 
 // since returns r and the releases after it.
 func since(r release) []release { return releases[slices.Index(releases, r):] }

@@ -84,12 +84,16 @@ func TestRecordUnfinishedExports(t *testing.T) {
 		}
 		return isFirstLane
 	})
+	var atOnce []string
+	if r.isSince(fifth) { // which would give so small a job one lane
+		atOnce = []string{"--split-after=0"}
+	}
 	for _, name := range unfinishedFiles {
-		inTwoLanes(t, halfway, store.URL, filepath.Join(dir, name)).Exited(1)
+		inTwoLanes(t, halfway, store.URL, filepath.Join(dir, name), atOnce...).Exited(1)
 	}
 	if r.isSince(third) {
 		inTwoLanes(t, c.URL, store.URL, finishedObjects).Succeeded()
-		inTwoLanes(t, halfway, store.URL, unfinishedObjects).Exited(1)
+		inTwoLanes(t, halfway, store.URL, unfinishedObjects, atOnce...).Exited(1)
 		must(t, os.WriteFile(filepath.Join(dir, bucketFile), changes, 0o644))
 	}
 	plan := filepath.Join(dir, "plan.json")

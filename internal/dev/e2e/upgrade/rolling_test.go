@@ -26,12 +26,12 @@ type fleet struct {
 	history  e2e.Samples
 }
 
-// upOld starts a fleet that the last release has made, and that runs it. An override has given up the nodes named.
-func upOld(t *testing.T, givenUp ...string) *fleet {
+// upOld starts a fleet that an earlier release has made, and that runs it. An override has given up the nodes named.
+func upOld(t *testing.T, release string, givenUp ...string) *fleet {
 	t.Parallel()
-	c := e2e.UpRelease(t, e2e.LastRelease,
+	c := e2e.UpRelease(t, release,
 		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")
-	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
+	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, release), new: e2e.Program(t), history: batches(2)}
 	f.Save(f.history)
 	if len(givenUp) > 0 {
 		f.giveUp(givenUp)
@@ -223,7 +223,7 @@ func (f *fleet) requireExactDeletion(server string) {
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	t.Run("query servers first, and back once", func(t *testing.T) {
-		f := upOld(t)
+		f := upOld(t, e2e.LastRelease)
 		f.move(f.new, servers...)
 		f.requireExactDeletion("root-0")
 		f.requireWithdrawal("root-0", "root-1")
@@ -235,7 +235,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.finish()
 	})
 	t.Run("storage first", func(t *testing.T) {
-		f := upOld(t)
+		f := upOld(t, e2e.LastRelease)
 		f.move(f.new, storage...)
 		f.requireExactDeletion("root-0")
 		f.move(f.new, "root-1")
@@ -246,7 +246,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.finish()
 	})
 	t.Run("after an override, and then a spare takes a dead node's place", func(t *testing.T) {
-		f := upOld(t, replicaC)
+		f := upOld(t, e2e.LastRelease, replicaC)
 		f.move(f.new, slices.Concat(storage, servers)...)
 		f.awaitNewVersion()
 		e2e.Run(t, "up", "--dir", f.Dir, "--add-spares", "1").Succeeded()
@@ -282,7 +282,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		c.RequireHolds(allTime, batch(0).With(batch(2)))
 	})
 	t.Run("repair between releases", func(t *testing.T) {
-		f := upOld(t)
+		f := upOld(t, e2e.LastRelease)
 		f.move(f.new, "leaf-0", "root-1")
 		f.refill(replicaA, f.new) // both of its peers are old
 		f.mend(replicaA, f.new)
@@ -294,4 +294,20 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		f.move(f.new, replicaA)
 		f.finish()
 	})
+}
+
+func TestRollingUpgradeFromTheFifthRelease(t *testing.T) {
+	t.Parallel()
+	for name, order := range map[string][]string{
+		"query servers first": slices.Concat(servers, storage), "storage first": slices.Concat(storage, servers),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := upOld(t, "cbf88cf3")
+			f.move(f.new, order...)
+			f.move(f.old, replicaA, "root-1")
+			f.refill(replicaB, f.new)
+			f.move(f.new, replicaA, "root-1")
+			f.finish()
+		})
+	}
 }
