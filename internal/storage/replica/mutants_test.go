@@ -165,7 +165,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"n.role != Leader && n.IsGuest()", "false"},
 		"only a leader reports": {"TestTheLastOfAPairTellsTheMapWhichSeatIsOut", "liaison.go",
 			"|| isLeftAlone)", "|| isLeftAlone && false)"},
-		"an override freezes replicas that are about to restart": {"TestOneOverrideSufficesWhenAllDisksAreLostAgain",
+		"an override freezes replicas that are about to restart": {"TestAnOverrideFreezesNoReplicaThatHasYetToHearOfTheLast",
 			"../override/override.go", "s.lags(noted.Row)", "false"},
 		"hopeless rounds overtake a rebuild": {"TestOneOverrideSufficesWhenAllDisksAreLostAgain", "../placer/register/proposer.go",
 			"len(lack.Absent) == 0", "len(lack.Absent) < 0"},

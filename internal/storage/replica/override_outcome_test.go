@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // expectOverrideToFail overrides, and checks whether the command would fail, whatever it had done for other shards.
@@ -63,9 +64,7 @@ func TestAnOverrideFailsUntilAFoundingIsChosen(t *testing.T) {
 // Until then their requests must not overtake the rebuilding.
 func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
 	t.Parallel()
-	const repeats = 10 // of seed 0, whose override races with the restarts, and does not meet them in every run
-	for run := range uint64(repeats + 12) {
-		seed := max(run, repeats) - repeats
+	for seed := range uint64(12) {
 		inStory(t, options{seed: seed, syncTime: time.Second}, func(s *story) {
 			s.setMaxDelay(30 * time.Millisecond)
 			for range 2 {
@@ -77,6 +76,33 @@ func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOverrideFreezesNoReplicaThatHasYetToHearOfTheLast(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.loseAllDisks()
+		s.mustOverride()
+		s.awaitReady(A, B, C)
+		time.Sleep(time.Minute) // for the roots to get a copy of the map
+
+		historyOf := func(replica int) raft.HistoryID { return s.live(replica).session.Load().view.Load().History.ID }
+		last := historyOf(A)
+
+		s.loseAllDisks()
+		deliver := s.impose(true, func(r route) bool { return r.method == override.FreezeCall })
+		freezes, isTaken := s.count(override.FreezeCall), make(chan bool)
+		go func() { isTaken <- s.override() }()
+		s.awaitEvery(time.Millisecond, "freezing", func() bool { return s.count(override.FreezeCall) > freezes })
+		for _, replica := range []int{A, B, C} {
+			if historyOf(replica) != last {
+				s.t.Errorf("replica %d is frozen before it has joined the last history", replica)
+			}
+		}
+		if deliver(); !<-isTaken {
+			s.t.Fatal("the override is not taken")
+		}
+		s.awaitReady(A, B, C)
+	})
 }
 
 func TestAnOverrideOutlastsARestartAtItsFreeze(t *testing.T) {
