@@ -13,7 +13,8 @@ A replica that returns from a partition raises no revision, so one that was wait
 A server that has stood still for 3 s gives the override up, since a new survey might find a later disaster than the operator has seen.
 
 The first version believed each new survey at once. Replicas that had just restarted to join a history then seemed to need nothing, and `TestOneOverrideSufficesWhenAllDisksAreLostAgain` failed. They now get time to find out.
+That test then still failed in one run of 20: a try that was voided after its freeze waited for the thaw, and ran out of time. While its own freeze holds, and no replica has come or gone, it now tries again at once.
 
-**Test.** `TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone` in `internal/storage/replica`.
+**Test.** `TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone` and `TestAVoidedOverrideDoesNotWaitForItsOwnFreeze` in `internal/storage/replica`.
 
 **Cost.** A read of the map for each named shard, and a survey for each further try.

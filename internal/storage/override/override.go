@@ -89,6 +89,9 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	gather := cfg.gatherReports                                                 // with the layout as it is now
 	gathering.Go(func() (err error) { reports, err = gather(ctx); return err }) // the map may be waiting for the same machines
 	rebuilt, err := cfg.Placer.Rebuild(ctx, cfg.KeepMap, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
+	if errors.Is(err, register.ErrOvertaken) && cfg.KeepMap == "" { // the later rounds may be those of the rebuilt map
+		_, err = cfg.Placer.Do(ctx, placer.Request{})
+	}
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
@@ -233,16 +236,25 @@ func (cfg Config) checkPauses() error {
 	return nil
 }
 
-// reseed freezes the replicas that have answered, and records the history that keeps the most of them, if the row still
-// has the revision. They then hear of it from the map. If there is no record, they thaw by themselves.
+// reseed tries again at once while its own freeze holds the shard as s has found it. A new survey would wait for the thaw.
 func (cfg Config) reseed(ctx context.Context, s *shardSurvey, revision uint64) error {
-	noted, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
-	if err := cmp.Or(err, cfg.checkPauses()); err != nil {
-		return err
+	for attempt := 1; ; attempt++ {
+		noted, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard})
+		switch err = cmp.Or(err, cfg.checkPauses()); {
+		case err != nil:
+			return err
+		case attempt == 1 && noted.Row.Revision != revision, attempt > 1 && !cfg.surveyNodes(ctx, s.shard, s.nodes).isFrozenAs(s):
+			return errVoided
+		}
+		if err := cfg.tryReseed(ctx, s, noted); !errors.Is(err, errVoided) || attempt == attempts {
+			return err
+		}
 	}
-	if noted.Row.Revision != revision { // a needless freeze would stop the shard for seconds
-		return errVoided
-	}
+}
+
+// tryReseed freezes the replicas that have answered, and records the history that keeps the most of them, if the row still
+// has the noted revision. They then hear of it from the map. If there is no record, they thaw by themselves.
+func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, noted placer.Reply) error {
 	s.foundings.add(noted.Row.Founding)
 	kept, others, err := cfg.chooseFounding(s)
 	if err != nil {
@@ -261,7 +273,7 @@ func (cfg Config) reseed(ctx context.Context, s *shardSurvey, revision uint64) e
 	if err := cmp.Or(err, cfg.checkPauses()); err != nil {
 		return err
 	}
-	record := placer.Record{Revision: revision, GivesUp: others}
+	record := placer.Record{Revision: noted.Row.Revision, GivesUp: others}
 	var ids [raft.Size]raft.NodeID
 	for seat, d := range disks {
 		// An empty disk may have learned the shard's founding from the map since the survey.

@@ -144,6 +144,16 @@ func (s *shardSurvey) isBusy() bool {
 	return s.count(func(v Survey) bool { return v.IsBusy && !v.IsHalted }) > 0
 }
 
+// isFrozenAs reports whether a reseed is under way, and no replica has come or gone since an earlier survey.
+func (s *shardSurvey) isFrozenAs(earlier *shardSurvey) bool {
+	for seat := range s.nodes {
+		if s.isRunning(seat) != earlier.isRunning(seat) {
+			return false
+		}
+	}
+	return s.isBusy()
+}
+
 // lags reports whether a replica has yet to hear that the map has ended its history.
 func (s *shardSurvey) lags(row placer.Row) bool {
 	return s.count(func(v Survey) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -78,6 +79,28 @@ func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
 	}
 }
 
+// overrideUntilItsFreeze starts an override, and holds its first freezes. finish lets it go on, and reports whether it is taken.
+func (s *story) overrideUntilItsFreeze() (finish func() bool) {
+	deliver := s.impose(true, func(r route) bool { return r.method == override.FreezeCall })
+	freezes, isTaken := s.count(override.FreezeCall), make(chan bool)
+	go func() { isTaken <- s.override() }()
+	s.awaitEvery(time.Millisecond, "freezing", func() bool { return s.count(override.FreezeCall) > freezes })
+	return func() bool { deliver(); return <-isTaken }
+}
+
+func TestAVoidedOverrideDoesNotWaitForItsOwnFreeze(t *testing.T) {
+	inStory(t, options{}, func(s *story) {
+		s.loseAllDisks()
+		finish := s.overrideUntilItsFreeze()
+		_, err := s.roots[1].Do(s.t.Context(), placer.Request{Voids: true})
+		s.must(err)
+		if began := time.Now(); !finish() || time.Since(began) >= freezeTimeout {
+			s.t.Errorf("the override ends after %v", time.Since(began))
+		}
+		s.awaitReady(A, B, C)
+	})
+}
+
 func TestAnOverrideFreezesNoReplicaThatHasYetToHearOfTheLast(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		s.loseAllDisks()
@@ -89,16 +112,13 @@ func TestAnOverrideFreezesNoReplicaThatHasYetToHearOfTheLast(t *testing.T) {
 		last := historyOf(A)
 
 		s.loseAllDisks()
-		deliver := s.impose(true, func(r route) bool { return r.method == override.FreezeCall })
-		freezes, isTaken := s.count(override.FreezeCall), make(chan bool)
-		go func() { isTaken <- s.override() }()
-		s.awaitEvery(time.Millisecond, "freezing", func() bool { return s.count(override.FreezeCall) > freezes })
+		finish := s.overrideUntilItsFreeze()
 		for _, replica := range []int{A, B, C} {
 			if historyOf(replica) != last {
 				s.t.Errorf("replica %d is frozen before it has joined the last history", replica)
 			}
 		}
-		if deliver(); !<-isTaken {
+		if !finish() {
 			s.t.Fatal("the override is not taken")
 		}
 		s.awaitReady(A, B, C)
