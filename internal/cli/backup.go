@@ -22,11 +22,11 @@ import (
 )
 
 type backupFlags struct {
-	server         serverFlags
-	job            backup.Job
-	to, keep, name string
-	rewrite        []string
-	list, quiet    bool
+	server               serverFlags
+	job                  backup.Job
+	to, keep, name, hold string
+	rewrite              []string
+	list, quiet          bool
 }
 
 func newBackupCommand() *cobra.Command {
@@ -55,6 +55,7 @@ An interrupted backup goes on where it was when it is run again.`,
 		"go on with the backups of the cluster that this one was restored from, or after a loss; give it once")
 	flags.StringArrayVar(&f.job.Release, "release", nil, "stop keeping files for the archiving cluster with this `id`, which is gone for good, "+
 		"or for the date that a take-over found damaged")
+	flags.StringVar(&f.hold, "hold", "", "make no backup, but keep the present files for a copy of disks with this `name`, until --release")
 	flags.StringArrayVar(&f.rewrite, "rewrite", nil, "write this `date` anew, as after damage to its files; may repeat")
 	flags.IntVar(&f.job.Parallel, "parallel", 0, "`number` of shards' days to work on at once (default: what there are cores for)")
 	f.job.SliceBytes = backup.DefaultSliceBytes
@@ -63,7 +64,7 @@ An interrupted backup goes on where it was when it is run again.`,
 	flags.BoolVar(&f.quiet, "quiet", false, "print only warnings and errors")
 	_ = cmd.MarkFlagRequired("to") // the flag exists
 	for _, other := range []string{"keep", "take-over", "release", "rewrite"} {
-		cmd.MarkFlagsMutuallyExclusive("list", other)
+		cmd.MarkFlagsMutuallyExclusive("list", "hold", other)
 	}
 	return cmd
 }
@@ -118,6 +119,9 @@ func (f *backupFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	if f.list {
 		return listBackups(cmd, job.To)
 	}
+	if cmd.Flags().Changed("hold") {
+		return holdForCopy(cmd, job.To, f.hold)
+	}
 	notices, bar := newMeter(cmd.ErrOrStderr(), f.quiet), newBar(cmd, f.quiet, "written", progressbar.OptionShowBytes(true))
 	f.server.config.Notify, job.Notify = notices.relay, notices.relay
 	job.Progress = func(bytes int64) { _ = bar.Add64(bytes) }
@@ -153,6 +157,21 @@ func describeBackup(b catalog.Backup) string {
 }
 
 func byteSize(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
+
+func holdForCopy(cmd *cobra.Command, in *repository.Repository, name string) error {
+	if name == "" || len(name) > result.MaxJobName {
+		return usagef("--hold needs a name of 1 to %d bytes", result.MaxJobName)
+	}
+	if _, err := in.Backups(cmd.Context()); err != nil { // a place without any would keep nothing
+		return err
+	}
+	holder := "copy:" + name // which is no cluster's, and no date
+	if err := in.Hold(cmd.Context(), holder); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "the present files stay until a backup with --release %q\n", holder)
+	return nil
+}
 
 func listBackups(cmd *cobra.Command, from *repository.Repository) error {
 	head, err := from.Backups(cmd.Context())

@@ -1,6 +1,6 @@
 # A copy of a cluster loses its archived days
 
-**Class:** loss. **State:** open for a copy that has never been started.
+**Class:** loss. **State:** open for a copy of which Sluice is never told.
 
 **Found by** the model that wrote the archive.
 
@@ -10,10 +10,16 @@
 
 **Fix.** `sluice up` names a copy when it starts one. If it may not write, it warns, and the status and an alert say so until that is done. Refusing to start would let a dead bucket stop a folder that was merely moved. Having such nodes fetch their days back would fill their disks.
 
-Nothing can know of a copy on a shelf, and an erasure must not wait for one. It has as long as `--keep` gives the backup of its time.
-A holder at `sluice down` was rejected, since every ordinary stop would then pin files for good.
+For a copy on a shelf, `sluice backup --hold NAME` does the same, and needs no cluster.
 
-Such a copy no longer hides its loss. Its replicas [audit their stubs](../dangling-stubs.md), are not ready, and name the day and the series, so `sluice up` fails.
+**No default can do without that step.** Take two runs. In both a cluster archives a day, stops, starts, deletes a series, and backs up with `--keep`. In the first, its disks are copied or snapshotted while it is stopped.
+That only reads, so the disks, the bucket and all requests are the same in both, and any program does the same in both. In the second, the manual promises that the deleted samples leave the bucket. In the first, the bucket has the copy's only bytes of them.
+So a default must break the promise of erasure for everybody, or keep archived days on the disks, which is what the archive is there to avoid.
+
+It was tried all the same. With a holder that `sluice down` records, the copy kept its days. But the twin run without a copy then removed no object at all, and the deleted series stayed for good. It also needs `down` to reach the bucket, and misses snapshots of running disks.
+A file's access time would show some copies, but no snapshot, nothing under `noatime`, and every `grep` as well.
+
+A copy without a hold does not hide its loss. Its replicas [audit their stubs](../dangling-stubs.md), are not ready, and name the day and the series, so `sluice up` fails.
 Once the series that the original has deleted are deleted in the copy too, all others come back from the original's latest backup.
 
-**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, and the expected failure `TestACopyThatWasNeverStartedKeepsItsDays`, in `internal/dev/e2e/bucket`.
+**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, `TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased`, and the expected failure `TestACopyThatWasNeverStartedKeepsItsDays`, in `internal/dev/e2e/bucket`.

@@ -336,6 +336,18 @@ func TestAClusterIsReleasedOnlyFromAPlaceThatItsNodesDoNotRead(t *testing.T) {
 	r.run(release...).Exited(1, "names this very cluster")
 }
 
+func TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	r.run("backup", "--to", t.TempDir(), "--hold", "shelf").Exited(1, "no finished backup")
+	r.backUp("--hold", "shelf").Succeeded()
+	r.abandonFiles().Exited(0, "--release copy:shelf")
+	copied.Up()
+	copied.RequireHolds(0, saved)
+	if released := r.backUp("--keep", "0s", "--release", "copy:shelf").Succeeded(); strings.Contains(released.Stderr, "--release copy:shelf") {
+		t.Errorf("the hold has outlasted its release: %s", released.Stderr)
+	}
+}
+
 // Nothing can know of such a copy, and an erasure must not wait for it.
 func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
 	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
