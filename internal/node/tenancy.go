@@ -16,9 +16,9 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
-// errMoved ends a run of a storage node that takes or leaves a seat. The process then starts it anew,
+// errMoved ends a run of a storage node that takes or leaves a seat, or takes over its shard's settings. The process then starts it anew,
 // so that no link, stream or metric outlives the shard that it was for.
-var errMoved = errors.New("its seat changes")
+var errMoved = errors.New("its seat changes, or its settings do")
 
 // placersNote is the file in which a node remembers who keeps the map.
 const placersNote = "placers"
@@ -90,8 +90,10 @@ func (t *tenancy) close(closeReplica func() error) error {
 	if err := closeReplica(); err != nil || t.next == nil {
 		return err
 	}
-	if err := lineage.In(t.tenant.Dir.Root).Forget(); err != nil {
-		return err
+	if *t.next != t.tenant.Self.Seat() {
+		if err := lineage.In(t.tenant.Dir.Root).Forget(); err != nil {
+			return err
+		}
 	}
 	return t.tenant.Move(*t.next)
 }

@@ -1,15 +1,27 @@
-# Stale settings can still reach a shard
+# Stale settings could still reach a shard
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
-**Found by** the model that fixed the bugs around it, by reading.
+**Found by** the model that fixed the bugs around it, by reading. An independent tester (a model) showed the first way below.
 
-**How it showed.** The retention is raised, or an archive set, in all files but one. That node restarts on an empty disk, joins replicas that all run cbf88cf3, or is a query server. It goes by its own file. One such replica is outvoted.
+**How it showed.** A shard without a retention lost 100 of 200 samples to a topology file with `2d`, once two of its replicas had that file and
 
-**Cause.** Only a spare asks its shard for these settings, and cbf88cf3 cannot tell them.
+1. were spares whose folders had been emptied while they ran, and had restarted;
+2. had started on empty disks, as new machines do; or
+3. were spares that had joined replicas of cbf88cf3.
 
-**Fix.** None was tried. The map would have to hold the settings.
+A damaged `settings` note had the same effect.
 
-**Test.** No test yet.
+**Cause.** A node asked for its shard's settings at one moment only, as a spare that takes a seat. Wherever it had no answer afterwards, it took its own file for right.
 
-An independent tester (a model) showed one more way. A seated spare whose folder is emptied while it runs writes its `seat` again, but not its `settings`. After a restart it goes by its own stale file, and two such spares move the shard's cutoff.
+**Fix.** The note can now say that the question is open. It does so on an empty disk, if it was damaged, and until both peers have answered, since one alone may have the same stale file. The node asks each second until then, and starts anew in its process if its settings change.
+The seat and the settings are written by one function, also when they are restored. cbf88cf3 cannot tell its settings, but its status has its cutoff, and that shows the retention.
+
+Keeping the settings in the map was not needed. Running without a retention until the peers answer was rejected: every refill would need a restart. A node's own file thus holds until the first answer, but a new cutoff only hides samples, and is taken back.
+
+A query server does nothing with `retention`. With a stale `archive` it refuses to attach days or to list held files, so nothing is removed.
+
+**Test.** `TestSparesThatLoseTheirNotesExpireNothing`, `TestNewMachinesWithAStaleRetentionExpireNothing`, and `TestAnOldReplicasCutoffShowsItsRetention`.
+
+**Cost.** A disk that is replaced while a shorter retention is being rolled out keeps the longer one, until its `settings` are deleted. The status names the difference.
+A spare without `archive` that joins only replicas of cbf88cf3 does not learn of theirs. It loses nothing, and says why it is not ready.

@@ -41,20 +41,20 @@ type savedLayout struct {
 
 // Recall returns the topology and the node as a storage node's folder has them. The node has the seat whose data is there.
 func Recall(dir datadir.Dir, file *topology.Topology, self *topology.Node) (*topology.Topology, *topology.Node, error) {
-	t := recallSettings(dir, file)
-	if saved := datadir.ReadNote[savedLayout](dir, layoutNote); saved.Cluster == file.Cluster && saved.Layout.Revision > 0 {
-		t = t.With(saved.Layout)
-	}
 	switch record := readSeat(dir, self.Name); {
 	case record == nil && self.IsSpare() && holdsReplica(dir):
 		return nil, nil, fmt.Errorf("%s is a spare, but %s holds a replica; start it on an empty folder", self.Name, dir.Root)
 	case record == nil:
-		return t, self, nil
 	case record.Cluster != file.Cluster || record.Node != self.Name:
 		return nil, nil, fmt.Errorf("%s belongs to %s of cluster %s", dir.Root, record.Node, record.Cluster)
 	default:
-		return t, self.In(record.Seat), nil
+		self = self.In(record.Seat)
 	}
+	t := recallSettings(dir, file, self)
+	if saved := datadir.ReadNote[savedLayout](dir, layoutNote); saved.Cluster == file.Cluster && saved.Layout.Revision > 0 {
+		t = t.With(saved.Layout)
+	}
+	return t, self, nil
 }
 
 // readSeat returns the seatNote, or nil. If that is damaged, the store says whose data it has.
@@ -102,9 +102,10 @@ type Tenant struct {
 }
 
 // Await returns the seat that the node is to have next, once it may, or false if ctx ends first.
-// The caller then closes its replica, if it has one, and calls Move.
+// That is its own if only its settings change. The caller then closes its replica, if it has one, and calls Move.
 func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 	holder := t.Placers.Topology
+	t.takeover = readTakeover(t.Dir, settingsOf(holder.Snapshot()))
 	for saved := holder.Snapshot().Layout().Revision; ; {
 		changed := holder.Changed()
 		hasAsked := t.HasAsked() || t.askMap(ctx)
@@ -117,20 +118,23 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		}
 		switch {
 		case wanted == t.Self.Seat():
-			t.refusal.Store(nil)
+			if t.refusal.Store(nil); t.needsOtherSettings(ctx, now) {
+				return wanted, true
+			}
 		case t.Self.IsSpare():
-			if t.takeover, ok = t.askSettings(ctx, now, wanted); ok {
+			if t.takeOverSettings(ctx, now, wanted) {
 				return wanted, true
 			}
 		case hasAsked && t.mayLeave(ctx, now, wanted):
 			return topology.NoSeat, true
 		}
 		var retry <-chan time.Time
-		if !hasAsked || wanted != t.Self.Seat() {
-			retry = time.After(askEvery)
-		} else if filed := now.File().Node(t.Self.Name); filed != nil && filed.Seat() != wanted {
-			t.restoreSeat(now.Cluster)
+		if hasAsked && wanted == t.Self.Seat() && t.needsNotes(now) {
+			t.restoreNotes()
 			retry = time.After(checkSeatEvery)
+		}
+		if !hasAsked || wanted != t.Self.Seat() || t.takeover.IsOpen {
+			retry = time.After(askEvery)
 		}
 		select {
 		case <-changed:
@@ -141,10 +145,16 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 	}
 }
 
-// restoreSeat writes the seatNote again if it is gone, since the node could not start without it.
-func (t *Tenant) restoreSeat(cluster string) {
+// needsNotes reports whether the node would start in another seat, or with other settings, by its file alone.
+func (t *Tenant) needsNotes(now *topology.Topology) bool {
+	filed := now.File().Node(t.Self.Name)
+	return filed != nil && filed.Seat() != t.Self.Seat() || t.takeover.Kept != t.takeover.Filed
+}
+
+// restoreNotes writes them again if the folder has been emptied.
+func (t *Tenant) restoreNotes() {
 	if !t.Dir.MayHave(seatNote) {
-		err := t.Dir.SaveNote(seatNote, seatRecord{cluster, t.Self.Name, t.Self.Seat()})
+		err := t.saveNotes(t.Self.Seat())
 		t.Dir.Log.Warn("a note is gone, and is written again", "path", t.Dir.Path(seatNote), "error", err)
 	}
 }
@@ -195,11 +205,21 @@ func (t *Tenant) Refusal() error {
 
 // Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
 func (t *Tenant) Move(next topology.Seat) error {
-	if err := t.Dir.Vacate(t.proof); err != nil {
-		return err
+	if next != t.Self.Seat() {
+		if err := t.Dir.Vacate(t.proof); err != nil {
+			return err
+		}
 	}
+	if next == topology.NoSeat {
+		t.takeover = takeover{}
+	}
+	return t.saveNotes(next)
+}
+
+// saveNotes writes the seat last, so that no node starts in it without its settings.
+func (t *Tenant) saveNotes(seat topology.Seat) error {
 	if err := t.takeover.save(t.Dir); err != nil {
 		return err
 	}
-	return t.Dir.SaveNote(seatNote, seatRecord{t.Placers.Topology.Snapshot().Cluster, t.Self.Name, next})
+	return t.Dir.SaveNote(seatNote, seatRecord{t.Placers.Topology.Snapshot().Cluster, t.Self.Name, seat})
 }

@@ -14,11 +14,13 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // Two replicas outvote a third whose topology file is stale. But spares often share one file, nothing uses its settings
 // while they are idle, and a growth gives three of them a shard at once. So a spare that takes a seat keeps the shard's
 // retention if that is longer, and uses the archive as the shard does, until its own file changes in that setting.
+// So does a replica that starts on an empty disk, since each new machine may come with the same stale file.
 
 const (
 	// settingsCall takes nothing, and returns the settings with which a node runs.
@@ -90,7 +92,11 @@ func (s settings) localDays() topology.Archive {
 }
 
 // A takeover has the settings of a node's file when it took its seat, and those that it runs with instead.
-type takeover struct{ Filed, Kept settings }
+type takeover struct {
+	Filed, Kept settings
+	// IsOpen says that the node has yet to hear both its peers' settings.
+	IsOpen bool `json:",omitzero"`
+}
 
 // after returns what is left of it once the file has other settings.
 func (t takeover) after(filed settings) takeover {
@@ -100,24 +106,34 @@ func (t takeover) after(filed settings) takeover {
 	if filed.Archive != t.Filed.Archive {
 		t.Kept.Archive = filed.Archive
 	}
-	return takeover{filed, t.Kept}
+	t.Filed = filed
+	return t
 }
 
 func (t takeover) save(dir datadir.Dir) error {
-	if t.Kept == t.Filed {
+	if t.Kept == t.Filed && !t.IsOpen {
 		return dir.FS.RemoveAll(dir.Path(settingsNote))
+	}
+	if err := disk.MakeDir(dir.FS, dir.Root); err != nil {
+		return err
 	}
 	return dir.SaveNote(settingsNote, t)
 }
 
-// recallSettings returns a topology file with the settings that the node has taken over.
-func recallSettings(dir datadir.Dir, file *topology.Topology) *topology.Topology {
-	noted := datadir.ReadNote[*takeover](dir, settingsNote)
-	if noted == nil {
-		return file
+// readTakeover returns the settingsNote. If that is damaged, the peers have to be asked again.
+func readTakeover(dir datadir.Dir, filed settings) takeover {
+	if noted := datadir.ReadNote[*takeover](dir, settingsNote); noted != nil {
+		return *noted
 	}
+	return takeover{Filed: filed, Kept: filed, IsOpen: dir.MayHave(settingsNote)}
+}
+
+// recallSettings returns a topology file with the settings that the node has taken over.
+func recallSettings(dir datadir.Dir, file *topology.Topology, self *topology.Node) *topology.Topology {
+	noted := readTakeover(dir, settingsOf(file))
 	left := noted.after(settingsOf(file))
-	if left != *noted {
+	left.IsOpen = !self.IsSpare() && (left.IsOpen || !holdsReplica(dir) && !dir.MayHave(seatNote))
+	if left != noted {
 		_ = left.save(dir) // a full disk must start too, and the next start comes to the same settings
 	}
 	if left.Kept == left.Filed {
@@ -130,9 +146,8 @@ func recallSettings(dir datadir.Dir, file *topology.Topology) *topology.Topology
 	return &amended
 }
 
-// askSettings asks the replicas whose data a spare is to get in a seat. It fails if none answers, and so none could
-// supply that data either.
-func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat topology.Seat) (_ takeover, ok bool) {
+// askSettings asks the other replicas whose data a node is to get in a seat. Those of release cbf88cf3 may answer without telling.
+func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat topology.Seat) (told []settings, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	source := seat.Shard
@@ -140,27 +155,58 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat to
 		source = t.Parent(source)
 	}
 	var (
-		calls    sync.WaitGroup
-		answers  [topology.Replicas]*settings
-		failures [topology.Replicas]error
+		calls   sync.WaitGroup
+		answers [topology.Replicas]*settings
+		isOld   [topology.Replicas]bool
 	)
 	for i, node := range t.Replicas(source) {
 		if !node.Is(s.Self) {
 			calls.Go(func() {
-				answers[i], failures[i] = wire.CallJSON[*settings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
+				var err error
+				answers[i], err = wire.CallJSON[*settings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
+				if isOld[i] = fault.ReasonOf(err) == fault.Unserved; isOld[i] {
+					answers[i] = s.askOld(ctx, node, settingsOf(t))
+				}
 			})
 		}
 	}
 	calls.Wait()
-	var told []settings
 	for _, answer := range answers {
 		if answer != nil {
 			told = append(told, *answer)
 		}
 	}
-	cannotTell := func(err error) bool { return fault.ReasonOf(err) == fault.Unserved } // release cbf88cf3, whose shards must heal too
-	if len(told) == 0 && !slices.ContainsFunc(failures[:], cannotTell) {
-		return takeover{}, false
+	return told, len(told) > 0 || slices.Contains(isOld[:], true)
+}
+
+// takeOverSettings is for a spare. It fails if no replica answers, and so none could supply the seat's data either.
+func (t *Tenant) takeOverSettings(ctx context.Context, now *topology.Topology, seat topology.Seat) bool {
+	told, hasAnswer := t.askSettings(ctx, now, seat)
+	if hasAnswer {
+		t.takeover = t.takeover.hearing(told)
 	}
-	return takeover{settingsOf(t), settingsOf(t).joining(told)}, true
+	return hasAnswer
+}
+
+// hearing returns the takeover once some replicas have told their settings. One alone may have the same stale file.
+func (t takeover) hearing(told []settings) takeover {
+	if t.IsOpen = len(told) < topology.Replicas-1; !t.IsOpen {
+		t.Kept = t.Filed
+	}
+	t.Kept = t.Kept.joining(told)
+	return t
+}
+
+// needsOtherSettings goes on with a replica's open takeover, and reports whether the node has to start anew for it.
+func (t *Tenant) needsOtherSettings(ctx context.Context, now *topology.Topology) bool {
+	if !t.takeover.IsOpen || t.Self.IsSpare() {
+		return false
+	}
+	told, _ := t.askSettings(ctx, now, t.Self.Seat())
+	heard := t.takeover.hearing(told)
+	if heard == t.takeover || heard.save(t.Dir) != nil { // a full disk tries again
+		return false
+	}
+	t.takeover = heard
+	return heard.Kept != settingsOf(now)
 }

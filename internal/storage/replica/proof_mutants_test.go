@@ -60,7 +60,9 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a disowned map is erased":        {"../placer/TestAMapThatALayoutDisownsIsSetAside", "../placer/fork.go", "p.keepCopy(m.Origin, v)", "error(nil)"},
 		"init erases any map":             {"../placer/TestFormattingRefusesACopyOfTheClustersOwnMap", "../placer/disk.go", "ok && s.Cluster == cluster", "ok && false"},
 
-		"a spare goes by its file":       {stale, "../heal/settings.go", "settingsOf(t).joining(told)", "settingsOf(t)"},
-		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
+		"a spare goes by its file":            {stale, "../heal/settings.go", "t.Kept = t.Kept.joining(told)", ""},
+		"an emptied replica goes by its file": {"TestNewMachinesWithAStaleRetentionExpireNothing", "../heal/settings.go", "!holdsReplica(dir)", "false"},
+		"a damaged note counts as none":       {"TestSparesThatLoseTheirNotesExpireNothing", "../heal/settings.go", "dir.MayHave(settingsNote)", "false"},
+		"a changed file changes nothing":      {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
 	})
 }

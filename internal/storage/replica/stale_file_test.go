@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -19,14 +20,58 @@ func (f *family) restartSparesWith(retention time.Duration) {
 	f.pass(3 * greetEvery)
 }
 
+func (f *family) saveOldDay() {
+	for _, name := range seriesNames {
+		p := point{name, daysAgo(20)}
+		f.save(p.with(1))
+		f.saved[p] = 1
+	}
+}
+
+func TestNewMachinesWithAStaleRetentionExpireNothing(t *testing.T) {
+	t.Parallel()
+	inFamily(t, func(f *family) {
+		f.saveOldDay()
+		for _, i := range []int{A, B} {
+			f.wipe(i)
+			f.machines[i].retention = 7 * day
+			f.start(i)
+			f.pass(5 * time.Second)
+			f.awaitReady(A, B, C)
+		}
+		f.pass(3 * greetEvery)
+		f.expect(f.saved, A, B, C)
+	})
+}
+
+func TestSparesThatLoseTheirNotesExpireNothing(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(f *family, machine int){
+		"gone": func(f *family, i int) {
+			f.must(errors.Join(f.machines[i].disk.Remove("/data/settings"), f.machines[i].disk.Remove("/data/seat")))
+		},
+		"damaged": func(f *family, i int) { f.damage(i, "/data/settings", 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inFamily(t, func(f *family) {
+				f.saveOldDay()
+				f.restartSparesWith(7 * day)
+				f.must(f.give(heal.Drain, A, B))
+				f.awaitMoves("drained", func() bool { return f.holders(0)[A] != A && f.holders(0)[B] != B && f.isWhole(0) })
+				lose(f, f.holders(0)[A])
+				lose(f, f.holders(0)[B])
+				f.pass(15 * time.Second)
+				f.restartSparesWith(7 * day)
+				f.expect(f.saved, C)
+			})
+		})
+	}
+}
+
 func TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange(t *testing.T) {
 	t.Parallel()
 	inFamily(t, func(f *family) {
-		for _, name := range seriesNames {
-			p := point{name, daysAgo(20)}
-			f.save(p.with(1))
-			f.saved[p] = 1
-		}
+		f.saveOldDay()
 		f.restartSparesWith(7 * day)
 		f.must(f.give(heal.Drain, A, B))
 		f.awaitMoves("drained", func() bool { return f.holders(0)[A] != A && f.holders(0)[B] != B && f.isWhole(0) })

@@ -63,7 +63,7 @@ func (s *shard) moveTenants() {
 		}
 		next := *t.next.Load()
 		s.trace.add("takes a seat", []any{m.name, next})
-		if s.isVoter(i) {
+		if next != t.tenant.Self.Seat() && s.isVoter(i) {
 			s.t.Errorf("broken promise: %s empties its disk, and is a voter", m.name)
 		}
 		m.repair()
