@@ -11,7 +11,7 @@ The first fix logged every conflict before it was reported, and had such a store
 No write is applied to a store that has dropped samples, except those that were sent afterwards. One replica, the seed, does this, and the others copy its store:
 
 1. It [undoes mends from beyond its log](provisional-mends.md), and mends what its peers can supply. They no longer move, so a peer that is behind lacks what it cannot supply. One that is away fails the attempt.
-2. It applies the rest of its log, without each sample that it cannot compare for damage.
+2. It applies the rest of its log, without each sample that was refused, or may have been.
 3. It makes that durable, with the entry that records the loss.
 4. It drops what nobody can read, and all that this may have replaced.
 
@@ -24,11 +24,22 @@ A crash before the end of step 3 finds the damage still in place, so the same sa
 | All samples that a write has for a series whose comparison failed | Wrong. Of two values for a free time, the first goes with its damaged neighbour, and the second, which came alone and was refused, is saved. A mutant shows it. |
 | **Each time by itself, reading only what that time needs** | Chosen. Whether a sample is dropped then depends on its series and time alone. Only an entry that has met damage is applied this way. |
 
-The price: a confirmed sample that lies between lost ones, and that the seed had not applied or sealed, is lost with them. In the log it looks just like a refused one.
+That loses confirmed samples between lost ones, so it is now only for entries from before version 4, and those before an entry that the log has lost.
+Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, takes them out, and keeps all else.
 
-## When that is not enough
+## When keys are lost
 
-Lost keys stop both applying and sealing. So may thousands of deletions that wait for a damaged segment, and so does an entry that the log has lost. The seed then gives up the writes that are left in its log, durably, and only then drops the damage. Deletions still apply. A replacement among those writes is lost like any other, so its old value stays.
+Lost keys stop both applying and sealing. The seed gives them up, which ends the generation that commands name, and then applies the log's writes as if they named the new one. The manifest counts such breaks apart, so it does the same after a crash.
+
+An item names its series by a key or by a number. A key is always safe, and so is a number from before the loss. A later number is safe only if each key since was new for the leader too: a lost series' key seems new here, and shifts all later numbers.
+
+- A leader of version 5 logs only new keys. An `Accepted` entry shows that its term, and each later one, is of that version.
+- After any other entry with keys, the seed doubts the numbers from there on, and drops their items. The first doubted number is sealed with the store's state.
+- It can only have given more numbers than the leader. So an item with its highest number shows that the two agree, and ends the doubt.
+
+An entry that the log has lost may have added series, so that doubt never ends. It may also have been a deletion, so later accepted samples replace what they meet.
+A doubted `Drop` may take the wrong series. The seed then gives up the writes that are left, durably. Deletions still apply. A replacement among those writes is lost like any other, so its old value stays.
+If thousands of deletions wait for a damaged segment, the damage has to go before the log's end. That, like a lost entry, costs the writes only if some may have been refused without a record.
 
 ## What it costs
 

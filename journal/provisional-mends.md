@@ -19,24 +19,26 @@ Both were fixed case by case before, by comparing what a peer supplies with what
 | Give up the new segment | Tried on stores. It still uncovers the replaced value, since the new segment may lack the replacement's times, or not exist at all. |
 | Keep the damaged segment's record, and hold every merge and purge that touches the result | Right, but by reading it deadlocks a full disk: the hold ends with a seal, the seal needs room, and room comes only from purging the day that is held. |
 | Keep the damaged file's bytes too | It would lose a page where the chosen way loses the segment. Not built: every tombstone and override would have to be kept for a file that no reader sees, and a full disk or a mend by fronts has no bytes to keep. |
-| **Keep the record, hold only merges, and let purges pass the mark on** | Chosen. |
+| Keep the record, hold only merges, and let purges pass the mark on | The first choice. Undoing a mend [lost the whole segment](bugs/an-override-of-damage-drops-sound-samples.md). |
+| **The same, and note which series and times the peers have supplied** | Chosen. The new segment has all that the damaged one could read, so no bytes need be kept. |
 
 ## How it works
 
 An inexact mend marks its segments with the last entry that they may show, and puts the damaged segment's record in the manifest. No merge takes a marked segment, since undoing the mend would then take sound samples with it. A purge rewrites one segment, so it may go on, and its output keeps the mark.
 Both end when the store is durable through that entry. A store that has applied it seals at its next tick, within two minutes.
 
-`UndoMendsAhead` removes the segments whose mark is beyond the log's end, and brings back the records as segments of which nothing can be read. From there the ordinary [salvage](giving-up-damaged-samples.md) applies: it takes what the peers still have, and drops whatever a lost sample may have replaced.
+`UndoMendsAhead` rewrites the segments whose mark is beyond the log's end, without those *patches*. Each patch becomes a segment of which nothing can be read. From there the ordinary [salvage](giving-up-damaged-samples.md) applies: it takes what the peers still have, and drops whatever a lost sample may have replaced.
 
 Purges of older segments are not held either, though they go by the peer's samples. Instead, undoing a mend of replacements makes every segment in their days count as not purged. So the salvage may drop more than was damaged: in the replacements' days and times, all samples of the series in the segment's range of numbers.
 
 ## What it costs
 
-Nothing while a peer survives, but for a merge that waits two minutes. In the disaster, the whole damaged segment is lost, unless a peer that is not ahead supplies it. Before, its samples stayed, and some could be wrong.
+Nothing while a peer survives, but for a merge that waits two minutes. In the disaster, the patches are lost, unless a peer that is not ahead supplies them, and the disk needs room to rewrite the segment.
+A mend notes 64 ranges of time, each with a set of series. The last range grows to cover any further ones, and so may cost sound chunks of the series that had damage. A mend that cbf88cf3 made has no patches, and its whole segment is lost.
 
 A full disk still purges a day's old values before it purges their replacements for a deletion that is not durable. A replica may lose its log and then be the only one left, so such a deletion can still be given up. Treating those purges as provisional too would end that wait, but lose the day where today nothing is lost.
 
 ## Keys
 
 A store that goes on alone can also give up [keys that nobody has](bugs/keys-that-are-lost-everywhere-cannot-be-given-up.md), since the others copy it. The rest of its log is a trap. A write may carry the key of a lost series, because its leader had not yet applied the write before. That series would get a new number here, and every later series another number than the leader gave it, so later entries would put samples into the wrong series.
-So a loss of keys ends the generation that commands name, in the same commit as the table's rewrite. The writes that are left in the log then have no effect. Its deletions still do.
+So a loss of keys ends the generation that commands name, in the same commit as the table's rewrite. Only the seed goes on with the writes that are left in its log, [where it can be sure of their series](one-replica-salvages.md#when-keys-are-lost).

@@ -1,13 +1,30 @@
-# An override of damage drops sound samples
+# An override of damage dropped sound samples
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), on real processes.
 
-**How it showed.** An override of damage can also drop sound samples: new series in the log if the keys are lost, a segment that was just mended, and late writes that fd531f7c logged.
+**How it showed.** In three ways, each after `sluice override`.
 
-**Cause.** The seed gives up all writes that are left in its log, keeps no bytes of a provisionally mended file, and drops writes of version 4 that it cannot compare. The last case has no test yet.
+1. The table of keys was destroyed on all three replicas. Of 99 new series that were whole in all logs, none was left. The shard also stayed down for two more minutes.
+2. A replica had mended one chunk from a peer that was ahead, and was then the only one left. It lost the whole segment of 100 chunks.
+3. fd531f7c had confirmed 99 late samples within a chunk that was then damaged everywhere. They went with it.
 
-**Fix.** None has been tried for what is open.
+**Cause.** Each time the seed lacked a fact, and gave up all that it might concern: which numbers its leader had given to new series, which parts of a segment a peer had supplied, and which samples had been refused.
+The two minutes passed because the peers waited for a mend of the entry in their way, though they had to copy the seed in any case.
 
-**Test.** Expected to fail: `TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog`, `TestASalvageThatUndoesAMendKeepsTheSoundChunks`.
+**Fix.**
+
+1. The seed [goes on with its log](../one-replica-salvages.md#when-keys-are-lost) after it has given up keys, and also past an entry that the log has lost. A peer whose mend fails copies a seed that has finished.
+2. A mend [notes its patches](../provisional-mends.md), and only those are undone. Keeping the damaged file instead would have meant keeping every tombstone for it.
+3. fd531f7c logged its refusals, and the seed reads them again. Older releases did not, so a replica notes where such a log ended when it first opens one.
+
+The third seemed beyond help at first, since nobody knows the times in a lost chunk. The fact was in a kind of entry that the store had come to skip.
+
+**Test.** `TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog`, `TestALostKeyThatSeemsNewPutsNoSampleInAnotherSeries`, `TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce`, `TestASalvageThatUndoesAMendKeepsTheSoundChunks`, `TestRandomUndoneMendsShowNoWrongValue`, and `TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused`.
+
+**Cost.** The seed reads the rest of its log twice, and needs room to rewrite a mended segment. The manifest has four new optional fields.
+
+The seed trusts fd531f7c's record, as that release did. It has a gap: a leader that lost its lead between a write and the record still reported the conflict. That value can take the place of the lost one. So can one that an older release refused, if fd531f7c or cbf88cf3 has opened its log and not sealed it since.
+
+Where a fact is still missing, the seed drops samples and logs that: those of a doubted number, those that may have been refused without a record, and a segment that cbf88cf3 had mended.

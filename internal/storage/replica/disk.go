@@ -100,10 +100,8 @@ func (r *Replica) mount(ctx context.Context) error {
 		}
 		return r.mountWithout(ctx, err)
 	}
-	if contents.State.Version < version4 && contents.Log.Last().Index > 0 && r.cfg.OnUpgrade != nil {
-		if err := r.cfg.OnUpgrade(); err != nil {
-			r.cfg.Log.Error("the upgrade is not recorded for backups", "error", err)
-		}
+	if contents.State.Version < version4 && contents.Log.Last().Index > 0 {
+		s.noteUpgrade(contents.Log.Last().Index)
 	}
 	contents.State.Version = max(contents.State.Version, version4)
 	s.begin(log, contents)

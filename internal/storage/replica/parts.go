@@ -86,7 +86,7 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 		HasLost: func() bool { return s.countLosses() > 0 },
 		OnAttempt: func(err error) {
 			if err != nil {
-				s.applier.SetNeedsCopy(errors.Is(err, store.ErrOutOfStep))
+				s.applier.SetNeedsCopy(errors.Is(err, store.ErrOutOfStep) || s.salvager.hasToBeCopied())
 			}
 			s.wakeLoop()
 		},

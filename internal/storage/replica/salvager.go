@@ -19,6 +19,7 @@ type salvager struct {
 	self    int
 	node    *raft.Node
 	entries *logReader
+	dir     datadir.Dir
 	store   *datadir.Store
 	view    *atomic.Pointer[view]
 	ledger  *flow.Ledger
@@ -59,6 +60,7 @@ func (s *salvager) try(v *view) error {
 	cfg := salvage.Config{
 		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
 		Ledger: s.ledger, Log: s.loop.logger, PageBytes: s.entries.batchBytes,
+		SilentThrough: datadir.ReadNote[uint64](s.dir, upgradedNote),
 	}
 	if !v.reseed.After.IsAdopted() {
 		cfg.Committed = v.reseed.Through
@@ -92,6 +94,13 @@ func (s *salvager) awaitedSeed(v *view) int {
 		}
 	}
 	return raft.None
+}
+
+// hasToBeCopied reports whether a seed has ended a salvage that this store lacks. No mend can spare it that copy.
+func (s *salvager) hasToBeCopied() bool {
+	v := s.view.Load()
+	r := v.reseed
+	return r.Salvages && r.History.ID == v.History.ID && s.store.Load().Applied() < r.Roster.Index && v.needed >= r.Roster.Index
 }
 
 // explain says what a seed is doing about its damage.

@@ -120,7 +120,8 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		bequest: s.bequest, limits: s.cfg.limits, purged: opened.Purged(),
 	}
 	s.salvager = &salvager{
-		loop: s.loop, self: s.self, node: s.node, entries: s.entries, store: s.store, view: &s.view, ledger: s.cfg.Ledger, source: s.mendSource,
+		loop: s.loop, self: s.self, node: s.node, entries: s.entries, dir: s.dir, store: s.store, view: &s.view,
+		ledger: s.cfg.Ledger, source: s.mendSource,
 	}
 	s.messenger = &messenger{
 		loop: s.loop, self: s.self, founders: s.founders(), node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -20,6 +21,20 @@ const (
 	version4      = 4
 	newestVersion = wal.NewestVersion
 )
+
+// upgradedNote has the last index of a log from before version 4, whose leaders logged no refusals.
+const upgradedNote = "upgraded"
+
+// noteUpgrade follows the opening of such a log.
+func (s *session) noteUpgrade(last uint64) {
+	err := s.dir.SaveNote(upgradedNote, last)
+	if s.cfg.OnUpgrade != nil {
+		err = errors.Join(err, s.cfg.OnUpgrade())
+	}
+	if err != nil {
+		s.cfg.Log.Error("the upgrade is not recorded for backups and overrides", "error", err)
+	}
+}
 
 // HasRoster reports whether the shard uses version 5, so that a reader must ask who votes.
 func (r *Replica) HasRoster() bool { return r.session.Load().view.Load().Version >= raft.NamesNodes }

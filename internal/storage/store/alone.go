@@ -1,18 +1,34 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
+	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // These calls make a store differ from one that has applied the same log. So both other replicas must copy it afterwards.
 
-// ApplyComparable is Apply without the samples that damage keeps the store from comparing with those that it has saved.
-// It compares each time by itself. So it drops every value for a time or none, and saves none that was refused.
-func (s *Store) ApplyComparable(ctx context.Context, index uint64, cmd []byte) error {
-	dropped := incomparable{times: noTimes}
-	_, err := s.applyEntry(ctx, index, cmd, &dropped)
+// Hindsight is what the rest of a log tells about one of its commands.
+type Hindsight struct {
+	// Refused has samples that were refused for a conflict, and IsComplete says that no others were.
+	Refused    *command.Refusals
+	IsComplete bool
+	// HasNewKeys says that none of the command's keys had a number.
+	HasNewKeys bool
+}
+
+// ApplyAlone is Apply for a store that may have given up keys or samples since the command was logged.
+func (s *Store) ApplyAlone(ctx context.Context, index uint64, cmd []byte, h Hindsight) error {
+	return s.applyAlone(ctx, index, cmd, h, nil)
+}
+
+// ApplyPastDamage is ApplyAlone where damage keeps the store from comparing some samples with those that it has saved.
+// It drops them if they may have been refused. It compares each time by itself, and so drops every value for a time or none.
+func (s *Store) ApplyPastDamage(ctx context.Context, index uint64, cmd []byte, h Hindsight) error {
+	dropped := incomparable{areKept: h.IsComplete, times: noTimes}
+	err := s.applyAlone(ctx, index, cmd, h, &dropped)
 	if err == nil && dropped.samples > 0 {
 		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
 			"index", index, "samples", dropped.samples, "from", formatTime(dropped.times.Start), "to", formatTime(dropped.times.End))
@@ -20,19 +36,98 @@ func (s *Store) ApplyComparable(ctx context.Context, index uint64, cmd []byte) e
 	return err
 }
 
-// incomparable sums up the samples that ApplyComparable has dropped.
+// incomparable sums up the samples that ApplyPastDamage has dropped.
 type incomparable struct {
+	areKept bool
 	samples int
 	times   piece.Range
 }
 
-// GiveUpPreparedWrites durably makes every Write and Replace that has been prepared so far Stale.
+func (s *Store) applyAlone(ctx context.Context, index uint64, cmd []byte, h Hindsight, dropped *incomparable) error {
+	if command.KindOf(cmd) == command.Drop && s.machine.state.FirstDoubted > 0 { // it might drop other series than it means
+		if err := s.Flush(ctx); err != nil {
+			return err
+		}
+		if err := s.GiveUpPreparedWrites(ctx); err != nil {
+			return err
+		}
+		cmd = nil
+	}
+	cmd, err := s.adapt(ctx, index, cmd, h)
+	if err == nil {
+		_, err = s.applyEntry(ctx, index, cmd, dropped)
+	}
+	return err
+}
+
+// adapt returns a command for this store's generation, without what was refused or might go to the wrong series.
+//
+// A key that is lost here seems new. It takes a number that the leader gave to the next new series, and so on.
+// That only ever uses more numbers than the leader did. So a command that names the last one ends the doubt.
+func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight) ([]byte, error) {
+	if !command.HasSamples(cmd) {
+		return cmd, nil
+	}
+	if err := s.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer s.applying.Unlock()
+	v, state := s.view.Load(), &s.machine.state
+	if command.KindOf(cmd) == command.Attach { // it names every series by its key
+		if v.KeyBreaks > 0 {
+			state.doubtNextNumbers()
+		}
+		return cmd, nil
+	}
+	write, err := command.ReadDraft(cmd)
+	if err != nil || !v.hasOnlyLostKeysSince(write.Generation) {
+		return cmd, err
+	}
+	if !state.HasSkipped && write.Names(state.NextNumber-1) {
+		state.FirstDoubted = 0
+	}
+	if state.HasSkipped && write.Kind == command.Accepted { // a lost deletion may have freed its times
+		write.Kind = command.Replace
+	}
+	if err := write.LeaveOutRefused(h.Refused, index); err != nil {
+		return nil, err
+	}
+	if first := state.FirstDoubted; first > 0 && write.LeaveOutNumbersFrom(first) {
+		s.opts.Log.Warn("samples of a write are given up for good, since a lost key or entry leaves their series in doubt", "index", index)
+	}
+	if write.Generation != v.generation() && len(write.Keys) > 0 && !h.HasNewKeys {
+		state.doubtNextNumbers()
+	}
+	write.Generation = v.generation()
+	return write.Encode(), nil
+}
+
+func (s *state) doubtNextNumbers() { s.FirstDoubted = cmp.Or(s.FirstDoubted, s.NextNumber) }
+
+// NoteLostEntry tells ApplyAlone that the next entry is unknown. It may have named new series.
+func (s *Store) NoteLostEntry(ctx context.Context) error {
+	if err := s.enter(ctx); err != nil {
+		return err
+	}
+	defer s.applying.Unlock()
+	s.machine.state.doubtNextNumbers()
+	s.machine.state.HasSkipped = true
+	return nil
+}
+
+// hasOnlyLostKeysSince reports whether a generation is the view's, or would be if the store had given up no keys.
+func (v *view) hasOnlyLostKeysSince(generation uint64) bool {
+	since := v.generation() - generation
+	return since%generationsPerBreak == 0 && since/generationsPerBreak <= v.KeyBreaks
+}
+
+// GiveUpPreparedWrites durably makes every write that has been prepared so far Stale, also for ApplyAlone.
 func (s *Store) GiveUpPreparedWrites(ctx context.Context) error {
 	if err := s.enter(ctx); err != nil {
 		return err
 	}
 	defer s.applying.Unlock()
-	err := s.commit(nil, nil, func(c *contents) { c.Breaks++ })
+	err := s.commit(nil, nil, func(c *contents) { c.Breaks, c.KeyBreaks = c.Breaks+1, 0 })
 	s.cache.drop(s.view.Load().generation(), numberSet{})
 	return err
 }

@@ -35,6 +35,8 @@ type contents struct {
 	ProvisionalMends []*provisionalMend `json:",omitempty"`
 	// Breaks counts the times that the store has given up keys, or the writes that were left in its log.
 	Breaks uint64 `json:",omitzero"`
+	// KeyBreaks counts the last of those in a row that were only for keys. Earlier releases do not note it.
+	KeyBreaks uint64 `json:",omitzero"`
 	// Excerpts are this replica's own. An earlier release ignores them.
 	Excerpts []*excerpt `json:",omitempty"`
 }
@@ -90,6 +92,8 @@ type segmentFile struct {
 	Since uint64 `json:",omitzero"`
 	// Provisional is the last entry whose effects a mend from ahead may have brought into it.
 	Provisional uint64 `json:",omitzero"`
+	// MendOf is the number of the damaged segment with which those mends began. Earlier releases note neither it nor patches.
+	MendOf int64 `json:",omitzero"`
 	replacements
 	Stub stub `json:",omitzero"`
 	keys *keyRange

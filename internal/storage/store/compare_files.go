@@ -40,7 +40,7 @@ type Reading struct {
 	Fetch   func() error
 	// Unfetched has a batch.Archived for each item that still needs one.
 	Unfetched []batch.Refusal
-	// givenUp is set for ApplyComparable, which reads nothing but what each sample needs.
+	// givenUp is set for ApplyPastDamage, which reads nothing but what each sample needs.
 	givenUp *incomparable
 }
 
@@ -129,6 +129,9 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 			span := open.Span()
 			failure := c.store.notice(c.compareCase(open, d.isSealed, segments))
 			if errors.Is(failure, ErrCorrupt) {
+				if givenUp.areKept {
+					return true
+				}
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
 				err = failure

@@ -21,5 +21,6 @@ func IsLoss(cmd []byte) bool { return command.KindOf(cmd) == command.Loss }
 func (s *state) noteLoss(cmd []byte) error {
 	t, err := command.Integer(cmd)
 	s.Losses = Losses{s.Losses.Count + 1, max(s.Losses.Last, t)}
+	s.FirstDoubted, s.HasSkipped = 0, false
 	return err
 }

@@ -108,10 +108,13 @@ func TestAnUndoneMendTakesNoOtherSegmentWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _, m, entries := mendedAhead(t)
 		must(apply(s, entries[0])) // which has the day purged
+		m.remove(filterFor(meter(2)), epoch, epoch)
 		holdJobs(s, false)
 		time.Sleep(48 * time.Hour)
 		goOnAlone(t, s)
-		m.forget(func(_ series.Key, at int64) bool { return at < epoch+day && (at-epoch)%minute == 0 })
+		m.forget(func(key series.Key, at int64) bool { // the damaged chunk
+			return slices.Equal(key, numbered(0)) && at < epoch+day && (at-epoch)%minute == 0
+		})
 		holds(t, s, m)
 	})
 }

@@ -46,10 +46,13 @@ type attempt struct {
 	missed *tombstoneFinder
 	// lossy leaves out what is lost everywhere.
 	lossy bool
+	// withheld, if set, is left out. So is what cannot be read, and no peer is asked.
+	withheld *patches
 
 	through  series.Cursor // the end of a front
 	out      *segmentWriter
 	written  segment.Total
+	patches  patches // what it has not taken from the segment itself
 	cursor   *segment.Cursor
 	ahead    []segment.Gap // those that it has not passed
 	inGap    *supply       // for the first of them
@@ -145,15 +148,10 @@ func (m *segmentMend) matchWithout(missed *tombstoneFinder, terms Want, v *view)
 // try writes a new segment, and puts it in the place of the part.
 func (m *segmentMend) try(a *attempt) error {
 	s, f := m.store, m.file
-	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
-	a.later = openReplacers(m.replacers)
 	record := f.Stub
 	if a.recovery = m.openRecovery(); a.recovery != nil {
 		defer a.recovery.release()
 		record = stub{}
-	}
-	if a.trusting {
-		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
 	}
 	var rest []*segmentFile
 	if m.Rest != nil {
@@ -163,8 +161,35 @@ func (m *segmentMend) try(a *attempt) error {
 		}
 		rest, a.through = append(rest, linked), m.Rest.Moved.End()
 	}
-	exact := false
-	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
+	outputs, exact, err := m.write(a)
+	if err != nil {
+		s.discardAll(filesOf(rest))
+		return err
+	}
+	added := slices.Concat(outputs, rest)
+	return s.commit(filesOf(added), nil, func(c *contents) {
+		for _, out := range outputs {
+			out.Stub = record
+		}
+		for _, linked := range rest {
+			linked.follow(f)
+		}
+		if !exact {
+			c.noteMendAhead(f, outputs, a.patches, m.reach)
+		}
+		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
+	})
+}
+
+// write returns the new segment, and whether it has exactly the samples of the part.
+func (m *segmentMend) write(a *attempt) (outputs []*segmentFile, exact bool, err error) {
+	s, f := m.store, m.file
+	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
+	a.later = openReplacers(m.replacers)
+	if a.trusting {
+		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
+	}
+	outputs, err = s.writeSegments(nil, func(w *segmentWriter) error {
 		a.out, w.pause = w, m.throttle.pause
 		tables := tableCursors(m.contents.Tables, nil, f.numbers(), nil)
 		err := s.rowsBetween(tables, f.Moved.End().Key, a.through.Key)(a.copySeries)
@@ -178,25 +203,11 @@ func (m *segmentMend) try(a *attempt) error {
 		}
 		return err
 	})
-	if err != nil {
-		s.discardAll(filesOf(rest))
-		return err
+	for _, out := range outputs {
+		out.Deleted, out.Replaced, out.Since, out.LastReplacement = f.Deleted, m.replaced(), f.Since, f.LastReplacement
+		out.Provisional, out.MendOf = f.Provisional, f.MendOf
 	}
-	added := slices.Concat(outputs, rest)
-	return s.commit(filesOf(added), nil, func(c *contents) {
-		for _, out := range outputs {
-			out.Deleted, out.Replaced, out.Since, out.LastReplacement = f.Deleted, m.replaced(), f.Since, f.LastReplacement
-			out.Provisional = f.Provisional
-			out.Stub = record
-		}
-		for _, linked := range rest {
-			linked.follow(f)
-		}
-		if !exact {
-			c.noteMendAhead(f, outputs, m.reach)
-		}
-		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
-	})
+	return outputs, exact, err
 }
 
 func (a *attempt) copySeries(row table.Row) error {
@@ -258,6 +269,12 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	if a.trusting && a.isRemoved(times) {
 		return times.End, nil
 	}
+	if a.withheld != nil && a.withheld.touch(row.Number, times) {
+		if !a.withheld.cover(row.Number, times) { // it was joined with a neighbour
+			a.patches.add(row.Number, times, 0)
+		}
+		return times.End, nil
+	}
 	switch block, isRemote, err := a.cursor.Remote(); {
 	case err != nil:
 		return 0, err
@@ -310,20 +327,31 @@ func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range
 	return in
 }
 
-// fill passes over the series before row, and adds the samples of that one in times.
-func (a *attempt) fill(in *supply, row table.Row, times piece.Range) error {
+// fill adds what the peers have of a series in times.
+func (a *attempt) fill(in *supply, row table.Row, times piece.Range) (err error) {
+	var reach uint64
+	if a.withheld == nil {
+		reach, err = a.take(in, row, times)
+	}
+	a.patches.add(row.Number, times, reach)
+	return err
+}
+
+// take passes over the series before row, and adds the samples of that one in times. It returns their pages' reach.
+func (a *attempt) take(in *supply, row table.Row, times piece.Range) (reach uint64, _ error) {
 	for {
 		if in.salvaging {
 			in.skipTo(series.Cursor{Key: row.Key, Time: times.Start - 1})
 		}
 		record, err := in.peek()
+		reach = max(reach, in.reach)
 		if a.lossy && !in.salvaging && errors.Is(err, ErrLostEverywhere) {
 			a.store.opts.Log.Warn("samples are given up for good", "error", err)
 			in.giveUp()
 			continue
 		}
 		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
-			return err
+			return reach, err
 		}
 		if !bytes.Equal(record.Key(), row.Key) {
 			in.pop()
@@ -336,7 +364,7 @@ func (a *attempt) fill(in *supply, row table.Row, times piece.Range) error {
 			err = a.addSupplied(row, record, times, in.reach)
 		}
 		if err != nil || record.Summary().MaxTime >= times.End {
-			return err
+			return reach, err
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (m *mender) salvageTable(f *tableFile) error {
 		}
 		return f.open().Salvage(keep, func(gap table.Gap) error { return m.salvageRows(f, gap, &last, keep) })
 	}
-	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.Breaks++ })
+	err := s.replaceTables(m.contents, []*tableFile{f}, m.throttle, rows, func(c *contents) { c.Breaks++; c.KeyBreaks++ })
 	s.cache.drop(s.view.Load().generation(), f.numbers().all())
 	return err
 }

@@ -61,6 +61,7 @@ func (s *Store) mergeSegments(l *layout, j fileJob) error {
 			out.Stub, out.keys = stub.of(out), keys
 			out.Since = c.State.Index               // and not durable: an edit during the merge may have missed all inputs
 			out.Provisional = inputs[0].Provisional // only a purge takes one that still is
+			out.MendOf = inputs[0].MendOf
 		}
 		for _, f := range rest {
 			f.follow(inputs[0])

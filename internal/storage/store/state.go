@@ -28,6 +28,10 @@ type state struct {
 	// Marked are the series of the Mark at MarkIndex that have not been written since.
 	MarkIndex uint64
 	Marked    numberSet `json:",omitzero"`
+	// These are set only while a store goes on alone, until its loss. FirstDoubted is the first number that may
+	// mean another series in the log, or 0. HasSkipped says that the log has lost an entry.
+	FirstDoubted uint64 `json:",omitzero"`
+	HasSkipped   bool   `json:",omitzero"`
 
 	Withdrawals withdrawal.List `json:",omitzero"`
 	Losses      Losses          `json:",omitzero"`

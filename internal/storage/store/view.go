@@ -140,7 +140,9 @@ func (v *view) gatherTombstones() {
 // generation is the one that commands name. A break ends it outside the log, and so skips all that the log may reach.
 func (v *view) generation() uint64 { return v.generationAt(&v.state) }
 
-func (c *contents) generationAt(s *state) uint64 { return s.Generation + c.Breaks<<32 }
+func (c *contents) generationAt(s *state) uint64 { return s.Generation + c.Breaks*generationsPerBreak }
+
+const generationsPerBreak = 1 << 32
 
 func (v *view) isDropped(number uint64) bool {
 	return v.Dropped.has(number) || slices.ContainsFunc(v.frozen, func(f *frozen) bool { return f.dropped.has(number) })

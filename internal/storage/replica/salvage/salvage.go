@@ -1,16 +1,15 @@
 // Package salvage makes a whole store of a damaged one, when no replica can read some of its data.
 //
-// One replica, the seed, does that alone, and the others copy the result. The log holds writes and not their outcomes,
-// so a store that had dropped a sample would save the next value for its time, which was refused. So the seed first
-// applies all of its log, without each sample that it cannot compare, and makes that durable. Only then does it drop
-// what it cannot read.
+// One replica, the seed, does that alone, and the others copy the result. A log from before version 5 holds writes and
+// not their outcomes, so a store that had dropped a sample would save the next value for its time, which was refused.
+// So the seed first applies all of its log, without each sample that may have been refused, and makes that durable.
+// Only then does it drop what it cannot read.
 package salvage
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -32,6 +31,8 @@ type Config struct {
 	// Committed is the last entry that was known to be committed, or 0 if all before Through were. The later ones are
 	// applied too. But the shard may have saved others at their indexes, of which a mend must not bring anything.
 	Committed uint64
+	// SilentThrough is the last entry that a leader may have refused without logging that, as those before version 4 did.
+	SilentThrough uint64
 
 	Ledger *flow.Ledger
 	Log    *slog.Logger
@@ -47,7 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer memory.Release()
-	s := &seed{Config: cfg, last: cfg.Through - 1}
+	s := &seed{Config: cfg, last: cfg.Through - 1, tail: tail{silentThrough: cfg.SilentThrough}}
 	s.Committed = cmp.Or(s.Committed, s.last)
 	if s.Store.Applied() < s.Through {
 		if err := s.finishLog(ctx); err != nil {
@@ -67,6 +68,7 @@ type seed struct {
 	Config
 	// last is the last entry before the loss.
 	last uint64
+	tail tail
 	// unmendable counts the files that were still damaged after the last mend.
 	unmendable       int
 	hasGivenUpWrites bool
@@ -74,74 +76,90 @@ type seed struct {
 
 // finishLog makes the store durable through the last entry before the loss.
 func (s *seed) finishLog(ctx context.Context) error {
-	if err := s.Store.UndoMendsAhead(ctx, s.Committed); err != nil {
+	if err := s.visitTail(ctx, s.tail.note); err != nil {
 		return err
 	}
-	if err := s.mendNewDamage(ctx); err != nil {
+	undo := func() error { return s.Store.UndoMendsAhead(ctx, s.Committed) }
+	if err := s.overcomeDamage(ctx, undo, undo); err != nil {
 		return err
 	}
-	for next := s.Store.Applied() + 1; next <= s.last; next = s.Store.Applied() + 1 {
-		entries, err := s.Read(ctx, next, s.last)
-		if err != nil {
-			return err
-		}
-		if len(entries) == 0 { // it may have named new series, by whose numbers later writes would go
-			if err := s.giveUpWrites(ctx, fmt.Errorf("the log has lost entry %d", next)); err != nil {
-				return err
-			}
-			entries = []raft.Entry{{Position: raft.Position{Index: next}}}
-		}
-		for _, e := range entries {
-			if err := s.apply(ctx, e); err != nil {
-				return err
-			}
-		}
+	if err := s.mendWhatCanBe(ctx, store.MendOptions{}); err != nil {
+		return err
+	}
+	if err := s.visitTail(ctx, func(e raft.Entry, isLost bool) error { return s.apply(ctx, e, isLost) }); err != nil {
+		return err
 	}
 	flush := func() error { return s.Store.Flush(ctx) }
 	return s.overcomeDamage(ctx, flush, flush)
 }
 
-func (s *seed) apply(ctx context.Context, e raft.Entry) error {
-	if e.Kind != raft.Command {
-		e.Data = nil
+// visitTail visits the entries that the store has not applied. Only a command has Data.
+func (s *seed) visitTail(ctx context.Context, visit func(e raft.Entry, isLost bool) error) error {
+	for next := s.Store.Applied() + 1; next <= s.last; {
+		entries, err := s.Read(ctx, next, s.last)
+		if err != nil {
+			return err
+		}
+		isLost := len(entries) == 0
+		if isLost {
+			entries = []raft.Entry{{Position: raft.Position{Index: next}}}
+		}
+		for _, e := range entries {
+			if next = e.Index + 1; e.Kind != raft.Command {
+				e.Data = nil
+			}
+			if err := visit(e, isLost); err != nil {
+				return err
+			}
+		}
 	}
-	return s.overcomeDamage(ctx, func() error {
-		_, err := s.Store.Apply(ctx, e.Index, e.Data)
-		return err
-	}, func() error { return s.Store.ApplyComparable(ctx, e.Index, e.Data) })
+	return nil
 }
 
-// overcomeDamage runs step. If damage is in its way, it tries each remedy in turn, the least costly first:
-// a mend, the lossy form of the step, and giving up the damage itself with the writes that are left in the log.
+func (s *seed) apply(ctx context.Context, e raft.Entry, isLost bool) error {
+	if isLost {
+		s.Log.Warn("an entry that the log has lost is given up for good", "index", e.Index)
+		if err := cmp.Or(s.giveUpUncertainWrites(ctx), s.Store.NoteLostEntry(ctx)); err != nil {
+			return err
+		}
+	}
+	h := s.tail.hindsight(e)
+	return s.overcomeDamage(ctx,
+		func() error { return s.Store.ApplyAlone(ctx, e.Index, e.Data, h) },
+		func() error { return s.Store.ApplyPastDamage(ctx, e.Index, e.Data, h) })
+}
+
+// overcomeDamage runs step. While damage is in its way, it tries a remedy and then the step's lossy form, the least costly remedy first.
 func (s *seed) overcomeDamage(ctx context.Context, step, lossy func() error) error {
-	if err := step(); !errors.Is(err, store.ErrCorrupt) {
-		return err
+	err := step()
+	// The second mend is for what only the lossy form has come upon.
+	for _, remedy := range []func(context.Context) error{s.mendNewDamage, s.mendNewDamage, s.giveUpKeys, s.giveUpSamples} {
+		if !errors.Is(err, store.ErrCorrupt) {
+			break
+		}
+		if err := remedy(ctx); err != nil {
+			return err
+		}
+		err = lossy()
 	}
-	if err := s.mendNewDamage(ctx); err != nil {
-		return err
-	}
-	err := lossy()
-	if !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	if err := s.mendNewDamage(ctx); err != nil { // which also fails if a peer has gone meanwhile
-		return err
-	}
-	if err = lossy(); !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	// Keys are lost, or more deletions wait for the damaged segments than the store can hold.
-	if err := s.giveUpWrites(ctx, err); err != nil {
-		return err
-	}
-	if err := s.mend(ctx, store.MendOptions{AcceptLoss: true, GiveUpKeys: true}); err != nil {
-		return err
-	}
-	return lossy()
+	return err
 }
 
-func (s *seed) giveUpWrites(ctx context.Context, cause error) error {
-	if s.hasGivenUpWrites {
+func (s *seed) giveUpKeys(ctx context.Context) error {
+	return s.mendWhatCanBe(ctx, store.MendOptions{GiveUpKeys: true})
+}
+
+// giveUpSamples is needed before the log's end if more deletions wait for the damaged segments than the store can hold.
+func (s *seed) giveUpSamples(ctx context.Context) error {
+	if err := s.giveUpUncertainWrites(ctx); err != nil {
+		return err
+	}
+	return s.mend(ctx, store.MendOptions{AcceptLoss: true, GiveUpKeys: true})
+}
+
+// giveUpUncertainWrites comes before a loss of samples. It ends the log's writes if some may have been refused in silence.
+func (s *seed) giveUpUncertainWrites(ctx context.Context) error {
+	if s.hasGivenUpWrites || s.tail.lastUncertain <= s.Store.Applied() {
 		return nil
 	}
 	s.hasGivenUpWrites = true
@@ -149,17 +167,21 @@ func (s *seed) giveUpWrites(ctx context.Context, cause error) error {
 	if err := s.Store.Flush(ctx); err != nil && !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
-	s.Log.Warn("the writes that are left in the log are given up for good", "entries", s.last-s.Store.Applied(), "error", cause)
+	s.Log.Warn("the writes that are left in the log are given up for good", "entries", s.last-s.Store.Applied())
 	return s.Store.GiveUpPreparedWrites(ctx)
 }
 
 // mendNewDamage takes what the peers can supply, unless the store has found no damage since it last did.
-// It is no failure that they lack something.
 func (s *seed) mendNewDamage(ctx context.Context) error {
 	if s.Store.Stats().DamagedFiles == s.unmendable {
 		return nil
 	}
-	err := s.mend(ctx, store.MendOptions{})
+	return s.mendWhatCanBe(ctx, store.MendOptions{})
+}
+
+// mendWhatCanBe does not fail for what the peers lack.
+func (s *seed) mendWhatCanBe(ctx context.Context, opts store.MendOptions) error {
+	err := s.mend(ctx, opts)
 	if _, isAway := errors.AsType[*awayError](err); isAway || errors.Is(err, store.ErrFull) || ctx.Err() != nil {
 		return err
 	}

@@ -123,6 +123,8 @@ type shard struct {
 	t      *testing.T
 	leader *replica
 	log    []raft.Entry
+	// silentThrough is the last write whose refusals are not logged.
+	silentThrough uint64
 }
 
 func inShard(t *testing.T, test func(*shard)) {
@@ -131,14 +133,20 @@ func inShard(t *testing.T, test func(*shard)) {
 }
 
 func (s *shard) append(cmd []byte) {
-	e := raft.Entry{Position: raft.Position{Index: s.last() + 1}, Kind: raft.Command, Data: cmd}
+	e := raft.Entry{Position: raft.Position{Term: 1, Index: s.last() + 1}, Kind: raft.Command, Data: cmd}
 	s.log = append(s.log, e)
 	must(s.leader.Apply(s.t.Context(), e.Index, cmd))
 }
 
 func (s *shard) last() uint64 { return uint64(len(s.log)) }
 
+// write logs as a leader did before version 4.
 func (s *shard) write(samples values, replace bool) {
+	s.append(s.prepare(samples, replace))
+	s.silentThrough = s.last()
+}
+
+func (s *shard) prepare(samples values, replace bool) []byte {
 	var (
 		encoder batch.Encoder
 		items   []byte
@@ -156,7 +164,7 @@ func (s *shard) write(samples values, replace bool) {
 		items = encoder.Append(items[:start], series.NewHasher(id.Cluster).ID(key), key, run)
 	}
 	cmd, _, err := s.leader.Prepare(items, replace)
-	s.append(must(cmd, err))
+	return must(cmd, err)
 }
 
 func (s *shard) delete(p point) {
@@ -197,7 +205,7 @@ func (s *shard) withoutFirstChunk() *replica {
 
 func (s *shard) config(seed *replica, peers ...store.Peer) Config {
 	return Config{
-		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234,
+		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234, SilentThrough: s.silentThrough,
 		Ledger: flow.NewStorageLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
 		Read: func(_ context.Context, first, last uint64) ([]raft.Entry, error) {
 			return s.log[first-1 : min(last, first+2)], nil
@@ -329,11 +337,19 @@ func TestASalvageGivesUpKeysThatNoReplicaHas(t *testing.T) {
 				}
 				seed.damage(seed.files(".table")[0], 0, math.MaxInt)
 				seed.scrub()
-				s.expect(s.salvage(seed, s.config(seed, newReplica(s.t))), func(p point) bool {
-					return p.meter < at(meters, 0).meter || restarts
-				})
+				s.expect(s.salvage(seed, s.config(seed, newReplica(s.t))), isOfTheFirstTable)
 			})
 		})
+	}
+}
+
+// readWithout returns a Config.Read of a log that has lost some entries.
+func (s *shard) readWithout(lost ...uint64) func(context.Context, uint64, uint64) ([]raft.Entry, error) {
+	return func(_ context.Context, first, _ uint64) ([]raft.Entry, error) {
+		if slices.Contains(lost, first) {
+			return nil, nil
+		}
+		return s.log[first-1 : first], nil
 	}
 }
 
@@ -345,9 +361,7 @@ func TestASalvagePutsNoSampleInAnotherSeriesAfterALostEntry(t *testing.T) {
 		s.write(values{at(meters, 1): 666}, false)
 		seed := s.replicaAt(1)
 		cfg := s.config(seed)
-		cfg.Read = func(_ context.Context, first, _ uint64) ([]raft.Entry, error) {
-			return slices.DeleteFunc([]raft.Entry{s.log[first-1]}, func(e raft.Entry) bool { return e.Index == 2 }), nil
-		}
+		cfg.Read = s.readWithout(2)
 		s.expect(s.salvage(seed, cfg), func(p point) bool { return p.meter >= at(meters, 0).meter })
 	})
 }
@@ -361,8 +375,10 @@ func TestRandomSalvagesShowNoWrongValueAndKeepTheOtherDay(t *testing.T) {
 	}
 }
 
-func (s *shard) salvageAtRandom(random *rand.Rand) {
-	const entries = 30
+// entries is how many editAtRandom logs after the day.
+const entries = 30
+
+func (s *shard) editAtRandom(random *rand.Rand) {
 	s.writeDay()
 	for range entries {
 		somewhere := func() point { return at(random.IntN(3), random.Int64N(12)*5*minute+random.Int64N(2)) }
@@ -372,6 +388,10 @@ func (s *shard) salvageAtRandom(random *rand.Rand) {
 			s.write(values{somewhere(): random.Float64(), somewhere(): random.Float64()}, move == 1)
 		}
 	}
+}
+
+func (s *shard) salvageAtRandom(random *rand.Rand) {
+	s.editAtRandom(random)
 	s.write(values{at(0, chunk.Window): 1}, false)
 	damaged := func() *replica {
 		index := 1 + random.Uint64N(entries)

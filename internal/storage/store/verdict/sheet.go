@@ -46,7 +46,7 @@ var sheets = sync.Pool{New: func() any { return &Sheet{rests: make(map[int]batch
 func (v *Verdict) newSheet() (*Sheet, error) {
 	s := sheets.Get().(*Sheet)
 	s.verdict, s.fates, s.growth, s.isChanged, s.refusals = v, s.fates[:0], 0, false, s.refusals[:0]
-	return s, s.items.reset(v.command)
+	return s, s.items.ResetUnnumbered(v.command)
 }
 
 // revise makes a further pass over the verdict's items.
@@ -71,26 +71,15 @@ func (v *Verdict) revise(visit func(sheet *Sheet, index int, item *command.Item)
 // GroupItems is the most that Next returns.
 const GroupItems = head.WarmSeries
 
-// firstNew is the number that stands for a command's first key. No series has it, or any after it.
-const firstNew = 1 << 60
-
 // An itemReader reads a command a group at a time.
 type itemReader struct {
 	command.Reader
 	group [GroupItems]command.Item
 }
 
-func (r *itemReader) reset(cmd []byte) error {
-	err := r.Reset(cmd)
-	for i := range r.Keys {
-		r.Numbers = append(r.Numbers, firstNew+uint64(i))
-	}
-	return err
-}
-
 // each calls visit for all items of a command.
 func (r *itemReader) each(cmd []byte, visit func(index int, item *command.Item) error) error {
-	if err := r.reset(cmd); err != nil {
+	if err := r.ResetUnnumbered(cmd); err != nil {
 		return err
 	}
 	for index := 0; ; {
@@ -251,14 +240,10 @@ func (s *Sheet) rewrite() error {
 			return nil
 		}
 		kept = append(kept, v.claims[i])
-		number := item.Number
-		if number >= firstNew {
-			number = w.UseKey(int(number - firstNew))
-		}
 		if s.fates[i] == cut {
 			item.Run = s.rests[i]
 		}
-		w.Add(number, item)
+		w.AddUnnumbered(item)
 		return nil
 	})
 	s.scratch = w.Bytes()

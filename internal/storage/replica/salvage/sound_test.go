@@ -1,0 +1,172 @@
+package salvage
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+)
+
+// accept logs samples for free times as a leader of version 5 does.
+func (s *shard) accept(samples values) {
+	cmd := s.prepare(samples, false)
+	cmd[0] = byte(command.Accepted)
+	s.append(cmd)
+}
+
+// withoutKeys returns a replica that has sealed the day, and has lost its table.
+func (s *shard) withoutKeys() *replica {
+	r := s.restart(s.replicaAt(1, 1))
+	r.damage(r.files(".table")[0], 0, math.MaxInt)
+	r.scrub()
+	return r
+}
+
+func isOfTheFirstTable(p point) bool { return p.meter < at(meters, 0).meter }
+
+// withAndWithoutCrashes runs a test whose salvages of lost keys are interrupted at random.
+func withAndWithoutCrashes(t *testing.T, log func(*shard), isLost func(point) bool) {
+	for n := range 30 {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				log(s)
+				seed, random := s.withoutKeys(), rand.New(rand.NewPCG(uint64(n), 0))
+				for range n % 3 {
+					seed = s.crashInASalvage(seed, nil, random)
+				}
+				seed.scrub()
+				s.expect(s.salvage(seed, s.config(seed, newReplica(s.t))), isLost)
+			})
+		})
+	}
+}
+
+func TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog(t *testing.T) {
+	withAndWithoutCrashes(t, func(s *shard) {
+		s.writeDay()
+		s.write(values{at(0, minute): 3, at(meters, 0): 1}, true)
+		s.accept(values{at(meters+1, 0): 2, at(meters+2, 0): 3})
+		s.delete(at(meters+1, 0))
+		s.accept(values{at(1, 1): 4, at(meters, 1): 5, at(meters+1, 0): 6})
+		s.write(values{at(meters, 1): 7}, true)
+	}, isOfTheFirstTable)
+}
+
+func TestALostKeyThatSeemsNewPutsNoSampleInAnotherSeries(t *testing.T) {
+	raced, doubted := at(0, 1), at(meters, 2)
+	withAndWithoutCrashes(t, func(s *shard) {
+		early := s.prepare(values{raced: 1}, false)
+		s.writeDay()
+		s.append(early)
+		s.write(values{at(meters, 0): 2}, false)
+		s.delete(at(5, 0)) // which is sealed at once
+		s.write(values{doubted: 666}, false)
+	}, func(p point) bool { return isOfTheFirstTable(p) && p != raced || p == doubted })
+}
+
+func TestADoubtAboutNumbersEndsWhenTheLogNamesTheLast(t *testing.T) {
+	withAndWithoutCrashes(t, func(s *shard) {
+		s.writeDay()
+		s.write(values{at(meters, 0): 1, at(meters+1, 0): 2}, false)
+		s.write(values{at(meters, 1): 3, at(meters+1, 1): 4}, false)
+		s.write(values{at(meters, 2): 5}, false)
+	}, isOfTheFirstTable)
+}
+
+func TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		s.append(s.prepare(values{at(0, 1): 7, at(0, minute): 666, at(0, minute+1): 8, at(1, 1): 9}, false))
+		s.append(s.prepare(values{at(0, 2*minute): 666}, false))
+		s.append(must(command.WithNumbers(command.Refused, 0, roaring64.BitmapOf(2<<32+1, 3<<32))))
+		s.append(s.prepare(values{at(0, 1): 666}, false)) // whose sender got no answer
+		seed := s.withoutFirstChunk()
+		s.expect(s.salvage(seed, s.config(seed, s.withoutFirstChunk())), func(p point) bool { return isInFirstChunk(p) && p.time%minute == 0 })
+	})
+}
+
+func TestASalvageKeepsTheWritesAfterALostEntry(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		s.accept(values{at(meters, 0): 1})
+		s.delete(at(0, 0))
+		s.accept(values{at(0, 0): 2, at(1, 1): 3, at(meters+1, 0): 4})
+		s.accept(values{at(meters, 1): 666})
+		seed := s.replicaAt(1, 1)
+		cfg := s.config(seed)
+		cfg.Read = s.readWithout(2, 3)
+		s.expect(s.salvage(seed, cfg), func(p point) bool { return p.meter == at(meters, 0).meter })
+	})
+}
+
+// salvageAfterAMendAhead returns what is left of a day whose first chunk was mended with a replacement that is given up.
+func (s *shard) salvageAfterAMendAhead(meanwhile func(*replica)) (got, all values) {
+	s.writeDay()
+	all = s.leader.shown()
+	s.write(values{at(0, minute): 666}, true)
+	seed, ahead := s.withoutFirstChunk(), s.replicaAt(2)
+	seed.scrub()
+	check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{ahead}, PageBytes: 1 << 20}))
+	seed, s.log = s.restart(seed), s.log[:1]
+	meanwhile(seed)
+	cfg := s.config(seed)
+	cfg.Committed = 1
+	got = s.salvage(seed, cfg)
+	s.expectNothingWrong(got, all)
+	return got, all
+}
+
+func TestASalvageThatUndoesAMendKeepsTheSoundChunks(t *testing.T) {
+	inShard(t, func(s *shard) {
+		got, want := s.salvageAfterAMendAhead(func(*replica) {})
+		if maps.DeleteFunc(want, func(p point, _ float64) bool { return isInFirstChunk(p) }); !maps.Equal(got, want) {
+			s.t.Errorf("the seed shows %d samples, and not %d", len(got), len(want))
+		}
+	})
+}
+
+func TestLaterDamageCostsAnUndoneMendNoOtherChunk(t *testing.T) {
+	for suffix, lostChunks := range map[string]int{".samples": 2, ".table": 1} {
+		t.Run(suffix, func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				got, all := s.salvageAfterAMendAhead(func(r *replica) { r.damage(r.files(suffix)[0], 0.2, 1) })
+				if len(got) != len(all)-lostChunks*minutes {
+					s.t.Errorf("the seed shows %d samples of %d", len(got), len(all))
+				}
+			})
+		})
+	}
+}
+
+// A segment with replacements is damaged and mended once or twice from peers that are ahead, which are then lost.
+func TestRandomUndoneMendsShowNoWrongValue(t *testing.T) {
+	for n := range *seeds {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				random := rand.New(rand.NewPCG(n, 1))
+				s.editAtRandom(random)
+				applied := 1 + random.Uint64N(s.last()-1)
+				last := applied + random.Uint64N(s.last()-applied)
+				seed, want := s.replicaAt(applied, 1, 1+random.Uint64N(applied), 1+random.Uint64N(applied)), s.replicaAt(last).shown()
+				for _, reach := range []uint64{applied + random.Uint64N(s.last()-applied), s.last()} {
+					names := seed.files(".samples")
+					seed.damage(names[random.IntN(len(names))], random.Float64()*random.Float64()*random.Float64(), 1)
+					seed.scrub()
+					check(seed.Mend(s.t.Context(), store.MendOptions{Peers: []store.Peer{s.replicaAt(reach)}, PageBytes: 1 << 10}))
+				}
+				s.log = s.log[:last]
+				for range random.IntN(3) {
+					seed = s.crashInASalvage(seed, nil, random)
+				}
+				seed.scrub()
+				s.expectNothingWrong(s.salvage(seed, s.config(seed)), want)
+			})
+		})
+	}
+}

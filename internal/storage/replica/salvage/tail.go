@@ -1,0 +1,44 @@
+package salvage
+
+import (
+	"cmp"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+)
+
+// A tail is what the entries that a seed has yet to apply say about each other.
+type tail struct {
+	refused command.Refusals
+	// silentThrough is the last entry whose refusals may be missing from refused.
+	silentThrough uint64
+	// lastWrite is the last entry that may have been logged without a comparison, and lastUncertain the last
+	// of those through silentThrough.
+	lastWrite, lastUncertain uint64
+	// judgedFrom is the first term that is known to be of version 5, or 0. Its leaders compare before they log.
+	judgedFrom uint64
+}
+
+func (t *tail) note(e raft.Entry, isLost bool) error {
+	switch kind := command.KindOf(e.Data); {
+	case isLost:
+		t.silentThrough, t.lastUncertain = max(t.silentThrough, e.Index), t.lastWrite
+	case kind == command.Refused:
+		return t.refused.Add(e.Data)
+	case kind == command.Accepted:
+		t.judgedFrom = cmp.Or(t.judgedFrom, e.Term)
+	case kind == command.Write:
+		if t.lastWrite = e.Index; e.Index <= t.silentThrough {
+			t.lastUncertain = e.Index
+		}
+	}
+	return nil
+}
+
+func (t *tail) hindsight(e raft.Entry) store.Hindsight {
+	return store.Hindsight{
+		Refused: &t.refused, IsComplete: e.Index > t.silentThrough,
+		HasNewKeys: t.judgedFrom > 0 && e.Term >= t.judgedFrom,
+	}
+}

@@ -1,0 +1,77 @@
+package command
+
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// FirstKey is the number that stands for a command's first key. No series has it, or any after it.
+const FirstKey = 1 << 60
+
+// A Draft is a Write, a Replace or an Accepted that is taken apart to be changed. It shares that command's memory.
+type Draft struct {
+	Kind       Kind
+	Generation uint64
+	Keys       []series.Key
+
+	items []Item
+}
+
+// ReadDraft takes a command apart.
+func ReadDraft(command []byte) (*Draft, error) {
+	var (
+		r     Reader
+		group [64]Item
+	)
+	if err := r.ResetUnnumbered(command); err != nil {
+		return nil, err
+	}
+	d := &Draft{Generation: r.Generation, Keys: r.Keys, Kind: KindOf(command)}
+	for {
+		items, err := r.Read(group[:])
+		if err != nil || len(items) == 0 {
+			return d, err
+		}
+		d.items = append(d.items, items...)
+	}
+}
+
+// Names reports whether an item has the given number.
+func (d *Draft) Names(number uint64) bool {
+	return slices.ContainsFunc(d.items, func(item Item) bool { return item.Number == number })
+}
+
+// LeaveOutNumbersFrom removes the items that name their series by a number from first on, and reports whether any did.
+func (d *Draft) LeaveOutNumbersFrom(first uint64) bool {
+	before := len(d.items)
+	d.items = slices.DeleteFunc(d.items, func(item Item) bool { return first <= item.Number && item.Number < FirstKey })
+	return len(d.items) < before
+}
+
+// Encode returns a new command.
+func (d *Draft) Encode() []byte {
+	w := NewWriter(nil, d.Kind, d.Generation, d.Keys)
+	for i := range d.items {
+		w.AddUnnumbered(&d.items[i])
+	}
+	return w.Bytes()
+}
+
+// ResetUnnumbered is Reset, with the numbers from FirstKey on for the keys.
+func (r *Reader) ResetUnnumbered(command []byte) error {
+	err := r.Reset(command)
+	for i := range r.Keys {
+		r.Numbers = append(r.Numbers, FirstKey+uint64(i))
+	}
+	return err
+}
+
+// AddUnnumbered adds an item that was read after ResetUnnumbered, from a command with the same keys.
+func (w *Writer) AddUnnumbered(item *Item) {
+	number := item.Number
+	if number >= FirstKey {
+		number = w.UseKey(int(number - FirstKey))
+	}
+	w.Add(number, item)
+}

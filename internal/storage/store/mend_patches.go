@@ -1,0 +1,49 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+)
+
+// A patch is a part of a segment that a mend has asked the peers for. It may show the entries up to Reach.
+type patch struct {
+	Series numberSet
+	Times  piece.Range
+	Reach  uint64
+}
+
+type patches []patch
+
+// maxPatches bounds what a mend adds to the manifest. The last patch grows to cover all further ones.
+const maxPatches = 64
+
+func (all *patches) add(number uint64, times piece.Range, reach uint64) {
+	i := slices.IndexFunc(*all, func(p patch) bool { return p.Times == times && p.Reach == reach })
+	if i < 0 {
+		if len(*all) < maxPatches {
+			*all = append(*all, patch{Series: numberSet{roaring64.New()}, Times: times})
+		}
+		i = len(*all) - 1
+	}
+	p := &(*all)[i]
+	p.Series.Add(number)
+	p.Times, p.Reach = p.Times.Hull(times), max(p.Reach, reach)
+}
+
+// touch reports whether any covers a part of a series' times.
+func (all patches) touch(number uint64, times piece.Range) bool {
+	return slices.ContainsFunc(all, func(p patch) bool { return p.Times.Overlaps(times) && p.Series.has(number) })
+}
+
+// cover reports whether one covers all of them.
+func (all patches) cover(number uint64, times piece.Range) bool {
+	return slices.ContainsFunc(all, func(p patch) bool { return p.Times.Hull(times) == p.Times && p.Series.has(number) })
+}
+
+// beyond returns those that may show an entry after last.
+func (all patches) beyond(last uint64) patches {
+	return where(all, func(p patch) bool { return p.Reach > last })
+}

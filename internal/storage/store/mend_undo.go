@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// UndoMendsAhead is for a store that will never get the entries after last, which it need not have applied yet.
+// It removes what mends have brought from peers that were further, and puts segments in its place of which nothing
+// can be read. A mend then salvages those. Afterwards Mended is no later than last. It fails if a table is damaged.
+func (s *Store) UndoMendsAhead(ctx context.Context, last uint64) error {
+	if s.Mended() <= last {
+		return nil
+	}
+	all, err := s.jobs.claimAll(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.jobs.unclaim(all, true)
+	u := undoing{last: last, own: make(map[int64][]*segmentFile)}
+	u.mender = &mender{store: s, ctx: ctx, contents: &all.contents, removals: all.removals, throttle: s.newThrottle(repair)}
+	if err := u.prepare(); err != nil {
+		s.discardAll(filesOf(u.written))
+		return s.notice(err)
+	}
+	if err := s.commit(filesOf(slices.Concat(u.written, u.lost)), nil, u.change); err != nil {
+		return err
+	}
+	for _, f := range u.lost {
+		s.announceDamage(disk.Corrupt(f.disk.Path, "it stands for samples that were mended with entries which are given up"))
+	}
+	return nil
+}
+
+// An undoing takes back the mends that may show entries after last.
+type undoing struct {
+	*mender
+	last uint64
+	// own has, by the number of each mended segment, the new ones with what the store could read itself. written lists them all.
+	own     map[int64][]*segmentFile
+	written []*segmentFile
+	// lost stand for the rest.
+	lost []*segmentFile
+}
+
+func (u *undoing) prepare() error {
+	undone := where(u.contents.ProvisionalMends, func(p *provisionalMend) bool { return p.Until > u.last })
+	supplied := make(map[int64]patches) // by MendOf
+	for _, p := range undone {
+		supplied[p.Damaged.MendOf] = append(supplied[p.Damaged.MendOf], p.Patches.beyond(u.last)...)
+	}
+	for _, f := range u.contents.Segments {
+		if f.Provisional <= u.last || f.MendOf == 0 {
+			continue
+		}
+		if err := u.separate(f, supplied[f.MendOf]); err != nil {
+			return err
+		}
+	}
+	for _, p := range undone {
+		if p.Damaged.MendOf > 0 {
+			u.losePatches(p.Damaged, p.Patches.beyond(u.last))
+		} else if p.Damaged.Provisional <= u.last {
+			u.lose(p.Damaged)
+		}
+	}
+	return nil
+}
+
+// separate writes f anew without what was supplied, and without what has been damaged since.
+func (u *undoing) separate(f *segmentFile, supplied patches) error {
+	part, err := f.open().Part(f.Size, u.stopped)
+	if err != nil {
+		return err
+	}
+	a := &attempt{trusting: true, withheld: &supplied}
+	outputs, _, err := (&segmentMend{mender: u.mender, file: f, Part: part}).write(a)
+	if err != nil {
+		return err
+	}
+	for _, out := range outputs {
+		out.Provisional, out.Stub = u.last, f.Stub
+	}
+	u.own[f.Number], u.written = outputs, append(u.written, outputs...)
+	u.losePatches(u.contents.recordOf(f), a.patches)
+	return nil
+}
+
+func (u *undoing) losePatches(of segmentFile, lost patches) {
+	for _, p := range lost {
+		of.Times, of.FirstNumber, of.LastNumber = p.Times, p.Series.Minimum(), p.Series.Maximum()
+		u.lose(of)
+	}
+}
+
+func (u *undoing) lose(f segmentFile) {
+	// It comes last in the order of the segments, so only a peer with all entries so far may supply it.
+	f.record, f.Since = record{Number: u.store.lastFile.Add(1), Suspect: true}, u.store.Applied()
+	f.Deleted, f.Replaced = u.contents.State.Index, u.contents.State.Index
+	f.Provisional = min(f.Provisional, u.last)
+	u.lost = append(u.lost, &f)
+}
+
+func (u *undoing) change(c *contents) {
+	c.Mended = min(c.Mended, u.last)
+	c.ProvisionalMends = where(c.ProvisionalMends, func(p *provisionalMend) bool { return p.Until <= u.last })
+	var kept []*segmentFile
+	for _, f := range c.Segments {
+		if f.Provisional <= u.last {
+			kept = append(kept, u.doubted(f))
+		} else {
+			kept = append(kept, u.own[f.Number]...)
+		}
+	}
+	for _, f := range u.lost {
+		f.damaged.Store(true) // before a job can take it
+	}
+	c.Segments = append(kept, u.lost...)
+}
+
+// doubted returns f as not yet purged of the values that the lost segments replace.
+// A purge since the mend has gone by the peer's samples, which may have lacked one.
+func (u *undoing) doubted(f *segmentFile) *segmentFile {
+	for _, lost := range u.lost {
+		if f.Replaced >= lost.LastReplacement && lost.Times.Overlaps(f.Times) && lost.meet(f.Times) {
+			f = new(*f)
+			f.Replaced = lost.LastReplacement - 1
+		}
+	}
+	return f
+}
