@@ -25,7 +25,7 @@ A crash before the end of step 3 finds the damage still in place, so the same sa
 | **Each time by itself, reading only what that time needs** | Chosen. Whether a sample is dropped then depends on its series and time alone. Only an entry that has met damage is applied this way. |
 
 That loses confirmed samples between lost ones, so it is now only for entries from before version 4, and those before an entry that the log has lost.
-Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, takes them out, and keeps all else.
+Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, and takes them out. It keeps all else, but for the times that a lost chunk had if it was evenly spaced.
 
 ## When keys are lost
 

@@ -25,6 +25,8 @@ The third seemed beyond help at first, since nobody knows the times in a lost ch
 
 **Cost.** The seed reads the rest of its log twice, and needs room to rewrite a mended segment. The manifest has four new optional fields.
 
-The seed trusts fd531f7c's record, as that release did. It has a gap: a leader that lost its lead between a write and the record still reported the conflict. That value can take the place of the lost one. So can one that an older release refused, if fd531f7c or cbf88cf3 has opened its log and not sealed it since.
+fd531f7c's record has a gap: a leader that lost its lead between a write and the record still reported the conflict. The first version trusted the record alone, and the simulation showed such a value.
+So the seed also drops a sample at a time that the lost chunk had if it was evenly spaced. In an uneven chunk, or behind a lost page, a value from that gap can still take the lost one's place, and a sound sample that falls on the even grid is dropped. Nothing on the disks tells these apart.
+An older release's log counts as fd531f7c's if that or cbf88cf3 has opened it first.
 
 Where a fact is still missing, the seed drops samples and logs that: those of a doubted number, those that may have been refused without a record, and a segment that cbf88cf3 had mended.

@@ -116,7 +116,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"damage is not mended": {"session.go",
 			" s.mender.Run,", ""},
 		"a seed drops damage before it has applied its log": {"salvage/salvage.go",
-			"store.MendOptions{})", "store.MendOptions{AcceptLoss: true})"},
+			"store.MendOptions{}); err", "store.MendOptions{AcceptLoss: true}); err"},
 		"one replica moves the cutoff": {"retention/retention.go",
 			"due[len(due)-2], due[1]", "due[len(due)-1], due[len(due)-1]"},
 		"a step is final at once": {"retention/holds.go",

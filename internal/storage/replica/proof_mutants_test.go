@@ -63,6 +63,8 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a spare goes by its file":            {stale, "../heal/settings.go", "t.Kept = t.Kept.joining(told)", ""},
 		"an emptied replica goes by its file": {"TestNewMachinesWithAStaleRetentionExpireNothing", "../heal/settings.go", "!holdsReplica(dir)", "false"},
 		"a damaged note counts as none":       {"TestSparesThatLoseTheirNotesExpireNothing", "../heal/settings.go", "dir.MayHave(settingsNote)", "false"},
-		"a changed file changes nothing":      {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
+		"only the seat is restored": {"TestSparesThatLoseTheirNotesExpireNothing", "../heal/seat.go",
+			"err := t.saveNotes(t.Self.Seat())", "t.takeover = takeover{}; err := t.saveNotes(t.Self.Seat())"},
+		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
 	})
 }

@@ -117,7 +117,7 @@ func (u *undoing) change(c *contents) {
 	for _, f := range u.lost {
 		f.damaged.Store(true) // before a job can take it
 	}
-	c.Segments = append(kept, u.lost...)
+	c.Segments = slices.Concat(kept, u.lost)
 }
 
 // doubted returns f as not yet purged of the values that the lost segments replace.

@@ -82,12 +82,14 @@ func TestADoubtAboutNumbersEndsWhenTheLogNamesTheLast(t *testing.T) {
 func TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused(t *testing.T) {
 	inShard(t, func(s *shard) {
 		s.writeDay()
-		s.append(s.prepare(values{at(0, 1): 7, at(0, minute): 666, at(0, minute+1): 8, at(1, 1): 9}, false))
-		s.append(s.prepare(values{at(0, 2*minute): 666}, false))
+		s.append(s.prepare(values{at(0, 1): 7, at(0, 2): 1, at(0, minute+1): 8, at(1, 1): 9}, false))
+		s.append(s.prepare(values{at(0, 3): 1}, false))
 		s.append(must(command.WithNumbers(command.Refused, 0, roaring64.BitmapOf(2<<32+1, 3<<32))))
-		s.append(s.prepare(values{at(0, 1): 666}, false)) // whose sender got no answer
+		s.append(s.prepare(values{at(0, 1): 666, at(0, minute): 666}, false)) // whose leader was deposed at once
 		seed := s.withoutFirstChunk()
-		s.expect(s.salvage(seed, s.config(seed, s.withoutFirstChunk())), func(p point) bool { return isInFirstChunk(p) && p.time%minute == 0 })
+		s.expect(s.salvage(seed, s.config(seed, s.withoutFirstChunk())), func(p point) bool {
+			return isInFirstChunk(p) && p.time%minute == 0 || p == at(0, 2) || p == at(0, 3) // which the record names
+		})
 	})
 }
 
