@@ -50,6 +50,10 @@ const (
 	ObjectLost Reason = "object_lost"
 	// ObjectUnreadable means that a stored object may be sound, but cannot be read as it is, as when it must be thawed.
 	ObjectUnreadable Reason = "object_unreadable"
+	// TooLarge means that a stored object is larger than its reader takes.
+	TooLarge Reason = "too_large"
+	// CallerPaused means that a sound node has ended a stream or a task, since the node that had asked for it fell silent.
+	CallerPaused Reason = "caller_paused"
 	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
 	Contested Reason = "contested"
 )

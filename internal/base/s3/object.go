@@ -63,13 +63,18 @@ func (b *Bucket) head(ctx context.Context, link Link, key string) (Object, error
 
 // Get returns a small object and its ETag. If there is none, both are empty.
 func (b *Bucket) Get(ctx context.Context, key string) (content []byte, etag string, err error) {
+	return b.GetUpTo(ctx, key, maxGetBytes)
+}
+
+// GetUpTo is Get, but fails with the reason fault.TooLarge for an object of more than maxBytes.
+func (b *Bucket) GetUpTo(ctx context.Context, key string, maxBytes int64) (content []byte, etag string, err error) {
 	err = b.call(ctx, "reading", key, func(link Link) (err error) {
-		if content, etag, err = b.get(ctx, link, key); err != nil || isMD5(etag, md5.Sum(content)) {
+		if content, etag, err = b.get(ctx, link, key, maxBytes); err != nil || isMD5(etag, md5.Sum(content)) {
 			return err
 		}
 		// The ETag of an encrypted object is no checksum, so only a second copy shows that the first is sound.
 		// A gateway may cut both at the same byte, which only the object's size shows.
-		again, _, err := b.get(ctx, link, key)
+		again, _, err := b.get(ctx, link, key, maxBytes)
 		if err != nil {
 			return err
 		}
@@ -85,7 +90,7 @@ func (b *Bucket) Get(ctx context.Context, key string) (content []byte, etag stri
 	return content, etag, err
 }
 
-func (b *Bucket) get(ctx context.Context, link Link, key string) (content []byte, etag string, err error) {
+func (b *Bucket) get(ctx context.Context, link Link, key string, maxBytes int64) (content []byte, etag string, err error) {
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, b.via(link, objectBody))
 	if err != nil {
 		return nil, "", err
@@ -94,11 +99,12 @@ func (b *Bucket) get(ctx context.Context, link Link, key string) (content []byte
 	if etag = aws.ToString(out.ETag); etag == "" {
 		return nil, "", lacks("an ETag")
 	}
-	content, err = io.ReadAll(io.LimitReader(out.Body, maxGetBytes+1))
-	if len(content) > maxGetBytes {
-		return nil, "", fault.New(fault.BadRequest, "it is larger than %d MiB", maxGetBytes>>20)
+	if aws.ToInt64(out.ContentLength) <= maxBytes { // an answer need not state it
+		if content, err = io.ReadAll(io.LimitReader(out.Body, maxBytes+1)); int64(len(content)) <= maxBytes {
+			return content, etag, err
+		}
 	}
-	return content, etag, err
+	return nil, "", fault.New(fault.BadRequest, "it is larger than the %d KiB that its reader has memory for", maxBytes>>10).Because(fault.TooLarge)
 }
 
 // Replace writes an object of JSON if the key has the given ETag, or has no object if that is empty.

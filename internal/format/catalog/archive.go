@@ -53,7 +53,8 @@ type Attached struct {
 	// Added counts the samples of series that had nothing in the day, and Present of series that already had exactly these.
 	Added   int64 `json:"added"`
 	Present int64 `json:"present"`
-	// Left counts the samples of series that have different ones in the cluster. They must be written, so that the first value stays.
+	// Left counts the samples of series that have different ones in the cluster, or whose shard has no room for another stub.
+	// They must be written, so that the first value stays.
 	Left int64 `json:"left"`
 	// Epoch, if set, says that the counts mean nothing, and that the client must make a new attempt in that epoch.
 	Epoch uint64 `json:"epoch,omitempty"`

@@ -28,6 +28,8 @@ type Objects interface {
 type Reader struct {
 	Objects Objects
 	Prefix  string
+	// Limit, if set, takes the place of Objects.Get.
+	Limit *Limit
 }
 
 // IsLost reports whether err says that one object of the backups is missing or damaged.
@@ -57,8 +59,17 @@ func Encode[T Head | Manifest | List](object T) ([]byte, error) {
 	return envelope.Marshal(Version, object)
 }
 
+func (r Reader) get(ctx context.Context, key string) (text []byte, tag string, done func(), err error) {
+	if r.Limit != nil {
+		return r.Limit.get(ctx, key)
+	}
+	text, tag, err = r.Objects.Get(ctx, key)
+	return text, tag, func() {}, err
+}
+
 func (r Reader) read(ctx context.Context, name string, object any) (tag string, _ error) {
-	text, tag, err := r.Objects.Get(ctx, path.Join(r.Prefix, name))
+	text, tag, done, err := r.get(ctx, path.Join(r.Prefix, name))
+	defer done()
 	if err != nil || tag == "" {
 		return "", err
 	}
@@ -108,7 +119,7 @@ func (r Reader) CheckLatest(ctx context.Context, head Head, run int) error {
 // List reads a day's list, and checks it against the manifest's entry.
 func (r Reader) List(ctx context.Context, day Day) (List, error) {
 	l, err := r.ListNamed(ctx, day.Start, day.List)
-	if err == nil && (l.Day(day.List) != day || slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() })) {
+	if err == nil && l.Day(day.List) != day {
 		return List{}, Lost("%s is not as its manifest says", day.List)
 	}
 	return l, err
@@ -119,6 +130,9 @@ func (r Reader) ListNamed(ctx context.Context, day int64, name string) (l List, 
 	folder := FolderOf(day)
 	if err := r.readIn(ctx, folder, name, &l); err != nil {
 		return List{}, err
+	}
+	if slices.ContainsFunc(l.Parts, func(p Part) bool { return !p.IsValid() }) {
+		return List{}, Lost("%s has a part of no shard", name)
 	}
 	for _, f := range l.Files() {
 		if !isIn(folder, f.Name) {

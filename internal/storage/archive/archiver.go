@@ -157,6 +157,9 @@ func (a *Archiver) review(ctx context.Context, s *store.Store, now occasion) (fa
 				badBackup, _ = errors.AsType[*badBackupError](err)
 			}
 			failure = cmp.Or(failure, fmt.Errorf("%s: %w", catalog.Date(day.Start), err))
+			if errors.Is(err, store.ErrTooManyStubs) {
+				continue
+			}
 			if _, _, err := a.Catalog.Head(ctx); err != nil {
 				break // each further day would wait for the bucket too
 			}
@@ -190,6 +193,9 @@ func inStore(d catalog.Day) store.ArchivedDay {
 }
 
 func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) error {
+	if err := s.CheckRoomFor(inStore(day)); err != nil {
+		return err
+	}
 	files, release, err := a.openDay(ctx, s, day, func(bytes int64) (*flow.Reservation, error) { return a.awaitMemory(ctx, s.ArchiveBytes()+bytes) })
 	badReads := a.Checks.BadReads.Load()
 	if err == nil {

@@ -24,6 +24,8 @@ const (
 	// A node may have one request under way for each memoryPerRequest of its budget. The connection takes about a seventh of that.
 	// So the smallest node reads a series' year in two round trips. With maxRequests, three years take one.
 	memoryPerRequest, maxRequests = 368 << 10, 1100
+	// A head, a manifest or a list may have one part in objectShare of the budget. On the smallest node that is a manifest of forty years.
+	objectShare = 16
 )
 
 // A Bucket is a storage node's way to the archive.
@@ -37,7 +39,7 @@ type Bucket struct {
 func Open(at s3.Location, ledger *flow.Ledger, memory int64) Bucket {
 	requests := int(min(memory/memoryPerRequest, maxRequests))
 	objects := &lazyBucket{name: at.Bucket, link: s3.Link{Patience: patience, Connections: requests}, opening: disk.NewGate()}
-	return In(catalog.Reader{Objects: objects, Prefix: at.Key}, ledger, requests)
+	return In(catalog.Reader{Objects: objects, Prefix: at.Key, Limit: catalog.NewLimit(objects.getUpTo, memory/objectShare)}, ledger, requests)
 }
 
 // In returns the Bucket for any store of objects.
@@ -81,6 +83,14 @@ func (l *lazyBucket) Get(ctx context.Context, key string) (content []byte, tag s
 		return nil, "", err
 	}
 	return b.Get(ctx, key)
+}
+
+func (l *lazyBucket) getUpTo(ctx context.Context, key string, maxBytes int64) (content []byte, tag string, _ error) {
+	b, err := l.open(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	return b.GetUpTo(ctx, key, maxBytes)
 }
 
 // ReadAt implements catalog.Objects.

@@ -57,6 +57,7 @@ func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDa
 	// Another version's files may be the very damage that this one is to mend. Only a write would read them.
 	readsOthers := slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.isStub() && day.overlaps(f) && f.Stub.Source != day.Source })
 	var newIDs []series.ID
+	hasRoom := s.CheckRoomFor(day) == nil
 	for i, one := range offered {
 		var own chunk.Summary
 		if r.numbers.has(numbers[i]) {
@@ -68,12 +69,12 @@ func (s *Store) judgeAttachment(v *view, judged *verdict.Verdict, day ArchivedDa
 		switch archived := one.Total(); {
 		case own == archived && !readsOthers:
 			counts.Present += int64(archived.Count)
-		case own.Count > 0:
+		case own.Count > 0, !hasRoom:
 			counts.Left += int64(archived.Count)
 		default:
 			counts.Added, cmd.Series = counts.Added+int64(archived.Count), append(cmd.Series, one)
 		}
-		if numbers[i] == 0 {
+		if numbers[i] == 0 && hasRoom {
 			newIDs = append(newIDs, ids[i])
 		}
 	}

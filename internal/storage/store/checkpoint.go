@@ -25,9 +25,9 @@ type contents struct {
 	Dropped numberSet `json:",omitzero"`
 	// Segments are oldest first. Two hold a sample for the same series and time only after an
 	// edit or a mend. Then a tombstone hides the older, or else the newer wins.
-	Segments   []*segmentFile
-	Tombstones []*tombstone `json:",omitzero"`
-	backlog    int          // how many of the last are not compiled
+	Segments   []*segmentFile `json:",omitzero"`
+	Tombstones []*tombstone   `json:",omitzero"`
+	backlog    int            // how many of the last are not compiled
 	// Spent are the tombstones that hide nothing any more, and that a peer may have missed.
 	Spent []*tombstone `json:",omitzero"`
 	// Mended is the last entry whose effects a mend may have brought into the files.
@@ -51,7 +51,7 @@ type record struct {
 
 // A handle is an open file, and what the running store knows about it.
 type handle struct {
-	disk, bulk  *disk.File // only a segment has bulk
+	disk, bulk  *disk.File // only a local segment has bulk
 	whole       *disk.File // for reading all of the extent
 	openArchive func() remote.Reader
 	users       atomic.Int32 // checkpoints
@@ -118,10 +118,15 @@ type file struct {
 	suffix string
 	extent tree.Extent
 	start  int64 // the offset of the extent
+	// hasBulk gives it a second descriptor, with which the kernel reads ahead. Small stubs are too many for that, and need none.
+	hasBulk bool
 }
 
-func (f *tableFile) file() file   { return file{&f.record, tableSuffix, f.Extent, 0} }
-func (f *segmentFile) file() file { return file{&f.record, segmentSuffix, f.Extent, f.Moved.Bytes} }
+func (f *tableFile) file() file { return file{&f.record, tableSuffix, f.Extent, 0, false} }
+
+func (f *segmentFile) file() file {
+	return file{&f.record, segmentSuffix, f.Extent, f.Moved.Bytes, f.isLocal() || f.Size > readAheadBytes}
+}
 
 // files yields the tables and the segments.
 func (c *contents) files(yield func(file) bool) {
@@ -163,7 +168,7 @@ func (s *Store) openFile(f file) error {
 	h := &handle{openArchive: s.openArchive}
 	var err error
 	h.disk, err = open(vfs.RandomReadsOption)
-	if err == nil && f.suffix == segmentSuffix {
+	if err == nil && f.hasBulk {
 		h.bulk, err = open()
 	}
 	if err != nil {

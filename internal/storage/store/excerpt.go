@@ -49,10 +49,10 @@ type excerptPart struct {
 
 func (e *excerpt) files() (files []file) {
 	if e.Table != nil {
-		files = append(files, file{&e.Table.record, excerptSuffix, e.Table.Extent, 0})
+		files = append(files, file{&e.Table.record, excerptSuffix, e.Table.Extent, 0, false})
 	}
 	for _, p := range e.Parts {
-		files = append(files, file{&p.record, excerptSuffix, p.Extent, 0})
+		files = append(files, file{&p.record, excerptSuffix, p.Extent, 0, false})
 	}
 	return files
 }

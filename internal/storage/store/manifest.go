@@ -58,38 +58,51 @@ func (m *manifest) encode() ([]byte, error) {
 // manifestCopies is about how many times its own size a deletion's command takes while the manifest is encoded.
 const manifestCopies = 2
 
-const tombstonesField = "Tombstones"
+const segmentsField, tombstonesField = "Segments", "Tombstones"
 
-// writeJSON writes the tombstones one at a time. They may have many megabytes, which package json would hold several times over.
+// writeJSON writes the segments and the tombstones one at a time. They may have many megabytes, which package json would hold several times over.
 func (m manifest) writeJSON(w io.Writer) error {
-	out, tombstones := bufio.NewWriter(w), m.Tombstones // it keeps the first error for Flush
-	m.Tombstones = nil
+	out, segments, tombstones := bufio.NewWriter(w), m.Segments, m.Tombstones // it keeps the first error for Flush
+	m.Segments, m.Tombstones = nil, nil
 	rest, err := json.Marshal(&m)
 	if err != nil {
 		return err
 	}
-	_, _ = fmt.Fprintf(out, "%s,%q:[", rest[:len(rest)-1], tombstonesField)
-	for i, t := range tombstones {
-		if i > 0 {
-			_ = out.WriteByte(',')
-		}
-		if err := json.NewEncoder(out).Encode(t); err != nil {
-			return err
-		}
+	_, _ = out.Write(rest[:len(rest)-1])
+	if err := cmp.Or(writeArray(out, segmentsField, segments), writeArray(out, tombstonesField, tombstones)); err != nil {
+		return err
 	}
-	_, _ = out.WriteString("]}")
+	_ = out.WriteByte('}')
 	return out.Flush()
 }
 
-// readJSON reads the tombstones one at a time too.
+// writeArray adds a field to an object that has some.
+func writeArray[T any](out *bufio.Writer, field string, all []*T) error {
+	_, _ = fmt.Fprintf(out, ",%q:[", field)
+	encoder := json.NewEncoder(out)
+	for i, one := range all {
+		if i > 0 {
+			_ = out.WriteByte(',')
+		}
+		if err := encoder.Encode(one); err != nil {
+			return err
+		}
+	}
+	return out.WriteByte(']')
+}
+
+// readJSON reads them one at a time too.
 func (m *manifest) readJSON(r io.Reader) error {
 	in, rest := json.NewDecoder(r), make(map[string]json.RawMessage)
 	_, err := in.Token()
 	for err == nil && in.More() {
 		var name json.Token
-		if name, err = in.Token(); name == tombstonesField {
-			m.Tombstones, err = readTombstones(in)
-		} else if err == nil {
+		switch name, err = in.Token(); {
+		case name == segmentsField:
+			m.Segments, err = readArray[segmentFile](in)
+		case name == tombstonesField:
+			m.Tombstones, err = readArray[tombstone](in)
+		case err == nil:
 			var value json.RawMessage
 			err = in.Decode(&value)
 			rest[fmt.Sprint(name)] = value
@@ -102,16 +115,16 @@ func (m *manifest) readJSON(r io.Reader) error {
 	return cmp.Or(err, json.Unmarshal(text, m))
 }
 
-func readTombstones(in *json.Decoder) (all []*tombstone, _ error) {
+func readArray[T any](in *json.Decoder) (all []*T, _ error) {
 	if start, err := in.Token(); start == nil { // null
 		return nil, err
 	}
 	for in.More() {
-		t := new(tombstone)
-		if err := in.Decode(t); err != nil {
+		one := new(T)
+		if err := in.Decode(one); err != nil {
 			return nil, err
 		}
-		all = append(all, t)
+		all = append(all, one)
 	}
 	_, err := in.Token()
 	return all, err

@@ -201,7 +201,7 @@ func TestADeletionThatTakesTheIndexOfALostOneDeletes(t *testing.T) {
 		saveMinute(t, s, m, 0, 30, epoch)
 		flush(t, s)
 		small.leaveFree(0)
-		saveMinute(t, s, model{}, 0, 30, epoch+minute)
+		saveMinute(t, s, model{}, 0, 1000, epoch+minute) // more than fits in a block that the reserve may leave free
 		must(apply(s, deletion(s, "nothing", epoch, epoch+day-1)))
 		synctest.Wait()
 		if marked := s.view.Load().Segments[0].Deleted; marked <= s.Durable() {
