@@ -8,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -50,6 +52,44 @@ func TestScansThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
 		cancel()
 		if readers.Wait(); n.cfg.Ledger.Reserved() != 0 {
 			t.Errorf("%d bytes are still reserved", n.cfg.Ledger.Reserved())
+		}
+	})
+}
+
+func TestStalledReadersGiveBackWhatTheyHaveReadAhead(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		const count, length, blockBytes = 20, 100, 4 << 10
+		n := newNode(0)
+		ledger := n.cfg.Ledger
+		n.cfg.Archive = remote.NewClient(func(context.Context, string, []byte, int64) error { return nil }, ledger, 64)
+		n.cfg.Scan = func(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+			if req.Archive.HasFetched() {
+				return n.scan(ctx, req, filter)
+			}
+			req.Archive.Plan()
+			for at := int64(0); !req.Archive.IsFull(); at += blockBytes {
+				_, _ = req.Archive.Read(remote.Block{Offset: at, Size: blockBytes}) // it is not there yet
+			}
+			if err := req.Archive.Fetch(); err != nil {
+				return nil, err
+			}
+			return n.scan(ctx, req, filter)
+		}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range count {
+			r := &reader{t: t, credit: flow.NewCredit(flow.Grant{Frame: feed.PumpFloor})}
+			defer r.credit.Add(flow.Grant{Bytes: frameBytes, Frame: frameBytes})
+			readers.Go(func() {
+				if err := n.serve(t.Context(), feed.OpenRequest{Request: stream.Request{End: length, Content: stream.Keys}}, r); err != nil || r.next != length {
+					t.Errorf("a stream ended at %d: %v", r.next, err)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		if free, pool := ledger.Free(flow.Archive), ledger.Limit(flow.Archive); free < pool/8+pool/count/2 {
+			t.Errorf("a further reader cannot read ahead: %d of %d bytes are free", free, pool)
 		}
 	})
 }

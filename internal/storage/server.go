@@ -98,13 +98,15 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 		t := &tallySource{ctx: ctx, server: s, out: out, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
 		return t.pump.Run(req.Request, t.open)
 	}
-	if s.cfg.Archive != nil { // the batch outlives each scan, so that a slow reader has nothing fetched twice
+	parking := feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger}
+	if s.cfg.Archive != nil { // the batch outlives each scan, so that a slow reader has little fetched twice
 		req.Archive = s.cfg.Archive.Batch()
 		defer req.Archive.Close()
+		parking.ReadAhead = req.Archive
 	}
 	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
-	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger})
+	sc.pump = feed.NewPump(ctx, out, account, parking)
 	return sc.pump.Run(req.Request, sc.open)
 }
 

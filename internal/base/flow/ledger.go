@@ -88,6 +88,13 @@ func (l *Ledger) Free(pool Pool) int64 {
 	return l.free(pool)
 }
 
+// Reach returns what pool holds and what it could take now, together.
+func (l *Ledger) Reach(pool Pool) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pools[pool].used + l.free(pool)
+}
+
 // Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes the
 // queue, so it is for what is small, or belongs to a request that has been admitted.
 func (l *Ledger) Reserve(pool Pool, bytes int64) (*Reservation, error) {

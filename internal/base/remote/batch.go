@@ -33,6 +33,8 @@ const (
 type Batch struct {
 	client *Client
 	memory *flow.Reservation // nil until it wants a block
+	// overdraft stands in for memory while other pools leave no room for a single block.
+	overdraft *flow.Reservation
 
 	spans   []*span // in order
 	fetched int64   // by all plans
@@ -87,13 +89,12 @@ func (b *Batch) want(block Block) {
 	}
 	if b.memory == nil {
 		b.memory = b.client.ledger.Empty(flow.Archive)
+		b.client.batches.Add(1)
 	}
 	b.wanted, b.planned = append(b.wanted, block), b.planned+int64(block.Size)+blockOverhead
 	if b.planned > b.granted {
-		// What the batch holds now gives way to the plan. That leaves a quarter of what is free to others.
 		b.granted = b.planned + planningStep
-		room := (b.client.ledger.Free(flow.Archive) + b.memory.Bytes()) * 3 / 4
-		b.isFull = b.granted > min(room, firstBatchBytes+b.fetched, maxBatchBytes) || b.memory.Resize(max(b.memory.Bytes(), b.granted)) != nil
+		b.isFull = b.granted > min(b.room()*3/4, firstBatchBytes+b.fetched, maxBatchBytes) || b.memory.Resize(max(b.memory.Bytes(), b.granted)) != nil
 	}
 }
 
@@ -137,14 +138,14 @@ func (b *Batch) Fetch() error {
 	}
 	b.spans = append(b.spans, added...)
 	slices.SortFunc(b.spans, inOrder)
-	b.spans = readOverGaps(b.spans, (b.client.ledger.Free(flow.Archive)+b.memory.Bytes()-b.planned)/2)
+	b.spans = readOverGaps(b.spans, (b.room()-b.planned)/2)
 	added = added[:0]
 	for _, s := range b.spans {
 		if bytes += s.bytes(); s.done == nil {
 			added = append(added, s)
 		}
 	}
-	if err := b.memory.Resize(bytes); err != nil {
+	if err := b.reserve(bytes); err != nil {
 		b.spans = slices.DeleteFunc(b.spans, func(s *span) bool { return s.done == nil })
 		return err
 	}
@@ -216,12 +217,16 @@ func (b *Batch) FetchAndWait(ctx context.Context, limit time.Duration) error {
 	return nil
 }
 
-// Close ends all requests, and frees the memory.
+// Close ends all requests, and frees the memory. The batch is then as new.
 func (b *Batch) Close() {
 	for _, s := range b.spans {
 		s.cancel()
 	}
+	if b.memory != nil {
+		b.client.batches.Add(-1)
+	}
 	b.memory.Release()
+	b.overdraft.Release()
 	*b = Batch{client: b.client}
 }
 

@@ -54,6 +54,8 @@ type Client struct {
 	source Source
 	ledger *flow.Ledger
 	slots  chan struct{} // has a token for each request under way
+	// batches counts those that have wanted a block, and are not closed.
+	batches atomic.Int64
 
 	// outage is the failure of the last request, unless it concerned only the requested object.
 	outage    atomic.Pointer[fault.Error]

@@ -19,7 +19,19 @@ type Parking struct {
 	// Such a source is parked as soon as a slow reader's credit is spent, unless memory is plentiful.
 	// While anything queues in the ledger, it is also parked at the end of its time slice.
 	Ledger *flow.Ledger
+	// ReadAhead, if set, outlives the source. A pump without credit closes both once it is excessive.
+	ReadAhead ReadAhead
 }
+
+// A ReadAhead holds what a source has fetched, and can fetch again.
+type ReadAhead interface {
+	HasFetched() bool
+	IsExcessive() bool
+	Close()
+}
+
+// readAheadReview is how often a pump without credit checks its ReadAhead.
+const readAheadReview = 250 * time.Millisecond
 
 // plentifulBytes is room for a burst of about fifteen new scans.
 const plentifulBytes = 32 << 20
@@ -86,9 +98,23 @@ func (p *Pump) failsReview() bool {
 	return sent == 0 || excess > 1<<20 && float64(excess) > 3*sent
 }
 
+// reviewReadAhead closes an excessive ReadAhead. If it keeps one, it returns when to look again.
+func (p *Pump) reviewReadAhead() <-chan time.Time {
+	switch ahead := p.parking.ReadAhead; {
+	case ahead == nil || !ahead.HasFetched():
+	case ahead.IsExcessive():
+		p.closeSource()
+		ahead.Close()
+	default:
+		return time.After(readAheadReview)
+	}
+	return nil
+}
+
 // wait returns when the credit has changed, or it may be time to park the source.
 func (p *Pump) wait() error {
 	var (
+		again   = p.reviewReadAhead()
 		due     <-chan time.Time
 		crowded <-chan struct{}
 	)
@@ -105,6 +131,7 @@ func (p *Pump) wait() error {
 	}
 	select {
 	case <-p.out.Credit().Changed():
+	case <-again:
 	case <-due:
 	case <-crowded:
 	case <-p.ctx.Done():
