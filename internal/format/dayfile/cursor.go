@@ -125,7 +125,8 @@ func (c *cursor) nextRow() error {
 	}
 	suffix := r.Bytes(added)
 	const window = uint64(chunk.Window)
-	if r.Failed || shared > uint64(len(c.row.Key)) || shared+added == 0 || start >= window || duration >= window-start ||
+	if r.Failed || shared > uint64(len(c.row.Key)) || shared+added == 0 || shared+added > series.MaxKeyBytes ||
+		start >= window || duration >= window-start ||
 		count>>flagBits-1 >= chunk.MaxSamples || size > uint64(min(maxChunkBytes, c.end-c.offset)) {
 		return damaged("a row of its index is malformed")
 	}

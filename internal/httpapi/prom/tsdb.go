@@ -50,6 +50,7 @@ func (s *server) serveTSDBStatus(w http.ResponseWriter, r *http.Request) {
 		outcome
 		Data cardinality.Stats `json:"data"`
 	}{ending, stats})
+	_ = memory.Resize(min(memory.Bytes(), int64(cap(text)))) // a slow client may keep this for long; shrinking cannot fail
 	out.End(text, false)
 }
 

@@ -3,7 +3,12 @@ package prom
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -23,4 +28,19 @@ func TestCancelledStatisticsEndWithinAFrame(t *testing.T) {
 	if visits != 1 || !errors.Is(err, context.Canceled) {
 		t.Errorf("it ends after %d series, with %v", visits, err)
 	}
+}
+
+func TestStatisticsKeepOnlyTheirAnswerForASlowClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		server, client := net.Pipe()
+		defer synctest.Wait()
+		defer client.Close()
+		go f.mux.ServeHTTP(stalledResponse{httptest.NewRecorder(), server}, httptest.NewRequest(http.MethodGet, "/api/v1/status/tsdb", nil))
+		if synctest.Wait(); f.ledger.Reserved() == 0 || f.ledger.Reserved() > f.ledger.Size()/statsShare {
+			t.Errorf("%d bytes are reserved", f.ledger.Reserved())
+		}
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		synctest.Wait()
+	})
 }

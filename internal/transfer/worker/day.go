@@ -79,6 +79,27 @@ func (r *runningTask) doDay(ctx context.Context, t task.Task, size daySize, job 
 	return outcome, blameStore(err)
 }
 
+// renewSources keeps the old ones if there is no memory for the new. Should those expire, the driver repeats the task.
+func (r *runningTask) renewSources(sources []string) {
+	const headerBytes = 16
+	bytes := cap(sources) * headerBytes
+	for _, source := range sources {
+		bytes += len(source)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sourcesMemory != nil && r.sourcesMemory.Resize(int64(bytes)) == nil {
+		r.sources.Store(&sources)
+	}
+}
+
+func (r *runningTask) releaseSources() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sourcesMemory.Release()
+	r.sourcesMemory = nil
+}
+
 // A storeWriter keeps the store's failures apart from those of the scan that feeds it.
 type storeWriter struct{ io.Writer }
 

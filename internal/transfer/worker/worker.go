@@ -82,6 +82,8 @@ func (w *Worker) supervise(
 		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
 	})
 	defer running.abandoned.Stop()
+	running.sourcesMemory = w.Ledger.Empty(flow.Overdraft)
+	defer running.releaseSources()
 	if _, exists := w.tasks.LoadOrStore(t.ID, running); exists {
 		return outcome, fault.New(fault.Unavailable, "the task is running already")
 	}
@@ -124,7 +126,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 	running.abandoned.Reset(driverSilence)
 	running.signatures.accept(poll)
 	if poll.Sources != nil {
-		running.sources.Store(&poll.Sources)
+		running.renewSources(poll.Sources)
 	}
 	for limit := time.After(task.PollWait); ; {
 		if status, urgent := running.status(poll); urgent {
@@ -158,6 +160,8 @@ type runningTask struct {
 	mu      sync.Mutex
 	written task.Written
 	ending  bool
+	// sourcesMemory holds the sources that a poll has brought, which outlive it. It is nil once the task has ended.
+	sourcesMemory *flow.Reservation
 }
 
 func (r *runningTask) noteEnding() {
