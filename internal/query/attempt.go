@@ -226,7 +226,9 @@ func (a *attempt) close() {
 			health.Stuck(time.Now(), node) // silence weighs more
 			<-ended
 		}
-		if inbound.Liveness().Heard != heard {
+		if now := inbound.Liveness(); now.WasUnheard { // it may still be deaf
+			health.Silent(time.Now(), node)
+		} else if now.Heard != heard {
 			health.HeardFrom(node)
 		}
 	})

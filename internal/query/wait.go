@@ -130,6 +130,10 @@ func (in *input) poll(a *attempt) error {
 	if (in.rest.Version || in.rest.NeverExpired) && fault.ReasonOf(err) == fault.TooNew {
 		return err // the node is sound, and the query that waits for this answer can do without it
 	}
+	if fault.ReasonOf(err) == fault.CallerPaused { // the node is sound, so it keeps its turn
+		in.reopen(a)
+		return nil
+	}
 	if fault.ReasonOf(err) == fault.Split {
 		in.run.cfg.Topology.LagsBehind(a.node)
 	}
@@ -144,6 +148,16 @@ func (in *input) poll(a *attempt) error {
 		in.primary = nil
 	}
 	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica || in.late)
+}
+
+// reopen gives a's place and window to a new stream from the same node.
+func (in *input) reopen(a *attempt) {
+	a.drop()
+	if again := in.openIn(a.window, a.window.Restart(in.heldBytes()), a.node); a == in.primary {
+		in.primary = again
+	} else {
+		in.spare = again
+	}
 }
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.

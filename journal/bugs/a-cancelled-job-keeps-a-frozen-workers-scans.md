@@ -1,6 +1,6 @@
 # A cancelled job keeps the scans of a frozen worker for 8 s
 
-**Class:** promise. **State:** open, in the case that is named below.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested the nightly export independently.
 
@@ -13,7 +13,6 @@ The order goes down the tree, since a root has no links to the storage nodes, an
 
 The id is the attempt's, and not the job's: the driver also hangs up on an attempt that a rival has beaten, while the job goes on.
 
-**Limit.** If the relaying root is frozen, nobody learns that the client is dead, and the tasks end when their links time out. So they do on a worker of the last release.
+**Limit.** If the relaying root is frozen, nobody learns that the client is dead. That took [another fix](a-frozen-root-kept-cancelled-queries.md).
 
 **Test.** `TestACancelledJobFreesTheScansOfAFrozenWorker` in `internal/dev/e2e/bucket`, and `TestACancelledTaskIsFreedPastItsFrozenWorker` in `internal/dev/treesim`, with a mutant.
-`TestACancelledQueryIsFreedPastItsFrozenRoot` has that case, and is expected to fail.

@@ -214,12 +214,17 @@ func TestFailuresBeforeTheFirstByte(t *testing.T) {
 }
 
 func TestAFailureMidwayCutsTheResponse(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { testAFailureMidway(t, false) })
+	t.Run("TLS", func(t *testing.T) { testAFailureMidway(t, true) })
+}
+
+func testAFailureMidway(t *testing.T, hasTLS bool) {
 	data := apitest.Generate(1500, 1440)
 	eachFormat(t, func(t *testing.T, format string) {
 		for _, frame := range []int{2, 40} { // before and after the pool of formatters has begun
 			var log bytes.Buffer
 			server := apitest.Serve(t, apitest.Options{
-				Data: data, OnFrame: failAt(frame, fault.New(fault.ShardUnavailable, "no quorum")), Log: slog.New(slog.NewTextHandler(&log, nil)),
+				Data: data, TLS: hasTLS, OnFrame: failAt(frame, fault.New(fault.ShardUnavailable, "no quorum")), Log: slog.New(slog.NewTextHandler(&log, nil)),
 			})
 			got := get(t, server, "format", format)
 			server.Close() // which waits for the handler and its log line

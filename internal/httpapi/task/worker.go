@@ -47,8 +47,8 @@ func newServer(config Config) *server {
 	}
 	s.calls = map[string]transport.CallHandler{
 		offerCall:   inJSON(s.Ledger, offerCall, s.offer),
-		runCall:     inJSON(s.Ledger, runCall, s.runReading),
-		restoreCall: inJSON(s.Ledger, restoreCall, s.run),
+		runCall:     transport.WhileCallerAnswers(inJSON(s.Ledger, runCall, s.runReading)),
+		restoreCall: transport.WhileCallerAnswers(inJSON(s.Ledger, restoreCall, s.run)),
 		pollCall:    inJSON(s.Ledger, pollCall, s.poll),
 	}
 	factory := promauto.With(config.Metrics)

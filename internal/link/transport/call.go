@@ -18,10 +18,11 @@ const exchangeBytes = 8 << 10
 // caller gives up or the link breaks.
 type CallHandler func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error)
 
-type oldCallerKey struct{}
-
 // IsOldCaller reports whether a handler's context is that of a call from release fd531f7c.
-func IsOldCaller(ctx context.Context) bool { return ctx.Value(oldCallerKey{}) != nil }
+func IsOldCaller(ctx context.Context) bool {
+	l, isRemote := ctx.Value(linkKey{}).(*link)
+	return isRemote && l.version < Version4
+}
 
 // Handle registers the handler of a method. Each call runs on its own goroutine.
 func (n *Network) Handle(method string, h CallHandler) {
@@ -155,10 +156,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method).Because(fault.Unserved), memory)
 		return nil
 	}
-	ctx, cancel := context.WithCancelCause(context.Background())
-	if l.version < Version4 {
-		ctx = context.WithValue(ctx, oldCallerKey{}, true)
-	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(context.Background(), linkKey{}, l))
 	l.add(h.id, servedCall(cancel))
 	go func() {
 		defer cancel(nil)

@@ -58,6 +58,8 @@ type link struct {
 	// receipt is when the last one came.
 	receipt atomic.Pointer[time.Time]
 
+	watch watch
+
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
 	lastID    uint64

@@ -15,7 +15,7 @@ import (
 )
 
 // A StreamHandler serves one stream, and returns nil only if it sent all of it.
-// Its context ends when the receiver cancels or the link breaks. After an error, frames that have not left are dropped.
+// Its context ends when the receiver cancels or falls silent, or the link breaks. After an error, frames that have not left are dropped.
 type StreamHandler func(ctx context.Context, out *Outbound, request []byte) error
 
 // HandleStreams registers the handler that runs, on its own goroutine, for each stream.
@@ -146,7 +146,9 @@ func (l *link) acceptStream(h header, r *reader) error {
 	l.add(h.id, out)
 	go func() {
 		stack.Grow()
+		stopWatching := l.onSilence(func() { cancel(l.paused(fault.Cancelled)) }) // for which no release blames the sender
 		err := fault.Contain(func() error { return handler(ctx, out, request) })
+		stopWatching()
 		l.remove(h.id)
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)

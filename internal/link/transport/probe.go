@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 )
 
@@ -72,6 +73,8 @@ type Liveness struct {
 	EndedAt time.Time
 	// Broken is the failure of its link, if that ended it.
 	Broken error
+	// WasUnheard says that the sender has ended it, since nothing came from this node.
+	WasUnheard bool
 }
 
 // Liveness returns the sender's signs of life.
@@ -81,6 +84,7 @@ func (in *Inbound) Liveness() Liveness {
 	p := Liveness{
 		Heard: in.link.heard.Load(), RoundTrip: time.Duration(in.link.roundTrip.Load()),
 		Work: in.work, WaitsFor: in.waitsFor, EndedAt: in.endedAt, Broken: in.linkErr,
+		WasUnheard: fault.ReasonOf(in.outcome) == fault.CallerPaused,
 	}
 	if p.RoundTrip == 0 {
 		p.Unanswered = time.Since(in.link.began)

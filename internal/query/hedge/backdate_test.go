@@ -33,3 +33,17 @@ func TestAReplicaThatFailedLongAgoIsAskedAgain(t *testing.T) {
 		t.Errorf("if a is still down, the wait is over, but got %v", err)
 	}
 }
+
+func TestAServersOwnPauseUsesUpNoPatience(t *testing.T) {
+	only, now := &topology.Node{Name: "a"}, time.Unix(100, 0)
+	m := hedge.New(hedge.Config{
+		Route: hedge.Route{Nodes: []*topology.Node{only}}, Health: hedge.NewHealth(func(hedge.Suspect) {}), Patience: 2 * time.Second,
+		Barred: func(*topology.Node) bool { return false }, Answered: func(*topology.Node) bool { return false },
+	}, now)
+	if err := m.Dry(now); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.Failed(now.Add(6*time.Second), only, fault.New(fault.Unavailable, "it has closed the link"), true); err != nil {
+		t.Errorf("the shard is given up before the node is dialled again: %v", err)
+	}
+}

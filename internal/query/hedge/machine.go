@@ -52,6 +52,8 @@ const (
 	// However short the patience, a silent replica gets minSilentWait, and a stuck one minStuckWait.
 	minSilentWait = time.Second
 	minStuckWait  = time.Minute
+	// A longer time than ownPause without a tick was this server's own pause, in which the nodes may have hung up. It uses up no patience.
+	ownPause = time.Second
 	// maxBreaks is how often work that ends in a failure renews the patience, since the query may be the cause.
 	maxBreaks = 8
 )
@@ -293,6 +295,9 @@ func (m *Machine) NextTick(waiting int64) time.Duration {
 
 func (m *Machine) countWaiting(now time.Time) {
 	if m.state != Flowing {
+		if gap := now.Sub(m.wait.lastEvent); gap > ownPause {
+			m.wait.began = m.wait.began.Add(gap)
+		}
 		m.pace.waited += now.Sub(m.wait.lastEvent)
 		m.pace.own += now.Sub(m.wait.lastEvent)
 		m.wait.lastEvent = now

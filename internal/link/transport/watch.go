@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A frozen peer passes on no cancellation, and the keepalive takes too long for the second within which memory must be free.
+// So work for a peer ends after watchTicks ticks of silence. The link stays, and a peer that had only paused asks again.
+// Ticks are counted, as the keepalive's are.
+const (
+	watchTick  = 100 * time.Millisecond
+	watchTicks = 6
+	// A peer that falls silent more than maxPauses times, each within pauseMemory of the last, is slow or far away, and not frozen.
+	// It is left to the keepalive, or long work for it would never finish.
+	maxPauses   = 5
+	pauseMemory = time.Minute
+)
+
+// A watch ends the work that a link's peer has asked for, if that peer falls silent.
+type watch struct {
+	mu        sync.Mutex
+	work      map[*func()]struct{} // each function ends some
+	timer     *time.Timer          // nil without work
+	heard     uint64
+	silent    int
+	pauses    int
+	lastPause time.Time
+}
+
+// onSilence calls end if the peer falls silent before stop is called.
+func (l *link) onSilence(end func()) (stop func()) {
+	w := &l.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer == nil {
+		w.work, w.heard, w.silent = make(map[*func()]struct{}), l.heard.Load(), 0
+		w.timer = time.AfterFunc(watchTick, l.checkWatch)
+	}
+	w.work[&end] = struct{}{}
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.work, &end)
+	}
+}
+
+func (l *link) checkWatch() {
+	w := &l.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.work) == 0 {
+		w.timer = nil
+		return
+	}
+	w.timer.Reset(watchTick)
+	w.silent++
+	if heard := l.heard.Load(); heard != w.heard {
+		w.heard, w.silent = heard, 0
+	}
+	if w.silent == 1 {
+		l.send(kindPing, 0, 0, 0)
+	}
+	if w.silent == watchTicks && w.countPause() <= maxPauses {
+		for end := range w.work {
+			(*end)()
+		}
+	}
+}
+
+// countPause returns how many pauses have now come in a row.
+func (w *watch) countPause() int {
+	if time.Since(w.lastPause) > pauseMemory {
+		w.pauses = 0
+	}
+	w.pauses, w.lastPause = w.pauses+1, time.Now()
+	return w.pauses
+}
+
+// paused returns the error of work that was ended for the peer's silence.
+func (l *link) paused(code fault.Code) error {
+	return fault.New(code, "%s was silent for %v", l.peer.Name, watchTicks*watchTick).Because(fault.CallerPaused)
+}
+
+type linkKey struct{}
+
+// WhileCallerAnswers wraps a handler that holds much memory for long. Its context then ends when the caller falls silent, as a stream's does.
+func WhileCallerAnswers(handle CallHandler) CallHandler {
+	return func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
+		l, isRemote := ctx.Value(linkKey{}).(*link)
+		if !isRemote {
+			return handle(ctx, from, request)
+		}
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer l.onSilence(func() { cancel(l.paused(fault.Unavailable)) })()
+		answer, err := handle(ctx, from, request)
+		if cause := context.Cause(ctx); err != nil && fault.ReasonOf(cause) == fault.CallerPaused {
+			return nil, cause
+		}
+		return answer, err
+	}
+}
