@@ -13,7 +13,7 @@ import (
 
 func TestACancelledQueryIsFreedPastItsFrozenRoot(t *testing.T) {
 	for _, victims := range [][]string{{"root-0"}, {"root-0", "mid-0"}, {"root-0", "mid-0", "leaf-0"}} {
-		scenario(t, fmt.Sprint(victims), heavy(1, 1, 1, 1), func(t *testing.T, c *cluster) {
+		scenario(t, fmt.Sprint(victims), heavy(1, 1, 1, 1), func(_ *testing.T, c *cluster) {
 			result := c.openUnread()
 			for _, victim := range victims {
 				defer freeze(c, victim)()
@@ -31,8 +31,11 @@ func TestARootThatPausesGivesTheWholeAnswer(t *testing.T) {
 			scenario(t, fmt.Sprint(tiers, pause), heavy(2, tiers...), func(t *testing.T, c *cluster) {
 				c.kill(c.topology.Replicas(0)[2].Name) // so there is no spare
 				got, frames := &reading{gaps: map[int]series.Cursor{}}, 0
-				err := c.readFrom(t.Context(), c.process("root-0").node, everything(), got, func() {
+				req := everything()
+				req.ShardWait = 0
+				err := c.readFrom(t.Context(), c.process("root-0").node, req, got, func() {
 					if frames++; frames%3 == 0 && frames < 30 {
+						time.Sleep(time.Second) // until it waits for its client, since a simulated freeze does not stop its timers
 						thaw := freeze(c, "root-0")
 						time.Sleep(pause)
 						thaw()

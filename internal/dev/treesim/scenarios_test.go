@@ -320,7 +320,10 @@ func TestACancelledTaskIsFreedPastItsFrozenWorker(t *testing.T) {
 					t.Cleanup(freeze(c, victim))
 				}
 				go root.AbandonTask(worker.node, "a task")
-				time.Sleep(900 * time.Millisecond)
+				time.Sleep(400 * time.Millisecond) // before any node notices the silence by itself
+				if victims[0] != "root-1" {
+					time.Sleep(500 * time.Millisecond) // the order has to pass it
+				}
 				c.requireIdle(victims...)
 			})
 		}
