@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/keyring"
@@ -160,13 +161,22 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 		}
 	}
 	// A node that is down asks the map as it starts. But a firewall can close the port of one that runs on its lease.
-	if isAnyPortClosed && len(u.Nodes) == 0 {
+	if len(u.Nodes) == 0 && (isAnyPortClosed || cfg.hasUnlistedNode(ctx)) {
 		timing.Sleep(ctx, keyring.Lease)
 	}
 	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Write) || t.Rights.Allow(token.Correct) }) {
 		u.Nodes = append(u.Nodes, cfg.undecidedShards(ctx)...)
 	}
 	return u, ctx.Err()
+}
+
+// hasUnlistedNode reports whether some node knows of a root that is only in its own topology file, and so was not told.
+func (cfg Config) hasUnlistedNode(ctx context.Context) bool {
+	listed := make(map[string]bool)
+	for _, n := range cfg.Topology.Snapshot().Nodes {
+		listed[n.Name] = true
+	}
+	return slices.ContainsFunc(cfg.Gather(ctx).Nodes, func(n status.Node) bool { return !listed[n.Name] })
 }
 
 // undecidedShards has a line for each shard that may yet save a write whose request has ended without an answer.

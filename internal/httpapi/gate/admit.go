@@ -92,7 +92,6 @@ func (g *Gate) Enter(kind Kind, w http.ResponseWriter, r *http.Request, next htt
 	}
 	defer leave()
 	c.isAdmitted.Store(true)
-	defer c.isAdmitted.Store(false)
 	g.cfg.Displace(kernelBytes)
 	defer g.cfg.Displace(-kernelBytes)
 	if !g.staysOpen(kind, c) {

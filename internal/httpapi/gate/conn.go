@@ -27,7 +27,7 @@ type conn struct {
 	// isMute fails all further writes. As it closes, TLS would otherwise send close_notify, which tells the client
 	// that the response has ended in good order. And it would wait for seconds to do so, if the client has stalled.
 	isMute atomic.Bool
-	// isAdmitted is set while a request for data has its share of the slots, or pays the ledger.
+	// isAdmitted is set for a request for data, until net/http has sent the last of its answer.
 	isAdmitted atomic.Bool
 
 	// These belong to the goroutine that serves the connection.
@@ -83,6 +83,7 @@ func (c *conn) enter(state http.ConnState) {
 	c.slowDown()
 	if state == http.StateIdle {
 		c.since, c.headBytes, c.served = time.Now(), 0, true
+		c.isAdmitted.Store(false)
 	}
 	c.mu.Unlock()
 	if owes && c.endRent != nil {

@@ -157,6 +157,20 @@ func TestALinkNeedsTheKeyForItsNode(t *testing.T) {
 	}
 }
 
+func TestAForgedSignatureAndALinkFromAnotherProgramAreRefused(t *testing.T) {
+	token, _ := newOperator(t)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		r.Header.Set(operator.SignatureHeader, "made up signature")
+		checkAccess(t, "this test", &Guard{Operator: token, Node: "leaf-0"}, r, Read, Write, Inspect)
+	}))
+	defer server.Close()
+	response, err := server.Client().Get(server.URL + "/api/v1/admin/override")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+}
+
 func TestOnlyTheClustersNodesArePeers(t *testing.T) {
 	dir, sibling, cluster := t.TempDir(), t.TempDir(), newTopology()
 	own := issue(t, dir, cluster)

@@ -8,10 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // RevokedDir is where, in a credentials folder, nodes keep the revocations that they hear of.
@@ -21,9 +24,14 @@ const RevokedDir = "revoked"
 // All nodes of a machine may use it at once.
 type Revocations struct{ dir string }
 
-// Revocations returns those of the node's cluster. A copy of the cluster has its own, also if it shares the credentials.
+// Revocations returns those of the node's cluster. Copies of a cluster that share the credentials each have their own.
+// Credentials beside the data are not shared, but copied or moved with it, and take their revocations along.
 func (f *Folder) Revocations() Revocations {
-	owner := sha256.Sum256(fmt.Appendf(nil, "%q %q", f.cluster.Cluster, f.cluster.Copy))
+	copyName := f.cluster.Copy
+	if slices.ContainsFunc(f.cluster.Nodes, func(n *topology.Node) bool { return n.DataDir == filepath.Join(filepath.Dir(f.dir), n.Name) }) {
+		copyName = ""
+	}
+	owner := sha256.Sum256(fmt.Appendf(nil, "%q %q", f.cluster.Cluster, copyName))
 	return Revocations{filepath.Join(f.dir, RevokedDir, fmt.Sprintf("%x", owner[:8]))}
 }
 
@@ -55,8 +63,22 @@ func (r Revocations) read(hash token.Hash) (t token.Token, _ error) {
 	return t, err
 }
 
-// Keep adds the revoked tokens of a set.
+// keepWait is all that a disk which hangs may hold up the node's tokens.
+const keepWait = 2 * time.Second
+
+// Keep adds the revoked tokens of a set. If that takes too long, it fails, and goes on trying.
 func (r Revocations) Keep(set token.Set) error {
+	done := make(chan error, 1)
+	go func() { done <- r.write(set) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(keepWait):
+		return fmt.Errorf("writing to %s takes over %v", r.dir, keepWait)
+	}
+}
+
+func (r Revocations) write(set token.Set) error {
 	for _, t := range set {
 		if !t.IsRevoked() || !t.Hash.IsValid() {
 			continue

@@ -31,8 +31,8 @@ const (
 	// An export has up to 64 ranges and some surveys, or 256 tasks.
 	placeQueries, placeTasks = 80, 256
 	// Three full reads may cover a series: an export's first request, the range that has taken over from it,
-	// and that range's next attempt. A backup makes 16 light ones.
-	fullWeight, lightWeight, placeWeight = 6, 1, 3 * fullWeight
+	// and that range's next attempt. A backup makes 16 light ones, and their next attempts.
+	fullWeight, lightWeight, placeWeight = 12, 1, 3 * fullWeight
 )
 
 // A place has those parts of a job that count as one large query.

@@ -16,7 +16,7 @@ func TestOneJobsNameDoesNotLiftTheLimitOfExports(t *testing.T) {
 		"ranges that overlap": {func(i int) Part { return Part{After: key(i)} }, 3},
 		"ranges that widen":   {func(i int) Part { return Part{After: key(1000 - i), Through: key(1001 + i)} }, 3},
 		"ranges side by side": {func(i int) Part { return Part{After: key(i), Through: key(i + 1)} }, 80},
-		"days of a shard":     {func(int) Part { return Part{Kind: Light} }, 18},
+		"days of a shard":     {func(int) Part { return Part{Kind: Light} }, 36},
 		"tasks":               {func(int) Part { return Part{Kind: Task} }, 256},
 	} {
 		quota := newAccount(Token{Hash: "a", Limits: Limits{MaxExports: 2}}).Queries()

@@ -113,6 +113,24 @@ func TestARootThatIsCutOffStopsWithinItsLease(t *testing.T) {
 	}
 }
 
+func TestARevocationOutwaitsARootThatOnlyItsOwnFileLists(t *testing.T) {
+	r := up(t)
+	r.add("leaked", "read")
+	own, err := topology.Load(r.TopologyFile())
+	r.must(err)
+	added := *own.Node("root-0")
+	added.Name, added.Address = "root-9", e2e.FreeAddress(t)
+	own.Nodes = append(own.Nodes, &added)
+	r.must(own.Save(r.TopologyFile()))
+	e2e.Run(t, "certs", "--topology", r.TopologyFile(), "--out", filepath.Join(r.Dir, "credentials")).Succeeded()
+	r.Start(added.Name)
+	r.AwaitReady(added.Name)
+	began := time.Now()
+	if r.revoke("leaked").Succeeded(); time.Since(began) < keyring.Lease {
+		t.Error("revoke has not waited for the lease of a root that it cannot tell")
+	}
+}
+
 func TestARevocationOutwaitsARootBehindAClosedPort(t *testing.T) {
 	r := up(t)
 	leaked := r.add("leaked", "read")
