@@ -12,3 +12,5 @@
 | With a hung disk under its credentials, a root refused all named tokens. | It wrote `revoked/` under the lock that its lease needs. | It waits 2 s for that write, and then warns. | `TestKeepingRevocationsDoesNotHangWithItsDisk` |
 | In a crowd, a reader that paused for 14 s lost the end of a PromQL answer. | net/http sends the last 4 KiB after the handler has returned, and those counted as a brief answer. | A request stays admitted until its connection is idle. | `TestTheEndOfALongAnswerIsNoBriefOne` |
 | After a break that the root did not notice, a backup was refused 541 times by its own `--max-exports 1`. | A job had room for 18 light reads, and 16 dead ones held it. | It has room for 36. | `internal/model/token`'s test of a job's place |
+
+The tester also took the ticket off a captured admin request, which then acted again. The operator's signature now covers Sluice's own headers (`TestASignatureIsGoodForOneRequest`).

@@ -86,6 +86,7 @@ func TestASignatureIsGoodForOneRequest(t *testing.T) {
 		"a profile's route": func(r *http.Request) { r.URL.Path = "/debug/pprof" + r.URL.Path },
 		"another query":     func(r *http.Request) { r.URL.RawQuery = "match[]=all" },
 		"another type":      func(r *http.Request) { r.Header.Set("Content-Type", "text/plain") },
+		"another ticket":    func(r *http.Request) { r.Header.Set("X-Sluice-Admin-Ticket", "7") },
 		"no body":           withBody("", 0),
 		"half the body":     withBody(form[:13], 13),
 		"a longer body":     withBody(form+"0", -1),

@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"hash"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,9 +39,13 @@ func (t *Token) isFresh(challenge string) bool {
 // signature leaves out what comes before adminPath, which a proxy may take off.
 func (t *Token) signature(r *http.Request, challenge, bodySum string) string {
 	_, route, _ := strings.Cut(r.URL.Path, adminPath)
-	return challenge + " " + bodySum + " " + t.mac(strings.Join([]string{
-		"request", challenge, bodySum, r.Method, r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"), r.URL.RawQuery, route,
-	}, "\n"))
+	lines := []string{"request", challenge, bodySum, r.Method, r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"), r.URL.RawQuery, route}
+	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
+		if strings.HasPrefix(name, "X-Sluice-") { // such as the ticket that keeps it from acting twice
+			lines = append(lines, name+": "+r.Header.Get(name))
+		}
+	}
+	return challenge + " " + bodySum + " " + t.mac(strings.Join(lines, "\n"))
 }
 
 // CheckSignature fails unless Prove has signed r a short while ago. It has r's body fail, in place of its last bytes,

@@ -32,6 +32,8 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 		request, err := http.NewRequest(http.MethodPost, url+deletePath, strings.NewReader(form))
 		must(t, err)
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		ticket, _ := unnamedDeletion.refused(t, url, "")
+		request.Header.Set("X-Sluice-Ticket", ticket)
 		must(t, operator.Prove(request, http.DefaultTransport))
 		answers := bufio.NewReader(conn)
 		expect := func(status int) {
@@ -44,7 +46,6 @@ func TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp(t *testing.T) {
 			}
 		}
 
-		ticket, _ := unnamedDeletion.refused(t, url, "")
 		if !test.hasBegun {
 			freeze(t, c, "root-1")
 		}
