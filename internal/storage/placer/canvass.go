@@ -17,8 +17,9 @@ import (
 // nodes can tell them better. So placers canvass: they ask nodes for their copies of the map, and for the placers that
 // those know, and then ask these. A node whose copy has something that theirs lacks is a rival, and every round asks it.
 //
-// A round that rests on disks, or whose node knows a later layout, first canvasses all storage nodes and roots. It may
-// reach none that knows better, so the first placer goes on canvassing a few at a time.
+// A round that rests on disks, or whose node knows a later layout, first canvasses all storage nodes and roots. The
+// former, which includes the founding of a map, needs most storage nodes to answer. Even so it may reach none that
+// knows better, so the first placer goes on canvassing a few at a time.
 // See journal/asking-around-for-another-map.md.
 
 // canvassCall takes whether the layout is wanted, and returns a testimony.
@@ -131,8 +132,34 @@ func (c copies) rivalsOf(v register.Value) []string {
 	})
 }
 
-func (p *Placer) findRivals(ctx context.Context, v register.Value) []string {
-	return p.canvassAll(ctx).rivalsOf(v)
+func (p *Placer) findRivals(ctx context.Context, v register.Value) (rivals, unheard []string) {
+	found := p.canvassAll(ctx)
+	return found.rivalsOf(v), p.unheard(found, v)
+}
+
+// unheard returns the storage nodes that a canvass has not reached, if the cluster may have moved to those since v.
+// They must be on several machines, and be most of the nodes, or half with a spare among them.
+// Nodes that v knows to be retired do not count, since they are often off for good.
+func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
+	t := p.Topology.Snapshot()
+	m, _ := p.coder.decode(v.Data) // it is empty until it is founded
+	if m.Layout.Supersedes(t.Layout()) {
+		t = t.With(m.Layout)
+	}
+	heard, hasSpare, s, machines := 0, false, newSpread(t, nil), map[string]bool{}
+	for _, name := range namesOf(t, topology.Storage) {
+		n, first := t.Node(name), t.File().Node(name)
+		isRetired := slices.Contains(m.Drained, name) || n.IsSpare() && first != nil && !first.IsSpare()
+		if _, ok := found[name]; ok {
+			heard++
+		} else if !isRetired {
+			silent, hasSpare, machines[s.machine(n)] = append(silent, name), hasSpare || n.IsSpare(), true
+		}
+	}
+	if len(machines) > 1 && (len(silent) > heard || len(silent) == heard && hasSpare) {
+		return silent
+	}
+	return nil
 }
 
 func (p *Placer) canvassAll(ctx context.Context) copies {

@@ -2,6 +2,8 @@ package placer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -105,6 +107,9 @@ func (c *Client) Known() (nodes []*topology.Node) {
 	return nodes
 }
 
+// ErrUnserved is part of a request's failure if a founder did not know the call. If that lasts, there may be no map yet.
+var ErrUnserved = errors.New("a node is starting, or runs a release that has no map")
+
 // Do makes a request. After an error it may have had its effect, or have it later.
 func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
 	req.Tokens = c.offerTokens()
@@ -127,7 +132,8 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	}
 	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
-	for pending := 0; len(names) > 0 || pending > 0; {
+	isUnserved := false
+	for pending := 0; (len(names) > 0 || pending > 0) && ctx.Err() == nil; {
 		if len(names) > 0 {
 			go c.watch(ctx, names[0], req, answers, silent)
 			names, pending = names[1:], pending+1
@@ -147,10 +153,13 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 			if fault.ReasonOf(a.err) == fault.MapWaits {
 				failure = a.err
 			}
+			isUnserved = isUnserved || fault.ReasonOf(a.err) == fault.Unserved && slices.Contains(founders(c.Topology.Snapshot()), a.from)
 		case <-silent:
 		case <-ctx.Done():
-			return Reply{}, failure
 		}
+	}
+	if isUnserved {
+		failure = fmt.Errorf("%w; %w", failure, ErrUnserved)
 	}
 	return Reply{}, failure
 }

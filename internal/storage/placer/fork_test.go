@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,22 @@ func (f *wideSite) returnFormer() {
 	synctest.Wait()
 }
 
+// returnFormerAmongMost cuts them off with enough nodes that know nothing of the map, so that they go on with theirs.
+func (f *wideSite) returnFormerAmongMost() {
+	side, current := slices.Clone(f.former), f.look().Placers
+	for _, name := range namesOf(f.cluster, topology.Storage) {
+		if !slices.Contains(side, name) && !slices.Contains(current, name) {
+			side = append(side, name)
+		}
+	}
+	f.cutOff(side)
+	for _, name := range side[len(f.former):] {
+		f.placers[name].Close()
+		f.placers[name] = f.start(f.t, f.cluster, f.cluster.Node(name), vfs.NewCrashableMem())
+	}
+	f.returnFormer()
+}
+
 func (f *wideSite) rebuild(keep string) error {
 	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, func() ([]Request, error) { return nil, nil })
 	return err
@@ -119,6 +136,55 @@ func TestFormerPlacersOnOldDisksFindTheirSuccessors(t *testing.T) {
 		f.requireAt(f.former[0], "later", "")
 		f.dead.Clear()
 		f.requireOneMap("later", "")
+	})
+}
+
+func TestFormerPlacersThatAreCutOffWaitForMostNodes(t *testing.T) {
+	for _, disks := range []string{"old", "formatted"} {
+		t.Run(disks, func(t *testing.T) {
+			onWideSite(t, func(f *wideSite) {
+				f.retire(f.former)
+				f.cutOff(f.former)
+				if disks == "formatted" {
+					for name := range f.copies {
+						f.copies[name] = vfs.NewCrashableMem()
+					}
+				}
+				f.returnFormer()
+				if f.record(f.former[0], "apart") == nil {
+					f.t.Fatal("the map has gone on in a second line")
+				}
+				if view, err := f.placers[f.former[0]].Look(f.t.Context()); err != nil || view.Lack == nil {
+					f.t.Errorf("the status would show a quorum: %v", err)
+				}
+				f.cutOff(nil)
+				time.Sleep(moveAfter)
+				f.requireOneMap("later", "apart")
+			})
+		})
+	}
+}
+
+func TestAColdStartNeedsNoNodeThatWasDrained(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		for _, name := range namesOf(f.cluster, topology.Storage) {
+			if !slices.Contains(f.former, name) {
+				f.must(f.record("root-0", name))
+				f.dead.Store(name, true)
+			}
+		}
+		f.copies = maps.Clone(f.disks)
+		f.returnFormer()
+		f.must(f.record(f.former[0], "later"))
+	})
+}
+
+func TestAnOperatorEndsTheWaitForMostNodes(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		f.cutOff(append([]string{"root-0"}, f.former...))
+		f.returnFormer()
+		f.must(f.rebuild(""))
+		f.must(f.record(f.former[0], "later"))
 	})
 }
 
@@ -148,8 +214,7 @@ func TestAnOperatorKeepsOneLineOfAForkedMap(t *testing.T) {
 			onWideSite(t, func(f *wideSite) {
 				f.retire(f.former)
 				nodes := map[string]string{"later": f.look().Placers[1], "apart": f.former[1]}
-				f.cutOff(f.former)
-				f.returnFormer()
+				f.returnFormerAmongMost()
 				for range 100 { // so that this line has the higher ballot
 					f.must(f.record(f.former[0], "apart"))
 				}
@@ -225,8 +290,7 @@ func (f *wideSite) seat(node string, onShard int, term, index uint64) error {
 func (f *wideSite) forkSeats(index uint64) topology.Layout {
 	f.retire(f.former)
 	f.must(f.seat("root-0", 4, 100, 10))
-	f.cutOff(f.former)
-	f.returnFormer()
+	f.returnFormerAmongMost()
 	f.must(f.seat(f.former[0], 0, 200, index))
 	time.Sleep(moveAfter)
 	synctest.Wait()

@@ -43,10 +43,12 @@ func (p *Placer) Look(ctx context.Context) (View, error) {
 }
 
 func (p *Placer) look(ctx context.Context, timeout time.Duration) (register.Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	onlooker := register.Proposer{Network: members{p}, Founders: p.proposer.Founders}
-	return onlooker.Look(ctx, p.order())
+	// A canvass has its own timeout, since the placers may have used up theirs.
+	onlooker.FindRivals = func(_ context.Context, v register.Value) (_, _ []string) { return p.findRivals(ctx, v) }
+	return onlooker.Look(asking, p.order())
 }
 
 var quorumGauge = prometheus.NewDesc("sluice_map_quorum", "Whether this placer reaches a quorum, and knows of no other map.", nil, nil)

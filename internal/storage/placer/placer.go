@@ -356,7 +356,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		v, err := p.attempt(ctx, c)
 		if errors.Is(err, errBehind) {
 			latest, _ := p.look(ctx, lookTimeout) // the round meets the same error
-			c.Ask, hasCanvassed = slices.Concat(c.Ask, p.findRivals(ctx, latest)), true
+			c.Ask, hasCanvassed = slices.Concat(c.Ask, p.canvassAll(ctx).rivalsOf(latest)), true
 			v, err = p.attempt(ctx, c)
 		}
 		if err == nil {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/override"
 )
 
@@ -34,10 +33,8 @@ func TestAnOverrideThatWasHeldUpLeavesAWholeShardAlone(t *testing.T) {
 }
 
 func TestRetiredFoundersFromBeforeVersion5WaitForASilentMap(t *testing.T) {
-	knownbug.Expect(t, foundersServe, func(t *testing.T) {
-		requireOldFoundersIdle(t, func(c *cluster) {
-			c.cutMap()
-			c.forgetLastSaved()
-		})
+	requireOldFoundersIdle(t, func(c *cluster) {
+		c.cutMap()
+		c.forgetLastSaved()
 	})
 }

@@ -34,9 +34,11 @@ func (s *session) askWriters() {
 		})
 	}
 	calls.Wait()
-	// A disk from before version 5 cannot insist on a map, since there may be none. So it only waits for one attempt to read the map.
+	// A disk from before version 5 may be a retired node's, which only the map can tell.
+	// Where there may be no map yet, it waits for one attempt to read it.
 	if s.view.Load().Version < raft.NamesNodes {
 		_, _ = receive(ctx, s.loop, s.liaison.tried)
+		_, _ = receive(s.ctx, s.loop, s.liaison.cleared)
 	}
 	var last raft.Position
 	for _, position := range saved {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -22,10 +23,10 @@ const (
 
 // A liaison asks the map what the Raft node needs to know, and reports the shard's rosters. It belongs to the loop.
 type liaison struct {
-	loop    *loop
-	node    *raft.Node
-	placers Placers
-	shard   int
+	loop        *loop
+	node        *raft.Node
+	placers     Placers
+	shard, seat int
 	// wantsNews reports whether to ask, though the node has no question.
 	wantsNews func() bool
 	// stopBorrowing is called before the node hears of another history.
@@ -33,6 +34,11 @@ type liaison struct {
 
 	// tried is closed when the first request has ended. Any goroutine may wait for that.
 	tried chan struct{}
+	// cleared is closed, by clear, once a disk from before version 5 need not wait for the map.
+	cleared chan struct{}
+	clear   func()
+	// unservedSince is when requests began to meet nodes that do not know the map, if the last did.
+	unservedSince time.Time
 
 	isAsking bool
 	// answered is when the last request ended, and failure why it has failed, if it has.
@@ -51,10 +57,13 @@ type liaison struct {
 
 // step sends the next request, if it is time.
 func (l *liaison) step() {
+	status := l.node.Status()
+	if !l.mayBeRetired(status) {
+		l.clear()
+	}
 	if l.isAsking {
 		return
 	}
-	status := l.node.Status()
 	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
 	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Excluded() != raft.None}
 	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
@@ -90,10 +99,16 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(l.tried)
 	}
 	l.isAsking, l.answered, l.failure = false, l.loop.now, err
+	if !errors.Is(err, placer.ErrUnserved) {
+		l.unservedSince = time.Time{}
+	} else if l.unservedSince.IsZero() {
+		l.unservedSince = l.answered
+	}
 	if err != nil {
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
 		return
 	}
+	l.clear()
 	l.pause, l.reseed = 0, reply.Row.Reseed
 	if req.Report != nil {
 		l.mark = req.Report.Roster.Index
@@ -107,6 +122,20 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		l.node.MayUpgrade()
 	}
 	l.node.Placed(q, reply.Row.Row)
+}
+
+// mayBeRetired reports whether the disk is from before version 5, and nothing shows that its shard still is.
+// A node that runs release fd531f7c does: a peer, or one that would keep the map. The latter answers like one that is starting.
+func (l *liaison) mayBeRetired(own raft.Status) bool {
+	if own.Version >= raft.NamesNodes || own.Knows < raft.NamesNodes || own.Role != raft.Recovering || own.Lost {
+		return false
+	}
+	for _, peer := range raft.Peers(l.seat) {
+		if status, isReachable := l.node.Peer(peer); isReachable && status.Knows < raft.NamesNodes {
+			return false
+		}
+	}
+	return l.unservedSince.IsZero() || l.answered.Sub(l.unservedSince) < callTimeout
 }
 
 // noteFreeze follows a freeze of the node.

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,10 +91,12 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	})
 	s.borrowers = borrowers{loop: s.loop, node: s.node, store: s.store}
 	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
+	cleared := make(chan struct{})
 	s.liaison = &liaison{
-		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard,
+		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
 		wantsNews:     func() bool { return s.mayUpgrade() || s.guests.isUnseated(s.self) },
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
+		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
 	}
 	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
 	s.standIn = &standIn{

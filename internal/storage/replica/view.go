@@ -124,6 +124,9 @@ func (s *session) publish() {
 	if v.awaitedSeed = s.salvager.awaitedSeed(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
 		v.obstacle, v.blocked = raft.NoObstacle, false
 	}
+	if v.obstacle == raft.NoObstacle && s.liaison.failure != nil && s.node.IsGreeting() && s.liaison.mayBeRetired(v.Status) {
+		v.obstacle = raft.MapAway
+	}
 	switch v.obstacle {
 	case raft.PeerAway, raft.PartnerAway:
 		v.blocked = v.blocked && answering < 2

@@ -180,6 +180,13 @@ func foundTwice(t *testing.T) *e2e.Cluster {
 		c.Start(name)
 	}
 	c.Start("root-0")
+	e2e.Eventually(t, func() error {
+		if said := c.Sluice("status").Stdout; !strings.Contains(said, "the map waits for spare-0") {
+			return errors.New("the status says:\n" + said)
+		}
+		return nil
+	})
+	c.Sluice("override", "--all", "--accept-data-loss").Succeeded() // only an operator can found a map without the spares
 	c.AwaitReady(append([]string{"root-0"}, founders...)...)
 	c.Save(late)
 	for _, name := range spares {

@@ -32,7 +32,12 @@ func (e *QuorumError) Error() string {
 	if len(e.Absent) == 0 {
 		return "too many of the map's disks are empty"
 	}
-	return "the map waits for " + strings.Join(e.Absent, " or ")
+	const maxNamed = 12
+	names := e.Absent
+	if len(names) > maxNamed {
+		names = append(names[:maxNamed:maxNamed], "others")
+	}
+	return "the map waits for " + strings.Join(names, " or ")
 }
 
 // A Proposer runs rounds, one at a time. It need not be a member.
@@ -42,7 +47,8 @@ type Proposer struct {
 	Founders []string
 	Random   func() uint64
 	// FindRivals, if set, returns the nodes that have something which a value lacks. A cold round asks them too.
-	FindRivals func(context.Context, Value) []string
+	// It also returns the silent nodes, if those are so many that they may keep a later value. A cold round then fails.
+	FindRivals func(context.Context, Value) (rivals, unheard []string)
 
 	// highest is the highest ballot number that it has seen.
 	highest uint64
@@ -131,7 +137,12 @@ func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
 // That value may never be chosen. The error is a QuorumError if no round could pass now.
 func (p *Proposer) Look(ctx context.Context, consult []string) (Value, error) {
 	r := &round{Proposer: p, change: Change{Consult: consult}, have: p.cached}
-	_, err := r.prepare(ctx, nil)
+	promises, err := r.prepare(ctx, nil)
+	if err == nil && r.FindRivals != nil && !isReadable(r.latest(), promises, true) {
+		if _, unheard := r.FindRivals(ctx, r.latest()); len(unheard) > 0 {
+			err = &QuorumError{unheard}
+		}
+	}
 	return r.latest(), err
 }
 
@@ -168,16 +179,21 @@ func (r *round) gather(ctx context.Context) (map[string]Promise, error) {
 	if err != nil || r.FindRivals == nil || r.change.Force || isReadable(r.latest(), promises, true) {
 		return promises, err
 	}
-	rivals := r.FindRivals(ctx, r.latest())
-	if len(rivals) == 0 {
-		return promises, ctx.Err()
+	rivals, unheard := r.FindRivals(ctx, r.latest())
+	if len(rivals) > 0 {
+		r.change.Ask = union(r.change.Ask, rivals, r.latest().Everyone())
+		doubted := r.latest().Ballot
+		if promises, err = r.prepare(ctx, nil); err != nil {
+			return nil, err
+		}
+		if r.latest().Ballot == doubted {
+			return nil, &QuorumError{rivals} // they have fallen silent, but have been heard
+		}
 	}
-	r.change.Ask = union(r.change.Ask, rivals, r.latest().Everyone())
-	doubted := r.latest().Ballot
-	if promises, err = r.prepare(ctx, nil); err == nil && r.latest().Ballot == doubted {
-		return nil, &QuorumError{rivals} // they have fallen silent, but have been heard
+	if len(unheard) > 0 && !isReadable(r.latest(), promises, true) {
+		return nil, &QuorumError{unheard}
 	}
-	return promises, err
+	return promises, ctx.Err()
 }
 
 // prepare gathers promises. With earlier ones, it asks only those incarnations, and keeps those that still hold theirs.
