@@ -28,6 +28,8 @@ type wideSite struct {
 	// former are the first six placers, and copies their disks of that time.
 	former []string
 	copies map[string]*vfs.MemFS
+	// stopped is the word of the operator who rebuilds the map.
+	stopped Stopped
 }
 
 func onWideSite(t *testing.T, test func(*wideSite)) {
@@ -124,7 +126,7 @@ func (f *wideSite) returnFormerAmongMost() {
 }
 
 func (f *wideSite) rebuild(keep string) error {
-	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, func() ([]Request, error) { return nil, nil })
+	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, f.stopped, func() ([]Request, error) { return nil, nil })
 	return err
 }
 
@@ -183,6 +185,7 @@ func TestAnOperatorEndsTheWaitForMostNodes(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		f.cutOff(append([]string{"root-0"}, f.former...))
 		f.returnFormer()
+		f.stopped = namesOf(f.cluster, topology.Storage)
 		f.must(f.rebuild(""))
 		f.must(f.record(f.former[0], "later"))
 	})
@@ -251,12 +254,40 @@ func TestAnOperatorKeepsOneLineOfAForkedMap(t *testing.T) {
 	}
 }
 
+// A forced round that is overtaken at its very end has mended the map, so its next attempt has rivals that pass.
+func TestAForcedRoundPassesBesideASilentPlacerAndOtherRounds(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		f.dead.Store(f.former[2], true)
+		ctx, stop := context.WithTimeout(f.t.Context(), moveAfter/2)
+		defer stop()
+		go func() {
+			for timing.Sleep(ctx, 333*time.Millisecond) {
+				_, _ = f.placers[f.former[0]].Change(ctx, nil) // it may be overtaken
+			}
+		}()
+		_, err := f.placers["root-0"].change(ctx, register.Change{Force: true}, nil)
+		f.must(err)
+	})
+}
+
+func TestARebuildLeavesOutNoSilentQuorumUnnamed(t *testing.T) {
+	onWideSite(t, func(f *wideSite) {
+		leftOut := f.former[2:]
+		f.cutOff(leftOut)
+		f.stopped = leftOut[1:]
+		if err := f.rebuild(""); err == nil || !strings.HasSuffix(err.Error(), "--stopped "+leftOut[0]) {
+			f.t.Errorf("the rebuild ends with %v", err)
+		}
+	})
+}
+
 func TestPlacersThatARebuildLeftOutRetireWhenTheyAreReachedAgain(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		_, err := f.placers["root-0"].Change(f.t.Context(), nil)
 		f.must(err)
 		leftOut := f.former[2:]
 		f.cutOff(leftOut)
+		f.stopped = leftOut // which is false
 		f.must(f.rebuild(""))
 		f.must(f.record("root-0", "later"))
 		f.must(f.record(leftOut[0], "apart"))

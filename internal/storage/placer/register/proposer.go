@@ -106,14 +106,19 @@ func needsForce(err error) bool {
 }
 
 func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
-	p.highest++
-	if c.Force {
-		p.highest += forceStep
-	}
 	if c.Keep != nil {
 		p.cached = *c.Keep
 	}
-	r := &round{Proposer: p, change: c, ballot: Ballot{p.highest, p.Random()}, have: p.cached}
+	r := &round{Proposer: p, change: c, have: p.cached}
+	if c.Force { // it waits for the absent before it has a ballot, or any other round would overtake it meanwhile
+		var err error
+		if r.present, err = r.prepare(ctx, nil); err != nil {
+			return Value{}, err
+		}
+		p.highest += forceStep
+	}
+	p.highest++
+	r.ballot = Ballot{p.highest, p.Random()}
 	first, err := r.gather(ctx)
 	if err != nil {
 		return Value{}, err
@@ -153,6 +158,8 @@ type round struct {
 	ballot Ballot
 	// have is the value that the members need not send.
 	have Value
+	// present holds the only members that a forced round asks.
+	present map[string]Promise
 	// lastTime is the latest in any descent that the round has seen.
 	lastTime int64
 }
@@ -175,7 +182,7 @@ func (r *round) latest() Value {
 
 // gather returns the first promises. Members that are a quorum only by their disks may have been replaced long ago.
 func (r *round) gather(ctx context.Context) (map[string]Promise, error) {
-	promises, err := r.prepare(ctx, nil)
+	promises, err := r.prepare(ctx, r.present)
 	if err != nil || r.FindRivals == nil || r.change.Force || isReadable(r.latest(), promises, true) {
 		return promises, err
 	}
