@@ -13,7 +13,7 @@
 | Let the simulation spoil at most three retired nodes | It was tried, and hid the bug. Taken out. |
 | Ask the roots whom they know | A root that has restarted knows only the founders. |
 | Have every round ask all nodes | 2,400 calls for each change. |
-| Refuse a round that rests on disks until most nodes answer | A cluster that has lost half its machines could not start. |
+| Refuse a round that rests on disks until most nodes answer | A cluster that has lost half its machines could not start. It was [chosen later](silence-gives-up-nobody.md), with an override as the way out. |
 | **Such a round first asks all storage nodes and roots, and goes on without the silent** | Chosen. Lines part only there, or at a forced round, and both are rare. |
 
 Each node tells where its copy stands, and which placers it knows. Those are asked in turn, after fetching the layout if that has added nodes. The round then includes every node whose copy has something that its own lacks, and gives its value to the former placers too, so that they stay retired.

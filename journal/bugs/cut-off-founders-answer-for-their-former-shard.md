@@ -1,13 +1,21 @@
 # Cut-off founders answer for their former shard
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
 **How it showed.** A shard's drained first nodes can answer for it while they are cut off, if they return on disks of fd531f7c, or `init` formats them.
 
-**Cause.** A start at version 4 waits only 2 s for the map. The topology names no founding, so `init` takes silent peers for new ones; that case has no test yet.
+**Cause.** Silence counted as consent, twice. Founders without a map asked around, and founded a second one though the nodes that held their shard had not answered. And a disk from before version 5 waited only 2 s for the map.
 
-**Fix.** None has been tried for what is open.
+**Fix.** A map is founded, or goes on from disks alone, [only if most storage nodes answer](../silence-gives-up-nobody.md).
+A sound disk from before version 5 waits for the map's answer at a cold start, unless a node shows that the upgrade is still under way: a peer runs fd531f7c, or a founder of the map has not known its calls for 2 s.
 
-**Test.** Expected to fail: `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`.
+**What did not work.** A founding's id in the topology: each machine has its own copy of that file, written before the id is drawn, and a restored image brings the old one. Having `init` refuse beside silent peers: every new cluster has only those.
+The wait at first held empty disks too. They then missed what the roots knew, and an override had to be repeated; `TestOneOverrideSufficesAfterWritersWereSilent` caught that.
+
+**What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do founders that run the program of fd531f7c again.
+
+**Cost.** A new cluster serves only once most of its storage nodes run. A shard whose first cold start after fd531f7c finds the map without a quorum waits, like any other.
+
+**Test.** `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.
