@@ -16,6 +16,7 @@ It already asked every storage node. Now it fails if the silent ones are on seve
 | **Most of the storage nodes that the value knows** | Chosen. |
 
 Nodes that are drained, or have lost their first seat, do not count as silent. Otherwise a cluster whose old machines were switched off could not restart.
+Nor does a node that has not known the call for 2 s. It runs fd531f7c, and the upgrade would wait at the first shard. A node that is slow to start looks the same.
 The status asks the same question, and names the nodes. An override ends the wait, and takes nothing from a shard that is whole.
 
 **Cost.** After a power cut that half of the storage nodes do not survive, the other shards wait for an operator. So it is at each later cold start, until those nodes are drained or removed. A round makes no more calls than before. A status canvasses while the placers are not sure, which takes up to a second for each 256 silent nodes.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
@@ -97,7 +98,8 @@ func (p *Placer) questionAll(ctx context.Context, names []string) map[string]tes
 	calls.SetLimit(canvassedAtOnce)
 	for _, name := range names {
 		calls.Go(func() error {
-			if t, err := p.question(ctx, name, false); err == nil {
+			t, err := p.question(ctx, name, false)
+			if p.unservedBy(name).Note(fault.ReasonOf(err) == fault.Unserved); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				heard[name] = t
@@ -107,6 +109,11 @@ func (p *Placer) questionAll(ctx context.Context, names []string) map[string]tes
 	}
 	_ = calls.Wait() // none fails
 	return heard
+}
+
+func (p *Placer) unservedBy(name string) *Unserved {
+	u, _ := p.unserved.LoadOrStore(name, new(Unserved))
+	return u.(*Unserved)
 }
 
 // learnOfAddedNodes fetches the latest layout, if that has other nodes. All of today's placers may be among those.
@@ -134,7 +141,9 @@ func (c copies) rivalsOf(v register.Value) []string {
 
 func (p *Placer) findRivals(ctx context.Context, v register.Value) (rivals, unheard []string) {
 	found := p.canvassAll(ctx)
-	return found.rivalsOf(v), p.unheard(found, v)
+	unheard = p.unheard(found, v)
+	p.tender.noteUnheard(unheard)
+	return found.rivalsOf(v), unheard
 }
 
 // unheard returns the storage nodes that a canvass has not reached, if the cluster may have moved to those since v.
@@ -150,7 +159,7 @@ func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 	for _, name := range namesOf(t, topology.Storage) {
 		n, first := t.Node(name), t.File().Node(name)
 		isRetired := slices.Contains(m.Drained, name) || n.IsSpare() && first != nil && !first.IsSpare()
-		if _, ok := found[name]; ok {
+		if _, ok := found[name]; ok || p.unservedBy(name).HasLasted() {
 			heard++
 		} else if !isRetired {
 			silent, hasSpare, machines[s.machine(n)] = append(silent, name), hasSpare || n.IsSpare(), true

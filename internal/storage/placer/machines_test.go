@@ -128,6 +128,32 @@ func TestAPlacerThatWasCutOffDropsNobodyWhoAnswersLate(t *testing.T) {
 	})
 }
 
+func TestFoundersWaitForNodesThatAreOffButNotForOldOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, s := onThreeMachines(3), &site{disks: map[string]*vfs.MemFS{}}
+		var started []*Placer
+		for _, n := range cluster.Replicas(0) {
+			started = append(started, s.start(t, cluster, n, vfs.NewCrashableMem()))
+		}
+		time.Sleep(moveAfter)
+		if _, err := started[0].Change(t.Context(), nil); err == nil {
+			t.Fatal("three of nine nodes have founded a map")
+		}
+		if started[0].LacksMap() {
+			t.Error("the first founder takes the map to have a quorum")
+		}
+		for _, n := range cluster.Nodes {
+			s.old.Store(n.Name, true)
+		}
+		if _, err := started[0].Change(t.Context(), nil); err == nil {
+			t.Fatal("nodes that may be starting count as old ones")
+		}
+		if time.Sleep(moveAfter); !started[0].IsSettled() {
+			t.Error("an upgrade would wait for a founder")
+		}
+	})
+}
+
 // dialTimeout ends a call to a dead machine.
 const dialTimeout = 5 * time.Second
 
@@ -138,6 +164,8 @@ type site struct {
 	onWrite sync.Map
 	// refusing holds the nodes whose processes have ended.
 	refusing sync.Map
+	// old holds those that run a release without a map.
+	old sync.Map
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
 	apart  atomic.Pointer[[]string]
@@ -205,6 +233,9 @@ func (o outlet) Call(ctx context.Context, to *topology.Node, method string, requ
 	h, _ := o.handlers.Load(to.Name + " " + method)
 	if handler, ok := h.(transport.CallHandler); ok && !refuses {
 		return await(ctx, func() ([]byte, error) { return handler(ctx, o.self, request) })
+	}
+	if _, isOld := o.old.Load(to.Name); isOld {
+		return nil, fault.New(fault.Unavailable, "nothing serves that here").Because(fault.Unserved)
 	}
 	return nil, fault.New(fault.Unavailable, "%s does not listen", to.Name)
 }

@@ -60,6 +60,8 @@ type Placer struct {
 	coder  coder
 	// ownedOrigin is that of the member's copy, once a layout has been found to own it.
 	ownedOrigin atomic.Uint64
+	// unserved has an Unserved for each node that was canvassed.
+	unserved sync.Map
 	// gathering is the batch for the next round, if any request waits.
 	gathering   *batch
 	gatheringMu sync.Mutex

@@ -57,6 +57,8 @@ type tender struct {
 	isOpen bool
 	// keepsMap and lacksQuorum are the outcome of the last round of calls.
 	keepsMap, lacksQuorum bool
+	// waitsForNodes says that its last canvass has reached too few, and that it has accepted no value since.
+	waitsForNodes bool
 }
 
 type silence struct {
@@ -97,6 +99,12 @@ func (t *tender) noteRivals(rivals []string) {
 	}
 }
 
+func (t *tender) noteUnheard(unheard []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waitsForNodes = len(unheard) > 0
+}
+
 // hear says that a node runs.
 func (t *tender) hear(name string) {
 	t.mu.Lock()
@@ -110,7 +118,7 @@ func (t *tender) hear(name string) {
 func (t *tender) noteMembers(placers []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.isSettled = true
+	t.isSettled, t.waitsForNodes = true, false
 	if !slices.Equal(placers, t.placers) {
 		t.placers = placers
 		flow.Signal(t.wake)
@@ -120,7 +128,7 @@ func (t *tender) noteMembers(placers []string) {
 func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.keepsMap, t.lacksQuorum = keepsMap, !hasQuorum
+	t.keepsMap, t.lacksQuorum = keepsMap, !hasQuorum || t.waitsForNodes
 	if !hasQuorum { // it may be this node that is cut off, so the others' time begins anew
 		for name, s := range t.silent {
 			t.silent[name] = silence{since: time.Now(), called: s.called}

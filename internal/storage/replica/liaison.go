@@ -37,8 +37,8 @@ type liaison struct {
 	// cleared is closed, by clear, once a disk from before version 5 need not wait for the map.
 	cleared chan struct{}
 	clear   func()
-	// unservedSince is when requests began to meet nodes that do not know the map, if the last did.
-	unservedSince time.Time
+	// unserved follows the founders of the map.
+	unserved placer.Unserved
 
 	isAsking bool
 	// answered is when the last request ended, and failure why it has failed, if it has.
@@ -99,11 +99,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(l.tried)
 	}
 	l.isAsking, l.answered, l.failure = false, l.loop.now, err
-	if !errors.Is(err, placer.ErrUnserved) {
-		l.unservedSince = time.Time{}
-	} else if l.unservedSince.IsZero() {
-		l.unservedSince = l.answered
-	}
+	l.unserved.Note(errors.Is(err, placer.ErrUnserved))
 	if err != nil {
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
 		return
@@ -135,7 +131,7 @@ func (l *liaison) mayBeRetired(own raft.Status) bool {
 			return false
 		}
 	}
-	return l.unservedSince.IsZero() || l.answered.Sub(l.unservedSince) < callTimeout
+	return !l.unserved.HasLasted()
 }
 
 // noteFreeze follows a freeze of the node.
