@@ -370,6 +370,7 @@ func TestTheLayoutOfALineThatWasGivenUpDoesNotReturn(t *testing.T) {
 		f.cutOff(nil)
 		time.Sleep(moveAfter)
 		f.must(f.rebuild(kept))
+		synctest.Wait()                       // the rebuild returns at a majority, before the other line has its value
 		f.placers[kept].Adopt(givenUp.Layout) // as from a node that was away
 		m, err := f.placers[kept].Change(f.t.Context(), nil)
 		f.must(err)
