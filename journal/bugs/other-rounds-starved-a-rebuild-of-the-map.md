@@ -13,4 +13,4 @@ Seven thousand runs with a trace showed nothing, nor did yielding the processor 
 **Fix.** A forced round first finds out who answers, without a ballot, and then asks only those. It is now as short as any other. That costs one more call to each placer.
 
 **Test.** `TestAForcedRoundPassesBesideASilentPlacerAndOtherRounds`.
-With the delayed accepts, no rebuild of 1,000 failed afterwards. Three later, ordinary rounds were overtaken seven times and gave up; that was not looked into.
+With the delayed accepts, no rebuild of 1,000 failed afterwards. In 21 of those runs a later, ordinary round was overtaken seven times and gave up; that was not looked into.

@@ -111,11 +111,12 @@ func (p *Proposer) run(ctx context.Context, c Change) (Value, error) {
 	}
 	r := &round{Proposer: p, change: c, have: p.cached}
 	if c.Force { // it waits for the absent before it has a ballot, or any other round would overtake it meanwhile
-		var err error
-		if r.present, err = r.prepare(ctx, nil); err != nil {
+		look := *r
+		present, err := look.prepare(ctx, nil)
+		if err != nil {
 			return Value{}, err
 		}
-		p.highest += forceStep
+		r.present, p.highest = present, p.highest+forceStep
 	}
 	p.highest++
 	r.ballot = Ballot{p.highest, p.Random()}
