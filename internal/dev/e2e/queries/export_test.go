@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -83,7 +84,18 @@ func TestAnAggregateSurvivesDeaths(t *testing.T) {
 }
 
 func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
-	c := e2e.Up(t, "--synthetic-series", "1000000000")
+	t.Run("plain", func(t *testing.T) { cancelLongQueries(t, e2e.Up(t, "--synthetic-series", "1000000000"), http.Header{}) })
+	t.Run("TLS", func(t *testing.T) {
+		c := e2e.Up(t, "--synthetic-series", "1000000000", "--secure")
+		secret, err := os.ReadFile(filepath.Join(c.Dir, "credentials", "read.token"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		cancelLongQueries(t, c, http.Header{"Authorization": {"Bearer " + strings.TrimSpace(string(secret))}})
+	})
+}
+
+func cancelLongQueries(t *testing.T, c *e2e.Cluster, header http.Header) {
 	c.AwaitSettled()
 	for _, query := range []string{
 		`sum by (feeder) (avg_over_time({source="synthetic"}[1h]))`,
@@ -94,9 +106,10 @@ func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		form := url.Values{"query": {query}, "start": {"1798934400"}, "end": {"1799020800"}, "step": {"60"}}
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, c.URL+"/api/v1/query_range?"+form.Encode(), nil)
+		request.Header = header
 		ended := make(chan error)
 		go func() {
-			response, err := http.DefaultClient.Do(request)
+			response, err := c.HTTP.Do(request)
 			if err == nil {
 				_, err = bufio.NewReader(response.Body).WriteTo(io.Discard)
 				response.Body.Close()
