@@ -12,6 +12,7 @@
 
 **Test.** `TestACancelledQueryIsFreedPastItsFrozenRoot`, `TestARootThatPausesGivesTheWholeAnswer` and `TestARootThatKeepsPausingKeepsItsStreams` in `internal/dev/treesim`, with mutants.
 `TestAKilledExportIsFreedBehindAnyRoot` in `internal/dev/e2e/bucket` has real processes and tasks, with and without TLS.
+By hand, raw exports, aggregations and exports in the cluster kept their checksums through pauses of 6 s and 1.2 s beside a dead replica, also under a root of the last release.
 
 **Cost.** A pause of over 0.6 s loses the work that had not been delivered: an aggregation below that server starts again, as does a task's file. A quiet link with open streams carries five pings a second.
 
