@@ -150,11 +150,14 @@ func (d *demo) killMidway(ctx context.Context) error {
 	}
 }
 
-// showSwitch prints what the mids have logged about the dead leaf.
+// showSwitch prints what the others have logged about the dead leaf. Any may have stood in for its mid, if that was slow.
 func (d *demo) showSwitch() {
-	fmt.Fprintf(d.out, "3. What the mids logged about %s:\n", demoVictim)
-	for _, mid := range d.state.WithRole(topology.Mid) {
-		log, _ := os.ReadFile(mid.Log) // the verdict doesn't rest on it
+	fmt.Fprintf(d.out, "3. What the other servers logged about %s:\n", demoVictim)
+	for _, node := range d.state.Nodes {
+		if node.Role == topology.Storage || node.Name == demoVictim {
+			continue
+		}
+		log, _ := os.ReadFile(node.Log) // the verdict doesn't rest on it
 		for line := range strings.Lines(string(log)) {
 			if strings.Contains(line, demoVictim) {
 				fmt.Fprint(d.out, "   ", line)

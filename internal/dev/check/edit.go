@@ -117,7 +117,7 @@ func (e *editor) points(s *record.Edited) wire.Query {
 	return wire.Query{PromQL: selector.String(), Start: s.Times[0], End: s.Times[editedSlots-1], Step: 2 * hour}
 }
 
-// change makes one request for the slots from first up to end, and does not repeat it.
+// change makes one request for the slots from first up to end, and repeats it only for a ticket.
 func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, first, end int) {
 	e.requests++
 	e.sent++
@@ -207,7 +207,12 @@ func (e *editor) send(ctx context.Context, r *rand.Rand, server string, req requ
 	if e.withdrawer != nil {
 		return e.withdrawer.send(ctx, r, server, req)
 	}
-	return e.postWrite(ctx, server+req.path, req.header, req.body), false
+	answer = e.postWrite(ctx, server+req.path, req.header, req.body)
+	for answer.status == http.StatusPreconditionRequired && answer.ticket != "" { // until ctx ends, since a fault may outlast a ticket
+		req.header.Set("X-Sluice-Ticket", answer.ticket)
+		answer = e.postWrite(ctx, pick(r, e.servers)+req.path, req.header, req.body)
+	}
+	return answer, false
 }
 
 // requireAdmin fails if a server refuses the editors' requests for their token. It deletes nothing that exists.

@@ -204,7 +204,7 @@ type request struct {
 // A receipt is the answer to a write. Its status is 0 if none came.
 type receipt struct {
 	status, saved, expired, epoch int
-	text                          string
+	text, ticket                  string
 	// lacksEpoch says that an attempt without one was refused, as it must be after an override.
 	lacksEpoch bool
 }
@@ -216,7 +216,7 @@ func (c *checker) postWrite(ctx context.Context, url string, header http.Header,
 	}
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
-	answer := receipt{status: response.StatusCode, text: string(reason)}
+	answer := receipt{status: response.StatusCode, text: string(reason), ticket: response.Header.Get("X-Sluice-Ticket")}
 	if answer.saved, err = strconv.Atoi(response.Header.Get("X-Prometheus-Remote-Write-Samples-Written")); err != nil {
 		answer.saved = -1
 	}

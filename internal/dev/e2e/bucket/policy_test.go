@@ -48,6 +48,6 @@ func TestTheManualsPolicyIsEnough(t *testing.T) {
 	r.environment = append(r.environment, "SLUICE_S3_SSE_KMS_KEY_ID="+s3test.KMSKey)
 	r.exports(want, r.night("2027-01-03", "night")...)
 	r.exports(want, r.night("2027-01-03", "night", "--in-cluster")...)
-	r.exports(want, r.night("2027-01-03", "night/backup/n.native")...)
+	r.exports(want, r.night("2027-01-03", "night/.backup/n.native")...) // which the readers of the night pass over
 	r.run(r.night("2027-01-03", "day")...).Exited(1, "AccessDenied")
 }
