@@ -23,7 +23,7 @@ The third seemed beyond help at first, since nobody knows the times in a lost ch
 
 **Test.** `TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog`, `TestALostKeyThatSeemsNewPutsNoSampleInAnotherSeries`, `TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce`, `TestASalvageThatUndoesAMendKeepsTheSoundChunks`, `TestRandomUndoneMendsShowNoWrongValue`, and `TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused`.
 
-**Cost.** The seed reads the rest of its log twice, and needs room to rewrite a mended segment. The manifest has four new optional fields.
+**Cost.** The seed reads the rest of its log twice, and needs room to rewrite a mended segment. The manifest has five new optional fields.
 
 fd531f7c's record has a gap: a leader that lost its lead between a write and the record still reported the conflict. The first version trusted the record alone, and the simulation showed such a value.
 So the seed also drops a sample at a time that the lost chunk had if it was evenly spaced. In an uneven chunk, or behind a lost page, a value from that gap can still take the lost one's place, and a sound sample that falls on the even grid is dropped. Nothing on the disks tells these apart.
