@@ -42,6 +42,8 @@ type call struct {
 	// pinned says that lastEdit stays as an attempt had it that got no reply.
 	pinned   bool
 	lastEdit wire.Edit
+	// cutoff is that of retention. Only learnLastEdit sets it.
+	cutoff int64
 
 	attempts int
 	// payloadAt is where the items begin in the last attempt's message.

@@ -27,6 +27,8 @@ type fakeCluster struct {
 	*Coordinator
 	t      testing.TB
 	ledger *flow.Ledger
+	// handlers are the Coordinator's own, which stands for any other server too.
+	handlers map[string]transport.CallHandler
 
 	mu     sync.Mutex
 	shards []*fakeShard
@@ -77,6 +79,7 @@ func withCluster(t *testing.T, shards int, test func(*fakeCluster)) {
 func newFakeCluster(t testing.TB, shards int) *fakeCluster {
 	top := topology.New(topology.Shape{Shards: shards, Spares: maxCuts * topology.Replicas, Tiers: []int{1}})
 	f := &fakeCluster{t: t, grown: top, hashes: map[series.ID]uint64{}, ledger: flow.NewLedger(1 << 30)}
+	f.handlers = map[string]transport.CallHandler{}
 	for shard := range shards {
 		f.shards = append(f.shards, &fakeShard{
 			leader: shard % topology.Replicas, term: 1, cutoff: series.MinTime, values: map[series.ID]map[int64]uint64{},
@@ -92,7 +95,7 @@ func (f *fakeCluster) change(shard int, do func(*fakeShard)) {
 	do(f.shards[shard])
 }
 
-func (f *fakeCluster) Handle(string, transport.CallHandler) {}
+func (f *fakeCluster) Handle(method string, h transport.CallHandler) { f.handlers[method] = h }
 
 func (f *fakeCluster) LastReceipt(from *topology.Node) (at time.Time) {
 	f.change(from.Shard, func(s *fakeShard) {
@@ -104,6 +107,9 @@ func (f *fakeCluster) LastReceipt(from *topology.Node) (at time.Time) {
 }
 
 func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string, encoded []byte) ([]byte, error) {
+	if handle := f.handlers[method]; handle != nil {
+		return handle(ctx, to, encoded)
+	}
 	if method == wire.EditedSince {
 		return nil, fault.New(fault.Unavailable, "no such call").Because(fault.Unserved)
 	}

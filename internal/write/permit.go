@@ -2,8 +2,9 @@ package write
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -20,18 +21,27 @@ type permit struct {
 	table     *table
 	scopes    map[int]wire.Scope
 	questions chan struct{} // has an element for each that is under way
-	// calls counts those that may have been saved.
-	calls atomic.Int64
+	// expires is when the edit must have begun.
+	expires time.Time
+	// expiredAt, if set, is a retention cutoff after all of a replacement's samples. The server then refuses them itself.
+	expiredAt int64
 
 	mu sync.Mutex
 	// follows has each shard's last edit that the permitted one may follow.
 	follows map[int]wire.Edit
 	refused error
+	// calls counts those that may have been saved.
+	calls int
 }
 
-func (c *Coordinator) newPermit(scope wire.Scope, lastEdits map[int]wire.Edit) *permit {
-	t := c.currentTable()
-	return &permit{table: t, scopes: scopesByShard(t.topology, scope), questions: make(chan struct{}, maxQuestions), follows: lastEdits}
+// newPermit spends a ticket.
+func (c *Coordinator) newPermit(ctx context.Context, ticket wire.Ticket, scope wire.Scope) *permit {
+	asked := time.Now()
+	grant, t := c.redeem(ctx, ticket), c.currentTable()
+	return &permit{
+		table: t, scopes: scopesByShard(t.topology, scope), questions: make(chan struct{}, maxQuestions),
+		expires: asked.Add(grant.Left), follows: grant.LastEdits,
+	}
 }
 
 func permitOf(ctx context.Context) *permit {
@@ -53,11 +63,38 @@ func (p *permit) refusal() error {
 	return p.refused
 }
 
+// refusalOfAll is refusal, if nothing can have been saved.
+func (p *permit) refusalOfAll() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.calls > 0 {
+		return nil
+	}
+	return p.refused
+}
+
+// beginCall counts a call, unless the edit is refused. The client may then have been told that nothing was changed.
+func (p *permit) beginCall() (refusal error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.refused == nil && p.calls == 0 && time.Now().After(p.expires) {
+		p.refused = errSpentTicket
+	}
+	if p.refused == nil {
+		p.calls++
+	}
+	return p.refused
+}
+
+// dropCall is for one that is known not to be saved.
+func (p *permit) dropCall() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calls--
+}
+
 // checkAll comes before the first call, so that an edit which is late for one shard changes none.
 func (p *permit) checkAll(ctx context.Context) error {
-	if p.follows == nil {
-		return p.refuse(errSpentTicket)
-	}
 	if err := p.table.visitLeaders(ctx, p.scopes, func(c *call, to route) { _ = p.check(ctx, c, to) }); err != nil { // check notes its refusal
 		return err
 	}
@@ -70,10 +107,13 @@ func (p *permit) check(ctx context.Context, c *call, to route) error {
 	p.mu.Lock()
 	follows, isDated := p.follows[shard]
 	p.mu.Unlock()
+	mayBeEdited := func(scope wire.Scope) bool {
+		return p.mayBeEdited(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Scope: scope})
+	}
 	switch scope, isInScope := p.scopes[shard]; {
 	case !isDated || !isInScope: // it has been split off
 		return p.refuse(errEditedSince)
-	case follows != c.lastEdit && p.mayBeEdited(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Scope: scope}):
+	case follows != c.lastEdit && slices.ContainsFunc(questionsAbout(scope), mayBeEdited):
 		return p.refuse(errEditedSince)
 	}
 	p.advance(shard, c.lastEdit)
@@ -109,9 +149,8 @@ func (c *call) sendCounted(ctx context.Context, to route, message []byte) (wire.
 	if p == nil {
 		return c.send(ctx, to, message)
 	}
-	if p.calls.Add(1); p.refusal() != nil { // for another shard, so the client may have been told that nothing was changed
-		p.calls.Add(-1)
-		c.fail(p.refuse(p.refusal()))
+	if refusal := p.beginCall(); refusal != nil {
+		c.fail(p.refuse(refusal))
 		return wire.WriteReply{Outcome: wire.Busy}, nil
 	}
 	reply, err := c.send(ctx, to, message)
@@ -120,7 +159,7 @@ func (c *call) sendCounted(ctx context.Context, to route, message []byte) (wire.
 	case reply.Outcome == wire.Saved: // the edit's later calls may follow its own entry
 		p.advance(c.shard.number, wire.Edit{History: c.lastEdit.History, Index: reply.Position.Index})
 	default:
-		p.calls.Add(-1)
+		p.dropCall()
 	}
 	return reply, err
 }

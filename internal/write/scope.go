@@ -12,28 +12,41 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// maxScopeBytes bounds the keys that a scope lists.
-const maxScopeBytes = 256 << 10
+// questionBytes is how many bytes of keys a replica is asked about at once. A scope takes so many without paying.
+const questionBytes = 256 << 10
 
-// ScopeOf returns the scope of a replacement, given its Source.Read. That of very many series has the labels which all
-// of them share. Without any series, it has neither keys nor selectors.
-func ScopeOf(read func(add func(series.Key, *chunk.Samples) bool)) wire.Scope {
-	scope, keyBytes := wire.Scope{Start: series.MaxTime, End: series.MinTime}, 0
+// ScopeOf returns the scope of a replacement, given its Source.Read. It leaves out what no shard could save, and so may have
+// neither keys nor selectors. If reserve refuses the memory for the keys, it has the labels which all series share.
+func ScopeOf(read func(add func(series.Key, *chunk.Samples) bool), reserve func(bytes int64) error) wire.Scope {
+	scope := wire.Scope{Start: series.MaxTime, End: series.MinTime}
+	keyBytes, paid, hasKeys := 0, questionBytes, true
 	var shared selector.Selector
 	read(func(key series.Key, samples *chunk.Samples) bool {
+		canBeSaved := false
+		for i, t := range samples.Times {
+			if t >= series.MinTime && t <= series.MaxTime && !series.IsContested(samples.Values[i]) {
+				scope.Start, scope.End, canBeSaved = min(scope.Start, t), max(scope.End, t), true
+			}
+		}
+		if !canBeSaved || key.Generated() {
+			return true
+		}
 		if keyBytes == 0 {
 			for name, value := range key.All() {
 				shared = append(shared, selector.Matcher{Type: labels.MatchEqual, Name: string(name), Value: string(value)})
 			}
 		}
 		shared = slices.DeleteFunc(shared, func(m selector.Matcher) bool { return string(key.Get(m.Name)) != m.Value })
-		if keyBytes += len(key); keyBytes <= maxScopeBytes {
+		if keyBytes += len(key); hasKeys && keyBytes > paid {
+			paid += questionBytes
+			hasKeys = reserve(int64(2*paid)) == nil // with the slices that hold them
+		}
+		if hasKeys {
 			scope.Keys = append(scope.Keys, slices.Clone(key))
 		}
-		scope.Start, scope.End = min(scope.Start, slices.Min(samples.Times)), max(scope.End, slices.Max(samples.Times))
 		return true
 	})
-	if keyBytes > maxScopeBytes {
+	if !hasKeys {
 		scope.Keys, scope.Selectors = nil, []selector.Selector{shared}
 	}
 	return scope
@@ -53,4 +66,17 @@ func scopesByShard(t *topology.Topology, whole wire.Scope) map[int]wire.Scope {
 		parts[shard] = part
 	}
 	return parts
+}
+
+// questionsAbout divides a scope into parts that each fit a call.
+func questionsAbout(scope wire.Scope) (parts []wire.Scope) {
+	keys, from, bytes := scope.Keys, 0, 0
+	for i, key := range keys {
+		if bytes += len(key); bytes > questionBytes {
+			parts = append(parts, wire.Scope{Keys: keys[from:i], Start: scope.Start, End: scope.End})
+			from, bytes = i, len(key)
+		}
+	}
+	scope.Keys = keys[from:]
+	return append(parts, scope)
 }

@@ -103,6 +103,9 @@ func (s *splitter) add(key series.Key, samples *chunk.Samples) (more bool) {
 	switch tidy := isTidy(samples); {
 	case key.Generated():
 		s.refuse(key, *samples, reasonReserved)
+	case r.permit != nil && r.permit.expiredAt != 0:
+		s.refuse(key, *samples, reasonRetention)
+		r.noteExpired(samples.Len(), r.permit.expiredAt)
 	case tidy && len(samples.Times) == 1:
 		s.unnamed[s.ids.Len()] = unnamedItem{at: len(s.data), draft: len(s.drafts), key: len(s.keys.entries)}
 		s.ids.Add(key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +34,29 @@ func TestAnEditThatLayUnreadForLongIsRefused(t *testing.T) {
 	})
 }
 
+func TestABusyServersOwnEditsMakeNoneStale(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.answerEdited(false)
+		var edits sync.WaitGroup
+		for i := range 20 {
+			time.Sleep(commitTime / 2)
+			e := f.replacing(scrape(0, 1, 1, 0))
+			e.Run = func(ctx context.Context) error { return f.replaceAfter(ctx, 200*time.Millisecond, float64(i)) }
+			edits.Go(func() {
+				if err := e.Run(f.t.Context()); err != nil || f.offer(e, f.offer(e, "")) != "" {
+					t.Errorf("an edit is refused: %v", err)
+				}
+			})
+		}
+		edits.Wait()
+	})
+}
+
+// answerEdited has the replicas say whether their edits were of the same samples.
+func (f *fakeCluster) answerEdited(wereSame bool) {
+	wire.HandleJSON(f, wire.EditedSince, func(*topology.Node, wire.EditedRequest) (bool, error) { return wereSame, nil })
+}
+
 func TestAnAttemptIsNeverStale(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		ctx := WithAttempt(f.t.Context(), withdrawal.Attempt{Epoch: withdrawal.FirstEpoch})
@@ -46,10 +70,10 @@ func TestAnAttemptIsNeverStale(t *testing.T) {
 // The fake replicas cannot tell what their edits were of, like those of release cbf88cf3.
 func (f *fakeCluster) deleteWith(ticket string, disturb func()) (string, error) {
 	all := []selector.Selector{{}}
-	err := f.WithTicket(f.t.Context(), ticket, wire.Scope{Selectors: all}, 0, func(ctx context.Context) error {
+	err := f.WithTicket(f.t.Context(), ticket, Edit{Scope: wire.Scope{Selectors: all}, Run: func(ctx context.Context) error {
 		disturb()
 		return f.Delete(ctx, wire.Deletion{Selectors: all})
-	})
+	}})
 	if refusal, ok := errors.AsType[*TicketError](err); ok {
 		return refusal.Ticket, nil
 	}
@@ -79,11 +103,13 @@ func TestADeletionThatIsLateForOneOf800ShardsChangesNone(t *testing.T) {
 	})
 }
 
+// The edit was of the same samples where the server was cut off. One that has only lost the leader goes on.
 func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T) {
 	for _, isCutOff := range []bool{true, false} {
 		withCluster(t, 1, func(f *fakeCluster) {
 			f.mustSave(one(keyOf(0), 1, 1))
 			ticket, _ := f.deleteWith("", nil)
+			f.answerEdited(isCutOff)
 			ticket, err := f.deleteWith(ticket, func() {
 				f.change(0, func(s *fakeShard) {
 					s.lastEdit.Index++
@@ -93,7 +119,7 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 					f.change(0, func(s *fakeShard) { s.frozen, s.leader, s.term = [topology.Replicas]bool{}, 1, 2 })
 				})
 			})
-			if _, isHeld := f.held(keyOf(0), 1); !isHeld || ticket == "" && !fault.Is(err, fault.ShardUnavailable) {
+			if _, isHeld := f.held(keyOf(0), 1); isHeld != isCutOff || (ticket != "") != isCutOff || err != nil {
 				t.Errorf("cut off: %t; the sample is held: %t; the error is %v", isCutOff, isHeld, err)
 			}
 		})

@@ -1,7 +1,10 @@
 package write
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -11,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // An edit that names no attempt cannot be withdrawn, and a proxy may deliver it after its client has given up and made
@@ -21,13 +25,15 @@ import (
 // A correction may also be a plain write, which no shard remembers. So a ticket works once, and only briefly.
 const (
 	ticketLifetime = 8 * time.Second
-	// A ticket lasts a second longer for each slowestUpload bytes of its request, which must be sent again.
-	slowestUpload = 128 << 10
+	// slowestUpload is in bytes a second. A proxy that buffers a body hides how long that took.
+	slowestUpload = 64 << 10
+	// oneCallBytes is a body that nearly always fits one call.
+	oneCallBytes = 1 << 10
 )
 
 var (
 	errNoTicket    = errors.New("a deletion or replacement needs a ticket, so that a late copy of it cannot undo a correction")
-	errSpentTicket = errors.New("the ticket has expired, has been used, or is unknown")
+	errSpentTicket = errors.New("the ticket has expired, has been used, or is not for this request")
 	errEditedSince = errors.New("the same samples may have been deleted or replaced since the ticket was issued")
 )
 
@@ -40,40 +46,81 @@ type TicketError struct {
 
 func (e *TicketError) Error() string { return e.Cause.Error() }
 
-// WithTicket runs edit, which deletes or replaces within scope, if ticket is valid for that. Otherwise it returns a *TicketError.
-func (c *Coordinator) WithTicket(ctx context.Context, ticket string, scope wire.Scope, bodyBytes int, edit func(context.Context) error) error {
-	if len(scope.Selectors)+len(scope.Keys) == 0 { // it can change nothing
-		return edit(ctx)
+// An Edit is a deletion or replacement that needs a ticket.
+type Edit struct {
+	Scope wire.Scope
+	// Hash tells it from any other.
+	Hash [sha256.Size]byte
+	// A replacement has a body of BodyBytes, which took Upload to arrive.
+	BodyBytes int
+	Upload    time.Duration
+	// Run carries it out.
+	Run func(context.Context) error
+}
+
+// lifetime returns that of its ticket, which includes the time to send it again.
+func (e Edit) lifetime() time.Duration {
+	return ticketLifetime + max(e.Upload.Truncate(time.Second), time.Duration(e.BodyBytes/slowestUpload)*time.Second)
+}
+
+// WithTicket runs an edit if ticket is valid for it. Otherwise it returns a *TicketError, unless the edit is refused whole anyway.
+func (c *Coordinator) WithTicket(ctx context.Context, ticket string, e Edit) error {
+	if len(e.Scope.Selectors)+len(e.Scope.Keys) == 0 { // it can change nothing
+		if err := e.Run(ctx); err != nil {
+			return err
+		}
+		e.Run = func(context.Context) error { return nil }
 	}
 	cause := errNoTicket
 	if ticket != "" {
-		p := c.newPermit(scope, c.redeem(ctx, ticket))
-		err := p.checkAll(ctx)
-		if err == nil {
-			err = edit(context.WithValue(ctx, permitKey{}, p))
-		}
-		if cause = p.refusal(); err == nil || cause == nil || p.calls.Load() > 0 {
+		p := c.newPermit(ctx, wire.Ticket{Name: ticket, Request: e.Hash}, e.Scope)
+		err := c.runPermitted(ctx, p, e)
+		if cause = p.refusalOfAll(); err == nil || cause == nil {
 			return err
 		}
 	}
 	t := c.currentTable()
-	lastEdits, err := t.lastEdits(ctx, scopesByShard(t.topology, scope))
+	lastEdits, cutoff, err := t.lastEdits(ctx, scopesByShard(t.topology, e.Scope))
 	if err != nil {
 		return err
 	}
-	lifetime := ticketLifetime + time.Duration(bodyBytes/slowestUpload)*time.Second
-	return &TicketError{cause, c.tickets.issue(c.cfg.Name, lifetime, lastEdits), lifetime}
+	if e.BodyBytes > 0 && len(lastEdits) > 0 && e.Scope.End < cutoff {
+		return e.Run(context.WithValue(ctx, permitKey{}, &permit{expiredAt: cutoff}))
+	}
+	next := wire.Ticket{Name: rand.Text() + "." + c.cfg.Name, Request: e.Hash}
+	c.tickets.issue(next, e.lifetime(), lastEdits)
+	return &TicketError{cause, next.Name, e.lifetime()}
 }
 
-// lastEdits asks the leaders of some shards.
-func (t *table) lastEdits(ctx context.Context, shards map[int]wire.Scope) (map[int]wire.Edit, error) {
+func (c *Coordinator) runPermitted(ctx context.Context, p *permit, e Edit) error {
+	if p.follows == nil {
+		return p.refuse(errSpentTicket)
+	}
+	run := func() error {
+		if err := p.checkAll(ctx); err != nil {
+			return err
+		}
+		return e.Run(context.WithValue(ctx, permitKey{}, p))
+	}
+	if len(p.scopes) <= 1 && e.BodyBytes <= oneCallBytes {
+		return run()
+	}
+	if hasRun, err := c.underLease(ctx, p.expires, run); hasRun {
+		return err
+	}
+	return p.refuse(errSpentTicket)
+}
+
+// lastEdits asks the leaders of some shards. It also returns the earliest of their retention cutoffs.
+func (t *table) lastEdits(ctx context.Context, shards map[int]wire.Scope) (_ map[int]wire.Edit, cutoff int64, _ error) {
 	var mu sync.Mutex
-	lastEdits := make(map[int]wire.Edit, len(shards))
-	return lastEdits, t.visitLeaders(ctx, shards, func(c *call, _ route) {
+	lastEdits, cutoff := make(map[int]wire.Edit, len(shards)), series.MaxTime
+	err := t.visitLeaders(ctx, shards, func(c *call, _ route) {
 		mu.Lock()
 		defer mu.Unlock()
-		lastEdits[c.shard.number] = c.lastEdit
+		lastEdits[c.shard.number], cutoff = c.lastEdit, min(cutoff, c.cutoff)
 	})
+	return lastEdits, cutoff, err
 }
 
 // visitLeaders visits some shards at once, each with a call that has its leader's last edit.
@@ -105,7 +152,7 @@ func (t *table) visitLeaders(ctx context.Context, scopes map[int]wire.Scope, vis
 	return missing(fault.ShardUnavailable, "nothing was changed, since shards %v cannot be reached: %v", missed, cause)
 }
 
-// learnLastEdit sets c.lastEdit. It waits for a leader as long as a write would, but appends nothing, so it works on a full disk.
+// learnLastEdit sets c.lastEdit and c.cutoff. It waits for a leader as long as a write would, but appends nothing, so it works on a full disk.
 func (c *call) learnLastEdit(ctx context.Context) (route, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -124,7 +171,7 @@ func (c *call) learnLastEdit(ctx context.Context) (route, error) {
 		}
 		reply, err := c.send(ctx, to, wire.WriteRequest{Shard: c.shard.number, Kind: wire.Locate, Relay: to.isRelayed()}.Append(nil))
 		if err == nil && reply.Outcome == wire.Leading {
-			c.lastEdit = reply.LastEdit
+			c.lastEdit, c.cutoff = reply.LastEdit, cmp.Or(reply.Cutoff, series.MinTime)
 			return to, nil
 		}
 	}

@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"strings"
 	"sync"
@@ -28,22 +27,19 @@ type ticketBook struct {
 }
 
 type ticket struct {
-	// name is random text, a dot, and the server's name.
-	name      string
+	wire.Ticket
 	expires   time.Time
 	lastEdits map[int]wire.Edit
 }
 
-func (b *ticketBook) issue(server string, lifetime time.Duration, lastEdits map[int]wire.Edit) (name string) {
+func (b *ticketBook) issue(t wire.Ticket, lifetime time.Duration, lastEdits map[int]wire.Edit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for len(b.open) > 0 && (b.shards > maxTicketShards || time.Now().After(b.open[0].expires)) {
 		b.remove(0)
 	}
-	name = rand.Text() + "." + server
-	b.open = append(b.open, ticket{name, time.Now().Add(lifetime), lastEdits})
+	b.open = append(b.open, ticket{t, time.Now().Add(lifetime), lastEdits})
 	b.shards += len(lastEdits) + ticketOverhead
-	return name
 }
 
 func (b *ticketBook) remove(i int) {
@@ -52,25 +48,25 @@ func (b *ticketBook) remove(i int) {
 }
 
 // redeem answers wire.RedeemTicket.
-func (b *ticketBook) redeem(_ *topology.Node, name string) (lastEdits map[int]wire.Edit, _ error) {
+func (b *ticketBook) redeem(_ *topology.Node, shown wire.Ticket) (grant wire.Grant, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.open, func(t ticket) bool { return t.name == name && time.Now().Before(t.expires) }); i >= 0 {
-		lastEdits = b.open[i].lastEdits
+	if i := slices.IndexFunc(b.open, func(t ticket) bool { return t.Ticket == shown && time.Now().Before(t.expires) }); i >= 0 {
+		grant = wire.Grant{LastEdits: b.open[i].lastEdits, Left: time.Until(b.open[i].expires)}
 		b.remove(i)
 	}
-	return lastEdits, nil
+	return grant, nil
 }
 
 // redeem spends a ticket of any server. It returns no edits if that cannot be done.
-func (c *Coordinator) redeem(ctx context.Context, name string) (lastEdits map[int]wire.Edit) {
+func (c *Coordinator) redeem(ctx context.Context, t wire.Ticket) (grant wire.Grant) {
 	ctx, cancel := context.WithTimeout(ctx, redeemTimeout)
 	defer cancel()
-	_, server, _ := strings.Cut(name, ".")
+	_, server, _ := strings.Cut(t.Name, ".")
 	if server == c.cfg.Name {
-		lastEdits, _ = c.tickets.redeem(nil, name)
+		grant, _ = c.tickets.redeem(nil, t)
 	} else if issuer := c.cfg.Topology.Snapshot().Node(server); issuer != nil {
-		lastEdits, _ = wire.CallJSON[map[int]wire.Edit](ctx, c.cfg.Network, issuer, wire.RedeemTicket, name)
+		grant, _ = wire.CallJSON[wire.Grant](ctx, c.cfg.Network, issuer, wire.RedeemTicket, t)
 	}
-	return lastEdits
+	return grant
 }

@@ -37,8 +37,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Gather returns the state of the cluster.
 	Gather func(context.Context) *status.Cluster
-	// ProbeWrites is write.Coordinator.Probe.
-	ProbeWrites func(context.Context) error
+	// Undecided is write.Coordinator.Undecided.
+	Undecided func(context.Context, *topology.Node) ([]int, error)
 }
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
@@ -75,7 +75,7 @@ func handle[Request, Reply any](cfg Config, do func(context.Context, Request) (R
 			reply, err = do(ctx, request)
 		}
 		if fault.ReasonOf(err) == fault.TicketNeeded {
-			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context()).String())
+			w.Header().Set(writeproto.AdminTicketHeader, cfg.nextTicket(ctx).String())
 		}
 		answer(w, reply, err)
 	}

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"hash/crc64"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
+	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -25,7 +28,7 @@ const (
 
 	// ticketLifetime stops a late request after which nothing has changed. Clocks that differ only cost a new ticket.
 	ticketLifetime = time.Minute
-	ticketFormat   = "%x.%d.%d"
+	ticketFormat   = "%x.%d.%x.%d"
 )
 
 var (
@@ -38,16 +41,23 @@ type ticket struct {
 	lastOrder uint64
 	// revisions is the sum of the rows'. It rises with each override, and when a replica starts to wait for its peers.
 	revisions uint64
-	issuedMS  int64
+	// troubles is a hash of what an override might give up, or 0 for nothing. Finding that out can take seconds,
+	// so only the ticket in a refusal by checkShards has it.
+	troubles uint64
+	issuedMS int64
 }
 
 func (t ticket) String() string {
-	return fmt.Sprintf(ticketFormat, t.lastOrder, t.revisions, t.issuedMS)
+	return fmt.Sprintf(ticketFormat, t.lastOrder, t.revisions, t.troubles, t.issuedMS)
 }
 
 // issue needs no quorum, so that an override can get a ticket too.
 func (cfg Config) issue(ctx context.Context) ticket {
 	view, _ := cfg.Placer.Look(ctx) // a map that has forked counts as empty
+	return ticketFor(view)
+}
+
+func ticketFor(view placer.View) ticket {
 	t := ticket{lastOrder: view.LastOrder, issuedMS: time.Now().UnixMilli()}
 	for _, row := range view.Rows {
 		t.revisions += row.Revision
@@ -62,25 +72,35 @@ type delivery struct {
 	// ticket is nil for a client of release cbf88cf3, and for a request that changes nothing.
 	ticket  *ticket
 	isGiven bool
+	// next is the ticket for the command's next request, if its check has made one.
+	next *ticket
 }
 
 type deliveryKey struct{}
 
 func withDelivery(r *http.Request) (context.Context, error) {
-	d := delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
+	d := &delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
 	if text := r.Header.Get(writeproto.AdminTicketHeader); text != "" {
 		d.ticket = new(ticket)
-		_, err := fmt.Sscanf(text, ticketFormat, &d.ticket.lastOrder, &d.ticket.revisions, &d.ticket.issuedMS)
+		_, err := fmt.Sscanf(text, ticketFormat, &d.ticket.lastOrder, &d.ticket.revisions, &d.ticket.troubles, &d.ticket.issuedMS)
 		if err != nil || time.Since(time.UnixMilli(d.ticket.issuedMS)) > ticketLifetime {
-			return nil, errLate
+			return r.Context(), errLate
 		}
 	}
 	return context.WithValue(r.Context(), deliveryKey{}, d), nil
 }
 
-func deliveryOf(ctx context.Context) delivery {
-	d, _ := ctx.Value(deliveryKey{}).(delivery)
-	return d
+func deliveryOf(ctx context.Context) *delivery {
+	d, _ := ctx.Value(deliveryKey{}).(*delivery)
+	return cmp.Or(d, new(delivery))
+}
+
+// nextTicket returns the one that goes with errLate.
+func (cfg Config) nextTicket(ctx context.Context) ticket {
+	if next := deliveryOf(ctx).next; next != nil {
+		return *next
+	}
+	return cfg.issue(ctx)
 }
 
 // give records a request's order. If the request only waits, give requires that the order still stands.
@@ -100,6 +120,13 @@ func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topolog
 // change records an order, unless another has come since the request's ticket.
 func (cfg Config) change(ctx context.Context, order heal.Order) (*topology.Topology, error) {
 	d := deliveryOf(ctx)
+	if d.ticket != nil && d.ticket.lastOrder == 0 { // which dates nothing, since a node of release cbf88cf3 drops the id
+		_, err := cfg.Placer.Change(ctx, func(m *placer.Map) { m.LastOrder = cmp.Or(m.LastOrder, d.id) })
+		if err != nil {
+			return nil, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits)
+		}
+		return nil, errLate
+	}
 	return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error {
 		if d.ticket != nil && m.LastOrder != d.ticket.lastOrder && m.LastOrder != d.id {
 			return errLate
@@ -114,9 +141,24 @@ func (cfg Config) round(ctx context.Context, order heal.Order) (*topology.Topolo
 	return cfg.Topology.Snapshot().With(m.Layout), err
 }
 
-// checkShards fails if a shard may have another wait or loss than at the request's ticket.
+// checkShards fails if the map or a shard may have another trouble or loss than at the request's ticket.
+// The revisions show only what replicas could tell the map, so it asks them too.
 func (cfg Config) checkShards(ctx context.Context) error {
-	if t := deliveryOf(ctx).ticket; t != nil && t.revisions != cfg.issue(ctx).revisions {
+	d := deliveryOf(ctx)
+	if d.ticket == nil {
+		return nil
+	}
+	surveyed := make(chan string, 1)
+	go func() { surveyed <- override.Troubles(ctx, cfg.overriding()) }()
+	view, err := cfg.Placer.Look(ctx)
+	troubles := <-surveyed
+	if err != nil || view.Lack != nil {
+		troubles += fmt.Sprint(override.MapNode, view.Revision)
+	}
+	now := ticketFor(view)
+	now.troubles = crc64.Checksum([]byte(troubles), crc64.MakeTable(crc64.ECMA))
+	if now.revisions != d.ticket.revisions || now.troubles != d.ticket.troubles {
+		d.next = &now
 		return errLate
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -165,7 +166,8 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 		timing.Sleep(ctx, keyring.Lease)
 	}
 	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Write) || t.Rights.Allow(token.Correct) }) {
-		u.Nodes = append(u.Nodes, cfg.undecidedShards(ctx)...)
+		idle := slices.DeleteFunc(told, func(n *topology.Node) bool { return n.Role == topology.Storage || busy[n.Name] != nil })
+		u.Nodes = append(u.Nodes, cfg.undecidedShards(ctx, idle)...)
 	}
 	return u, ctx.Err()
 }
@@ -179,15 +181,23 @@ func (cfg Config) hasUnlistedNode(ctx context.Context) bool {
 	return slices.ContainsFunc(cfg.Gather(ctx).Nodes, func(n status.Node) bool { return !listed[n.Name] })
 }
 
-// undecidedShards has a line for each shard that may yet save a write whose request has ended without an answer.
-// Any later entry that a shard saves decides that.
-func (cfg Config) undecidedShards(ctx context.Context) (lines []string) {
-	if err := cfg.ProbeWrites(ctx); err != nil {
-		for _, shard := range fault.From(err).Shards {
-			lines = append(lines, fmt.Sprintf("shard %d (it takes no writes now, and may later save one that got no answer)", shard))
-		}
+// undecidedShards has a line for each shard that may yet save a write whose request has ended on one of the servers.
+func (cfg Config) undecidedShards(ctx context.Context, servers []*topology.Node) []string {
+	lines := make([][]string, len(servers))
+	var calls sync.WaitGroup
+	for i, server := range servers {
+		calls.Go(func() {
+			shards, err := cfg.Undecided(ctx, server)
+			if err != nil {
+				lines[i] = append(lines[i], fmt.Sprintf("%s (%v)", server.Name, err))
+			}
+			for _, shard := range shards {
+				lines[i] = append(lines[i], fmt.Sprintf("shard %d (it takes no writes from some server, and may later save one that got no answer)", shard))
+			}
+		})
 	}
-	return lines
+	calls.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lines...))))
 }
 
 func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]token.Token, error) {

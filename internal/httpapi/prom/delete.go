@@ -3,6 +3,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -16,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 // DeletePath is Prometheus's endpoint for deleting samples. It takes the parameters of a list of series.
@@ -74,7 +76,11 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		return carryOut(r.Context())
 	}
 	scope := wire.Scope{Selectors: req.Selectors, Start: req.Start, End: req.End}
-	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), scope, 0, carryOut)
+	text, err := json.Marshal(scope)
+	if err != nil {
+		return err
+	}
+	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{Scope: scope, Hash: sha256.Sum256(text), Run: carryOut})
 	return offerTicket(w, r, err, curlData(form))
 }
 

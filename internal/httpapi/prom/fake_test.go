@@ -63,8 +63,8 @@ func newIdleFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
 	cfg := Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	f.server = newServer(cfg, f.openScripted, inBatches(saveNothing))
-	f.withTicket = func(ctx context.Context, _ string, _ wire.Scope, _ int, edit func(context.Context) error) error {
-		return edit(ctx)
+	f.withTicket = func(ctx context.Context, _ string, edit write.Edit) error {
+		return edit.Run(ctx)
 	}
 	f.register(f.mux)
 	t.Cleanup(func() {

@@ -11,13 +11,12 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 // A ticketFunc is Coordinator.WithTicket, except in tests.
-type ticketFunc func(ctx context.Context, ticket string, scope wire.Scope, bodyBytes int, edit func(context.Context) error) error
+type ticketFunc func(ctx context.Context, ticket string, edit write.Edit) error
 
 // needsTicket reports whether an edit lacks the other protection against a late copy, a name to withdraw it by.
 func needsTicket(r *http.Request) bool { return write.AttemptOf(r.Context()) == withdrawal.Attempt{} }
@@ -32,7 +31,7 @@ func offerTicket(w http.ResponseWriter, r *http.Request, err error, data string)
 	// The command is on one line and has no double quote, so that it can be copied out of JSON.
 	curl := curlCommand(r, data)
 	return fault.New(fault.BadRequest, "nothing was changed: %v. Repeat the request within %v, with the header %s: %s "+
-		"or run this, which fetches its own: ticket=$(%s -o /dev/null -w '%%header{%[3]s}'); %[5]s -H %[3]s:$ticket",
+		"or run this, which fetches its own: ticket=$(%s -o /dev/null -w '%%header{%[3]s}'); %[5]s --fail-with-body -H %[3]s:$ticket",
 		needed, needed.Lifetime, writeproto.TicketHeader, needed.Ticket, curl).Because(fault.TicketNeeded)
 }
 

@@ -2,11 +2,13 @@ package prom
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -129,7 +131,7 @@ func writeStatus(err error) int {
 }
 
 func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error {
-	ctx := reader.request.Context()
+	ctx, began := reader.request.Context(), time.Now()
 	refuse := (*params.Form).RefuseMisplaced
 	isReplacement := reader.request.URL.Path == writeproto.ReplacePath
 	if isReplacement { // which is Sluice's own
@@ -147,16 +149,21 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	if err := s.openMessage(reader, source); err != nil {
 		return err
 	}
-	carryOut := func(ctx context.Context) error { return saveAll(ctx, save, source, tally) }
-	if isReplacement && needsTicket(reader.request) {
-		err = s.withTicket(ctx, reader.request.Header.Get(writeproto.TicketHeader), source.scope(), source.bodyBytes, carryOut)
-	} else {
-		err = carryOut(ctx)
+	if !isReplacement || !needsTicket(reader.request) {
+		return carryOut(ctx, save, source)
 	}
-	switch _, lacksTicket := errors.AsType[*write.TicketError](err); {
+	return s.withTicket(ctx, reader.request.Header.Get(writeproto.TicketHeader), write.Edit{
+		Scope: source.scope(), Hash: sha256.Sum256(source.message.bytes), BodyBytes: source.bodyBytes, Upload: time.Since(began),
+		Run: func(ctx context.Context) error { return carryOut(ctx, save, source) },
+	})
+}
+
+// carryOut saves a request, and returns its answer.
+func carryOut(ctx context.Context, save saveFunc, source *messageSource) error {
+	switch err := saveAll(ctx, save, source, source.tally); {
 	case err == nil:
-		return tally.err()
-	case lacksTicket, fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
+		return source.tally.err()
+	case fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
 		return err
 	default: // whatever its code, the sender must not drop the samples
 		return fault.New(fault.Unavailable, "%v", err)

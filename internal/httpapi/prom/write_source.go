@@ -28,6 +28,7 @@ type messageSource struct {
 	memory                  *flow.Reservation
 	decodingBytes           int64
 	bodyBytes, messageBytes int
+	scopeMemory             *flow.Reservation
 
 	request writeproto.Request
 	decoder *writeproto.Decoder // nil after the last series
@@ -60,7 +61,11 @@ func (m *messageSource) Read(add func(series.Key, *chunk.Samples) bool) {
 // scope returns what a replacement may change. It must come before the first Read.
 func (m *messageSource) scope() wire.Scope {
 	preview := messageSource{decoder: m.decoder, tally: new(receipt)}
-	scope := write.ScopeOf(preview.Read)
+	scope := write.ScopeOf(preview.Read, func(bytes int64) (err error) {
+		m.scopeMemory.Release()
+		m.scopeMemory, err = m.ledger.Reserve(flow.Background, bytes)
+		return err
+	})
 	m.decoder = writeproto.NewDecoder(m.request)
 	return scope
 }
@@ -114,4 +119,5 @@ func (m *messageSource) release() {
 	m.body.release()
 	m.message.release()
 	m.memory.Release()
+	m.scopeMemory.Release()
 }

@@ -1,18 +1,41 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"time"
+
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // The calls for the ticket of an edit that names no attempt.
 const (
-	// RedeemTicket goes to the query server that has issued it, which then forgets it: the ticket → each shard's
-	// last Edit at its issue, or null if it is unknown, spent or expired.
+	// RedeemTicket goes to the query server that has issued it, which then forgets it: Ticket → Grant,
+	// which is empty if the ticket is unknown, spent or expired.
 	RedeemTicket = "write.ticket"
 	// EditedSince goes to a replica: EditedRequest → false only if it knows that none of those edits is in the scope.
 	EditedSince = "shard.edited"
+	// LeaseEdits goes to the first root: LeaseRequest → false if another edit has the lease.
+	LeaseEdits = "write.lease"
 )
+
+// A Ticket counts only for the request with that hash. Its name is random text, a dot, and its issuer's name.
+type Ticket struct {
+	Name    string
+	Request [sha256.Size]byte
+}
+
+// A Grant has each shard's last edit when a ticket was issued, and the time that is left of the ticket.
+type Grant struct {
+	LastEdits map[int]Edit
+	Left      time.Duration
+}
+
+// A LeaseRequest takes or renews the lease. With no time, it gives it back.
+type LeaseRequest struct {
+	Holder uint64
+	For    time.Duration
+}
 
 // A Scope has every sample that an edit may change: those of the selected series and of the keys, from Start through End.
 type Scope struct {

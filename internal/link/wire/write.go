@@ -397,3 +397,6 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 var le = binary.LittleEndian
 
 func malformed(what string) error { return fault.New(fault.BadRequest, "malformed %s", what) }
+
+// Undecided goes to a query server: nothing → the shards that it has called, and that take no write from it now.
+const Undecided = "write.undecided"

@@ -35,7 +35,7 @@ func replacing(all ...write.Series) unnamedEdit {
 		for _, one := range all {
 			add(one.Key, &one.Samples)
 		}
-	})
+	}, func(int64) error { return errors.New("no memory for many keys") })
 	return unnamedEdit{scope, func(ctx context.Context, w *write.Coordinator) error { _, err := w.Replace(ctx, all); return err }}
 }
 
@@ -47,7 +47,7 @@ func editsOf(p point) map[string]unnamedEdit {
 func (s *shard) offer(e unnamedEdit, server int, ticket string) string {
 	s.t.Helper()
 	w := s.writers[server]
-	err := w.WithTicket(s.t.Context(), ticket, e.scope, 0, func(ctx context.Context) error { return e.run(ctx, w) })
+	err := w.WithTicket(s.t.Context(), ticket, write.Edit{Scope: e.scope, Run: func(ctx context.Context) error { return e.run(ctx, w) }})
 	if refusal, ok := errors.AsType[*write.TicketError](err); ok {
 		return refusal.Ticket
 	}

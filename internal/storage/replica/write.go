@@ -47,7 +47,7 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 	case v.alone:
 		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
-		reply.Outcome = wire.Leading
+		reply.Outcome, reply.Cutoff = wire.Leading, s.store.Load().Cutoff()
 	case v.leader == s.self:
 		if reply, err = s.saveInTurn(ctx, writer{from.Name, req.Kind}, req); err != nil {
 			return nil, err

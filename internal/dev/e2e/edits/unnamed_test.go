@@ -75,18 +75,23 @@ func TestTheCommandInARefusalMakesTheEdit(t *testing.T) {
 	c.Save(other)
 	token, err := os.ReadFile(filepath.Join(c.Dir, "operator.token"))
 	must(t, err)
+	printed := regexp.MustCompile(`ticket=\$\(.*?:\$ticket`)
 	paste := func(edit unnamedEdit) {
 		file := filepath.Join(t.TempDir(), "body")
 		must(t, os.WriteFile(file, edit.body, 0o600))
 		_, message := edit.refused(t, c.URL, "")
-		for printed := regexp.MustCompile(`ticket=\$\(.*?:\$ticket`); printed.MatchString(message); { // a busy machine may refuse it again
+		for printed.MatchString(message) { // a busy machine may refuse it again
 			cmd := exec.CommandContext(t.Context(), "sh", "-c", printed.FindString(message))
 			cmd.Env = append(os.Environ(), "FILE="+file, "SLUICE_TOKEN="+strings.TrimSpace(string(token)))
 			output, err := cmd.CombinedOutput()
-			if message = string(output); err != nil {
+			if message = string(output); (err != nil) != printed.MatchString(message) {
 				t.Fatalf("%v: %v: %s", cmd, err, output)
 			}
 		}
+	}
+	_, message := unnamedDeletion.refused(t, c.URL, "")
+	if err := exec.CommandContext(t.Context(), "sh", "-c", "SLUICE_TOKEN=wrong; "+printed.FindString(message)).Run(); err == nil {
+		t.Error("the command succeeds though it is refused")
 	}
 	paste(unnamedReplacement(7))
 	c.RequireHolds(0, e2e.Samples{{Name: "other", Time: newYear}: 1, {Name: "meter", Time: newYear}: 7})

@@ -2,6 +2,7 @@ package healing_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 )
 
@@ -90,5 +92,37 @@ func TestALateOverrideOrAcknowledgementSparesALaterLoss(t *testing.T) {
 	c.AwaitReady(founders[1])
 	if first, second := acknowledgement(), override(); first != http.StatusPreconditionRequired || second != first {
 		t.Errorf("the late acknowledgement gets %d, and the late override %d", first, second)
+	}
+}
+
+// Replicas that start then can tell the map nothing, so the ticket's revisions still hold.
+func TestALateOverrideSparesAMapThatHasLostItsQuorumSince(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard()...)
+	c.Save(early)
+	gateway, deliver := c.Gateway()
+	e2e.Run(t, "override", "--all", "--accept-data-loss", "--server", gateway).Exited(1)
+	c.Pause(founders[0])
+	c.Pause(founders[1])
+	c.Kill(founders[0])
+	c.Kill(founders[1])
+	if status := deliver(); status != http.StatusPreconditionRequired {
+		t.Errorf("the late override gets %d", status)
+	}
+}
+
+// A map has no last order at first, and again whenever a node of release cbf88cf3 has rewritten it.
+func TestATicketThatNamesNoOrderIsRefused(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	request, err := http.NewRequest(http.MethodPost, c.URL+admin.DrainPath, strings.NewReader(`{"names":["spare-0"]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(writeproto.AdminTicketHeader, fmt.Sprint("0.0.0.", time.Now().UnixMilli()))
+	response, err := e2e.AsOperator.Do(request)
+	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusPreconditionRequired {
+		t.Errorf("the order gets %v: %v", response, err)
 	}
 }

@@ -1,0 +1,100 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+func (f *fakeCluster) replacing(all []Series) Edit {
+	return Edit{
+		Scope: ScopeOf(sliceSource(all).Read, func(int64) error { return nil }),
+		Run:   func(ctx context.Context) error { _, err := f.Replace(ctx, all); return err },
+	}
+}
+
+// offer returns a new ticket, or none if the edit has taken effect.
+func (f *fakeCluster) offer(e Edit, ticket string) string {
+	err := f.WithTicket(f.t.Context(), ticket, e)
+	if refusal, ok := errors.AsType[*TicketError](err); ok {
+		return refusal.Ticket
+	} else if err != nil {
+		f.t.Errorf("neither an effect nor a ticket: %v", err)
+	}
+	return ""
+}
+
+func TestATicketLastsForASlowUpload(t *testing.T) {
+	const upload = 23 * time.Second
+	for bytes, seen := range map[int]time.Duration{1500 << 10: 0, 10 << 10: upload} { // a proxy has buffered the first
+		withCluster(t, 1, func(f *fakeCluster) {
+			e := f.replacing(scrape(0, 1, 1, 1))
+			e.BodyBytes, e.Upload = bytes, seen
+			ticket := f.offer(e, "")
+			if time.Sleep(upload); f.offer(e, ticket) != "" {
+				t.Errorf("%d bytes are refused", bytes)
+			}
+		})
+	}
+}
+
+func TestAnEditDoesNotBeginAfterItsTicketsTime(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(0), 1, 1))
+		ticket, _ := f.deleteWith("", nil)
+		time.Sleep(ticketLifetime - time.Second)
+		f.requireDeletionRefused(ticket, func() { time.Sleep(2 * time.Second) })
+	})
+}
+
+func TestOfTicketedEditsOfTheSameSamplesOneIsSavedWhole(t *testing.T) {
+	withCluster(t, 4, func(f *fakeCluster) {
+		var edits sync.WaitGroup
+		tickets, parts := map[*Edit]string{}, []Series{one(f.keyIn(0), 1, 1), one(f.keyIn(1), 1, 1)}
+		for first := range parts { // each reaches another shard first
+			e := f.replacing(parts)
+			e.Run = func(ctx context.Context) error {
+				return errors.Join(f.replacing(parts[first:][:1]).Run(ctx), f.replacing(parts[1-first:][:1]).Run(ctx))
+			}
+			tickets[&e] = f.offer(e, "")
+		}
+		for e, ticket := range tickets {
+			edits.Go(func() { f.offer(*e, ticket) })
+		}
+		if edits.Wait(); f.shards[0].entries != 1 || f.shards[1].entries != 1 {
+			t.Errorf("the shards have %d and %d entries", f.shards[0].entries, f.shards[1].entries)
+		}
+	})
+}
+
+func TestALargeScopeKeepsEveryKeyIfThereIsMemory(t *testing.T) {
+	all := sliceSource(scrape(0, 5000, 1, 1))
+	var keys []series.Key
+	for _, part := range questionsAbout(ScopeOf(all.Read, func(int64) error { return nil })) {
+		if keys = append(keys, part.Keys...); len(part.Selectors) > 0 || len(part.Keys)*len(keyOf(0)) > questionBytes {
+			t.Errorf("a question has %d keys and the selectors %v", len(part.Keys), part.Selectors)
+		}
+	}
+	if len(keys) != len(all) {
+		t.Errorf("the questions have %d keys", len(keys))
+	}
+	if scope := ScopeOf(all.Read, func(int64) error { return errors.New("full") }); scope.Keys != nil || len(scope.Selectors) != 1 {
+		t.Errorf("without memory it has %d keys and the selectors %v", len(scope.Keys), scope.Selectors)
+	}
+}
+
+func TestAServerNamesTheShardsThatMayStillGetItsCalls(t *testing.T) {
+	withCluster(t, 3, func(f *fakeCluster) {
+		f.mustSave(one(f.keyIn(0), 1, 1), one(f.keyIn(1), 1, 1))
+		for _, shard := range []int{1, 2} {
+			f.change(shard, func(s *fakeShard) { s.frozen = [...]bool{true, true, true} })
+		}
+		if shards, err := f.Undecided(f.t.Context(), f.grown.Tier(1)[0]); err != nil || len(shards) != 1 || shards[0] != 1 {
+			t.Errorf("it names %v: %v", shards, err)
+		}
+	})
+}
