@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -104,20 +103,49 @@ func (p *permit) checkAll(ctx context.Context) error {
 // check fails unless the edit may follow c.lastEdit. Replicas that cannot tell, as those of release cbf88cf3, permit nothing.
 func (p *permit) check(ctx context.Context, c *call, to route) error {
 	shard := c.shard.number
-	p.mu.Lock()
-	follows, isDated := p.follows[shard]
-	p.mu.Unlock()
-	mayBeEdited := func(scope wire.Scope) bool {
-		return p.mayBeEdited(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Scope: scope})
+	origin := p.table.topology.Placement().ShardOfHash(uint64(shard)) // another, if it has been split off since the redemption
+	follows, isDated := p.dateOf(shard)
+	question := wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit}
+	var isClear bool
+	switch scope, isInScope := p.scopes[origin]; {
+	case !isInScope:
+	case isDated:
+		isClear = follows == c.lastEdit || p.isClear(ctx, c, to, question, scope)
+	case origin != shard:
+		question.After, question.Cut = c.lastEdit, 2*p.table.shards[origin].residue.Modulus
+		isClear = p.wasClearAtCut(ctx, origin, question.Cut) && p.isClear(ctx, c, to, question, scope)
 	}
-	switch scope, isInScope := p.scopes[shard]; {
-	case !isDated || !isInScope: // it has been split off
-		return p.refuse(errEditedSince)
-	case follows != c.lastEdit && slices.ContainsFunc(questionsAbout(scope), mayBeEdited):
+	if !isClear {
 		return p.refuse(errEditedSince)
 	}
 	p.advance(shard, c.lastEdit)
 	return nil
+}
+
+// wasClearAtCut asks a shard about its edits until its split, which the new half has inherited.
+func (p *permit) wasClearAtCut(ctx context.Context, shard, modulus int) (wasClear bool) {
+	follows, isDated := p.dateOf(shard)
+	err := p.table.visitLeaders(ctx, map[int]wire.Scope{shard: {}}, func(c *call, to route) {
+		wasClear = p.isClear(ctx, c, to, wire.EditedRequest{Shard: shard, After: follows, Through: c.lastEdit, Cut: modulus}, p.scopes[shard])
+	})
+	return wasClear && isDated && err == nil
+}
+
+// isClear reports whether a replica knows that none of a question's edits was in scope.
+func (p *permit) isClear(ctx context.Context, c *call, to route, question wire.EditedRequest, scope wire.Scope) bool {
+	for _, question.Scope = range questionsAbout(scope) {
+		if p.mayBeEdited(ctx, c, to, question) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *permit) dateOf(shard int) (_ wire.Edit, isDated bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edit, isDated := p.follows[shard]
+	return edit, isDated
 }
 
 func (p *permit) mayBeEdited(ctx context.Context, c *call, to route, question wire.EditedRequest) bool {

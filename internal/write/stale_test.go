@@ -119,7 +119,7 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 					f.change(0, func(s *fakeShard) { s.frozen, s.leader, s.term = [topology.Replicas]bool{}, 1, 2 })
 				})
 			})
-			if _, isHeld := f.held(keyOf(0), 1); isHeld != isCutOff || (ticket != "") != isCutOff || err != nil {
+			if _, isHeld := f.held(keyOf(0), 1); isHeld != isCutOff || fault.Is(err, fault.ShardUnavailable) != isCutOff || ticket != "" {
 				t.Errorf("cut off: %t; the sample is held: %t; the error is %v", isCutOff, isHeld, err)
 			}
 		})

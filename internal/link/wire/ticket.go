@@ -49,4 +49,6 @@ type EditedRequest struct {
 	Shard          int
 	After, Through Edit
 	Scope          Scope
+	// Cut, if set, is the modulus of the shard's last split. The old half then answers up to that, and the new half from there on.
+	Cut int `json:",omitzero"`
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -28,6 +29,15 @@ func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeE
 		return true, err
 	}
 	defer memory.Release()
-	scope := req.Scope
-	return s.store.Load().MayHaveEdited(ctx, req.After.Index, scope.Selectors, scope.Keys, scope.Start, scope.End)
+	scope, after, through := req.Scope, req.After.Index, uint64(math.MaxUint64)
+	switch cut, modulus := s.store.Load().LastCut(); {
+	case req.Cut == 0:
+	case req.Cut != modulus:
+		return true, nil
+	case req.Shard < modulus/2:
+		through = cut
+	default:
+		after = cut
+	}
+	return s.store.Load().MayHaveEdited(ctx, after, through, scope.Selectors, scope.Keys, scope.Start, scope.End)
 }

@@ -207,3 +207,47 @@ func TestATicketServesBesideAStreamOfOtherEdits(t *testing.T) {
 		editor.Wait()
 	})
 }
+
+func TestATicketOutlastsASplitButNoEditOfTheNewHalf(t *testing.T) {
+	moving, staying := point{"a", daysAgo(0) + 1}, point{"c", daysAgo(0) + 1}
+	for _, correctedAt := range []string{"no time", "before", "after"} {
+		inFamily(t, func(f *family) {
+			letCut, both := f.arm(), replacing(moving.with(7), staying.with(7))
+			correct := func(when string) {
+				if when == correctedAt {
+					f.must(replacing(moving.with(8)).run(f.t.Context(), f.writers[0]))
+				}
+			}
+			held := unnamedEdit{both.scope, func(ctx context.Context, w *write.Coordinator) error {
+				correct("before")
+				letCut()
+				f.awaitRecord()
+				if correct("after"); correctedAt != "no time" {
+					return replacing(moving.with(7)).run(ctx, w)
+				}
+				return both.run(ctx, w)
+			}}
+			f.requireLate(held, f.offer(held, 1, ""), correctedAt != "no time")
+			if f.saved[moving] = 8; correctedAt == "no time" {
+				f.saved[moving], f.saved[staying] = 7, 7
+			}
+			f.expectHalves()
+		})
+	}
+}
+
+// To go on could undo that edit, and 428 would say that nothing was changed.
+func TestATicketedEditThatANamedOneOvertakesIsSavedWholeOrNotAtAll(t *testing.T) {
+	knownbug.Expect(t, "a part of the request may be saved", func(t *testing.T) {
+		inShard(t, options{seed: 1}, func(s *shard) {
+			x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+			held := replacing(x.with(7), y.with(7))
+			held.run = func(ctx context.Context, w *write.Coordinator) error {
+				s.must(replacing(x.with(7)).run(ctx, w))
+				s.must(replacing(y.with(8)).run(s.t.Context(), w))
+				return replacing(y.with(7)).run(ctx, w)
+			}
+			s.offer(held, 0, s.offer(held, 0, ""))
+		})
+	})
+}

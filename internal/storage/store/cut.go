@@ -39,6 +39,12 @@ func (s *Store) CutCommand(modulus int, note []byte) []byte {
 	return d.Encode()
 }
 
+// LastCut returns the index and the modulus of the last cut that was applied, or zeros.
+func (s *Store) LastCut() (index uint64, modulus int) {
+	cut := s.view.Load().state.Cut
+	return cut.Index, cut.Modulus
+}
+
 // CutNote returns the note of the last cut that was applied. The caller must not change it.
 func (s *Store) CutNote() []byte { return s.view.Load().state.Cut.Note }
 

@@ -23,10 +23,11 @@ type pastEdit struct {
 	times             piece.Range
 	deletion          []byte
 	replaced          *roaring64.Bitmap
+	isCut             bool
 }
 
 func pastDeletion(t *tombstone) pastEdit {
-	return pastEdit{index: t.Index, generation: t.Generation, times: t.times, deletion: bytes.Clone(t.Command)}
+	return pastEdit{index: t.Index, generation: t.Generation, times: t.times, deletion: bytes.Clone(t.Command), isCut: t.cut != nil}
 }
 
 func pastReplacement(index uint64) pastEdit {
@@ -75,10 +76,11 @@ func (r *recentEdits) since(index uint64, times piece.Range) (found []pastEdit, 
 	return found, r.after <= index
 }
 
-// MayHaveEdited reports whether a deletion or replacement after an index may have been meant for a sample of the
+// MayHaveEdited reports whether a deletion or replacement between two indexes may have been meant for a sample of the
 // selected series or of the keys, from start through end. It says so too if the store no longer knows.
-func (s *Store) MayHaveEdited(ctx context.Context, after uint64, selectors []selector.Selector, keys []series.Key, start, end int64) (bool, error) {
+func (s *Store) MayHaveEdited(ctx context.Context, after, through uint64, selectors []selector.Selector, keys []series.Key, start, end int64) (bool, error) {
 	edits, isWhole := s.recentEdits.since(after, piece.Range{Start: start, End: end})
+	edits = slices.DeleteFunc(edits, func(e pastEdit) bool { return e.index > through })
 	if !isWhole || len(edits) == 0 {
 		return !isWhole, nil
 	}
@@ -99,7 +101,11 @@ func (s *Store) MayHaveEdited(ctx context.Context, after uint64, selectors []sel
 	if err := s.findNumbers(v, ids, set.numbers); err != nil {
 		return true, s.notice(err)
 	}
+	hasReplaced := false
 	for _, e := range edits {
+		if hasReplaced = hasReplaced || e.replaced != nil; e.isCut && hasReplaced && e.generation != v.generation() {
+			return true, nil // a replaced series may have left the table for the new shard
+		}
 		if isMet, err := set.meets(ctx, e); isMet || err != nil {
 			return true, s.notice(err)
 		}
@@ -122,9 +128,11 @@ func (set seriesSet) meets(ctx context.Context, e pastEdit) (bool, error) {
 	if e.replaced != nil {
 		return set.meetsNumbers(e.replaced)
 	}
+	if e.isCut { // it changes no series that stays
+		return false, nil
+	}
 	t := &tombstone{Command: e.deletion}
-	// After a cut, the edits of the series that have left are another shard's.
-	if err := t.compile(); err != nil || t.cut != nil || slices.ContainsFunc(set.keys, t.filter.Matches) {
+	if err := t.compile(); err != nil || slices.ContainsFunc(set.keys, t.filter.Matches) {
 		return true, err
 	}
 	switch {
