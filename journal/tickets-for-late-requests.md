@@ -24,7 +24,7 @@ The server asks a replica whether any edit after the ticket's, through the leade
 So the commit is what checks, and no entry, file or existing call has changed. All shards are asked once before any is changed, so a 428 means that nothing was. An edit that is overtaken later, when a part may be saved, gets 503.
 
 No store remembers plain writes. So a ticket also lasts only 8 s, on the clock of the server that issued it. A person is slower, so the refusal prints a command that fetches its own ticket.
-The age is checked when the request has arrived whole. A bound on its whole life would fail every deletion that must wait for earlier ones.
+The age is checked until some call may have been saved. A bound on its whole life would leave edits half done.
 
 **Wrong guesses.** Both came from the sweep, which takes an emptied series out of the table within milliseconds.
 
@@ -34,6 +34,8 @@ The age is checked when the request has arrived whole. A bound on its whole life
 At first only the leader was asked. In an upgrade of 3 shards on one machine, beside two streams of other edits, over half of the edits then got 503 until the last replica was upgraded, since each restart leaves an old one in the lead. Followers are now asked too.
 Each of those refusals also left its turn open, which held up the shard's edits for 2 s. The server now gives it up.
 In that test, 35 of 103 edits still got 503 while all replicas were old. Once one of each shard was upgraded, all 281 got 204. A ticket took 2 ms.
+
+Edits of several calls [go one at a time](bugs/ticketed-edits-fail-each-other.md), so that none ends another's ticket halfway.
 
 This replaces the guesses about short pauses and other servers' edits in [the earlier design](refusing-a-stale-edit.md). Its rule for a pause of a second stays.
 
@@ -48,6 +50,7 @@ A command first fetches a ticket from `/api/v1/admin/ticket`, and sends it as `X
 |---|---|
 | The id of the map's last order | In the round that records a token, drain, hold, machine or growth. Each of those draws a new id, even if it changes nothing else. |
 | The sum of the rows' revisions | Before an override, and after an acknowledgement has gathered the losses. Every override raises it. |
+| A hash of the troubles: the shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only a refusal has it, since a survey takes seconds. |
 | The time | On arrival, against a minute. That stops the copy of a command which failed, and which nothing has followed. |
 
 A refusal is a 428 with a new ticket. A command that still runs takes that and goes on, so commands side by side, and clocks that differ, only cost a round trip. The ticket has its own header, so that no script which repeats edits renews it by accident.
@@ -60,4 +63,4 @@ A refusal is a 428 with a new ticket. A command that still runs takes that and g
 | A condition for each kind of request | Ten mechanisms, and a hold that was lifted looks like one that was never given. |
 | An id for overrides too | A server that reaches the placers only through another can override, but can make no round of its own. |
 
-A request without a ticket is taken as before, since cbf88cf3's commands send none. A placer of that release drops the id when it rewrites the map, and then only the minute may be left.
+A request without a ticket is taken as before, since cbf88cf3's commands send none. A node of that release drops the id when it rewrites the map. So a ticket without one counts for nothing: its request only draws an id, and gets a new ticket.
