@@ -182,8 +182,8 @@ func (c *call) sendCounted(ctx context.Context, to route, message []byte) (wire.
 		return wire.WriteReply{Outcome: wire.Busy}, nil
 	}
 	reply, err := c.send(ctx, to, message)
-	switch {
-	case err != nil && !isTurnedAway(err):
+	switch reason := fault.ReasonOf(err); {
+	case err != nil && !isTurnedAway(err) && reason != fault.Split && reason != fault.AttemptsNeeded: // it may be saved
 	case reply.Outcome == wire.Saved: // the edit's later calls may follow its own entry
 		p.advance(c.shard.number, wire.Edit{History: c.lastEdit.History, Index: reply.Position.Index})
 	default:
