@@ -61,4 +61,6 @@ Besides the 1,000 single tables, 410 seeded feeds go into a real cluster, file b
 
 ## What it cannot do
 
+A tester then found that this change [failed both ways](bugs/imports-fifth-repair-failed-both-ways.md). That entry says which of the rules above were narrowed or undone.
+
 A first import has nothing to compare with, so [an unknown word for an outage](bugs/some-columns-get-a-wrong-role-unasked.md) still becomes a label there. `--dry-run` without `--server` shows only the plain reading.

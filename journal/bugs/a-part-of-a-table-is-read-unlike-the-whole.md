@@ -1,6 +1,6 @@
 # A part of a table is read unlike the whole
 
-**Class:** loss. **State:** fixed.
+**Class:** loss. **State:** open.
 
 **Found by** independent testers (models), and by reading the code.
 
@@ -17,8 +17,10 @@ Likewise, sort the hourly rows of autumn's long day the other way by local time,
 
 **Cause.** Each part is also a common table with another meaning: ISO times, tariffs, periods from 1. The cluster does not keep how a table was read.
 
-**Fix.** Guessing the other way [misread plain tables](imports-second-repair-misread-plain-tables.md), and always asking stopped them. Now import asks if [the saved samples](../saved-samples-choose-between-readings.md) fit the whole table. They cannot show whether periods count from 0, or whether a lone `04:00-05:00` had an offset, since both readings hit saved times. There, `--replace` always asks. The sorted autumn day stays as it was.
+**Fix.** In part. Guessing the other way [misread plain tables](imports-second-repair-misread-plain-tables.md), and always asking stopped them. Now import asks if [the saved samples](../saved-samples-choose-between-readings.md) fit the whole table. They cannot show whether periods count from 0, or whether a lone `04:00-05:00` had an offset, since both readings hit saved times. There, `--replace` always asks. The sorted autumn day stays as it was.
 
-**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/dev/e2e/planners`.
+**What stays open.** Nothing asks if the part comes first or in the same run as the whole, if the whole has more labels than a `P24`, or if a token that may not read fills a gap. Periods from 0 still land early without `--replace`.
+
+**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/dev/e2e/planners`. `TestAPartOfATableIsReadAsTheWholeIsWithNothingSaved` in `internal/transfer/upload` is expected to fail.
 
 **Cost.** Those two kinds of correction need a flag.

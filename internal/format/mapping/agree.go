@@ -192,6 +192,9 @@ func (roles *Roles) MayBeStatus(label string) bool {
 // NamesVersion reports whether a label sets readings apart from the measured ones, which they so cannot correct.
 func NamesVersion(label string) bool { return nameOf(label).is(versions) }
 
+// HasLabel reports whether a column of the tables gives a label.
+func (roles *Roles) HasLabel(label string) bool { return roles.labels[label] != "" }
+
 // HasStatusColumn is MayBeStatus for the columns of the tables.
 func (roles *Roles) HasStatusColumn(label string) bool {
 	_, ok := roles.loose[label]

@@ -43,6 +43,8 @@ type column struct {
 	partition bool
 	// given says that a flag names the column.
 	given bool
+	// holdsStates says that it is a label with the likes of CA or Texas.
+	holdsStates bool
 
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
@@ -189,13 +191,8 @@ func (c *column) holdsStatuses() bool {
 	return c.content == text && c.all(func(text string) bool { return nameOf(text).is(statusWords) })
 }
 
-// holdsStates recognises the likes of CA and TX under the name state.
-func (c *column) holdsStates() bool {
-	return c.word == "state" && c.content == text && c.all(func(text string) bool { return isAmong(stateCodes, text) })
-}
-
 func (c *column) mayBeStatus() bool {
-	return c.word.isStatus() && !c.namesID() && !c.namesThing() && !c.holdsStates() || c.holdsStatuses()
+	return c.word.isStatus() && !c.namesID() && !c.namesThing() && !c.holdsStates || c.holdsStatuses()
 }
 
 func isNaN(text string) bool { return strings.EqualFold(text, "nan") }

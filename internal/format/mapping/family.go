@@ -108,14 +108,26 @@ func (f *family) mayBePartOfDay() bool {
 			return false
 		}
 	}
-	// H1 to H20 may be houses, H2 alone is hydrogen, and any few like P3 are tariffs.
-	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && len(f.numbers) > 1 && !slices.Contains(f.numbers, 1)
+	// H1 to H20 may be houses, and any few like P3 are tariffs.
+	return f.stem == "" || f.stem.is(hourStems) || f.stem.is("h hh period") && !slices.Contains(f.numbers, 1) && !f.isCommonName()
 }
 
-// isRunOfHours reports whether the names suggest hours even beside other readings. HE1 and HE2 may be heat exchangers.
-func (f *family) isRunOfHours() bool {
-	return f.stem.is(hourStems) && len(f.numbers) > 1 && !slices.Contains(f.numbers, 1) && !hasDigit(f.columns[0].name[:1])
+// isCommonName recognises a lone H2 for hydrogen, H0 for a profile, HE2 for a heat exchanger, and 24h for a total.
+func (f *family) isCommonName() bool {
+	return len(f.numbers) == 1 && f.stem.is("h he") && (f.numbers[0] <= 2 || f.columns[0].word == "24h")
 }
+
+// isSpeltAsHours reports whether the names suggest hours even beside other readings. HE1 and HE2 may be heat exchangers.
+func (f *family) isSpeltAsHours() bool {
+	return f.stem.is(hourStems) && !f.isCommonName() && !slices.Contains(f.numbers, 1) && !hasDigit(f.columns[0].name[:1])
+}
+
+// mayBeCutFromDay reports whether tables have such names for the times of a day, as P24, T0030 and kwh_17, but not m3 or L1.
+func (f *family) mayBeCutFromDay() bool {
+	return f.isHourly() || f.stem.has(units) || f.padded || f.hasFractions() || slices.Max(f.numbers) >= 10
+}
+
+func (f *family) isHourly() bool { return f.clocks != nil || f.stem == "" || f.stem.is(periodStems) }
 
 // givesTimesAlone reports whether each name is a clock or an hour. Only the whole day shows what 0015 is.
 func (f *family) givesTimesAlone() bool {

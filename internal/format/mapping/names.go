@@ -23,7 +23,7 @@ const (
 	// kinds are other things, and sorts of readings, that often come in a file each. They are no status.
 	kinds = equipment + " store shop branch office school hospital farm park field well tenant department floor county " +
 		"district town province utility company supplier fuel technology product commodity sector direction " +
-		"abgang anlage standort filiale kunde richtung " + versions
+		"abgang anlage standort filiale kunde richtung scenario"
 	equipment = "pump fan motor compressor boiler chiller generator engine tank valve oven furnace trafo pumpe"
 	// versions name readings that stand beside the measured ones.
 	versions = "scenario forecast"
@@ -41,8 +41,6 @@ const (
 	remarks = "note notes comment comments remark remarks"
 	// statistics sum up other readings.
 	statistics = "total totals subtotal sum summe gesamt min max minimum maximum peak avg average mean"
-	// steadyWords name readings that may well keep one whole number.
-	steadyWords = "setpoint limit capacity rating level tap pf factor phi speed rpm"
 	// statusNames are those of columns, and statusWords the cells, that say how good a reading is and not whose it is.
 	statusNames = "status state quality qualität flag flags validity validation revision"
 	statusWords = "ok good bad fault faulty error alarm valid invalid validated estimate estimated actual measured " +

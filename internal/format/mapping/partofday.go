@@ -24,7 +24,7 @@ func (a *assigner) checkPartOfDay(all []*family) error {
 		numbersThings := f.stem == "" && len(f.numbers) == len(a.free) &&
 			(slices.Contains(f.numbers, 1) || len(f.numbers) <= fewThings && !f.padded && !f.hasFractions())
 		others := len(without(readings, f.columns...))
-		isLikely := f.clocks != nil && f.stem == "" || a.mayHoldDays() && (others == 0 || f.isRunOfHours())
+		isLikely := f.clocks != nil && f.stem == "" || a.mayHoldDays() && (others == 0 || f.isSpeltAsHours())
 		if f.mayBePartOfDay() && !numbersThings && others < len(readings) && isLikely {
 			return a.askAboutPart("", f, readings)
 		}
@@ -44,13 +44,19 @@ func (a *assigner) rivalTimesOfDay() {
 	if a.slots != nil || !a.times.mayTakeClock() || a.ValueColumns != nil {
 		return
 	}
+	var statuses []string
+	for _, c := range a.labels {
+		if !c.given && c.mayBeStatus() {
+			statuses = append(statuses, c.name)
+		}
+	}
 	for _, f := range families(a.values) {
-		isHourly := f.clocks != nil || f.stem == "" || f.stem.is(periodStems)
-		if f.stem.has(things+" "+measuredThings+" "+parts+" "+gauges) || !isHourly && !a.mayHoldDays() {
+		if f.stem.has(things+" "+measuredThings+" "+parts+" "+gauges) || !f.mayBeCutFromDay() || !f.isHourly() && !a.mayHoldDays() {
 			continue
 		}
 		a.addRival(Rival{
 			id: "times of day " + string(f.stem), Reach: NearbyMillis, Fits: a.fitsWholeDay, move: a.moveToWholeDay,
+			Ignored: statuses, MayHaveMore: f.stem.is(hourStems + " h"), Overwrites: true,
 			ask: func() *Question { return a.askAboutPart(" that the cluster has", f, a.values) },
 		}, f.columns...)
 	}

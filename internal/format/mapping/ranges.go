@@ -116,13 +116,18 @@ func (a *assigner) rivalRanges() {
 	if a.AmongOthers {
 		q.Choices, q.Hint = q.Choices[1:], "If they are ranges, import that table by itself."
 	}
-	a.addRival(Rival{id: fmt.Sprint("ranges", lengths), ask: func() *Question { return q }, Reach: 2 * cell.DayMillis, Fits: func(at, next int64) bool {
-		offset := o.offsetAt(cell.Time{Millis: at})
-		from := sinceMidnight(at + offset)
+	const reach = 2 * cell.DayMillis
+	fits := func(at, next int64) bool {
+		from := sinceMidnight(at + o.offsetAt(cell.Time{Millis: at}))
 		length, ok := lengths[from]
-		isZonesOwn := sinceMidnight(from+length) == -offset // then both readings give one time
-		return ok && !isZonesOwn && next-at >= length
-	}}, a.values...)
+		// With the zone's own offset, before or after a change of its clocks, both readings give one time.
+		isZonesOwn := func(near int64) bool { return sinceMidnight(from+length) == -o.offsetAt(cell.Time{Millis: near}) }
+		return ok && !isZonesOwn(at-reach) && !isZonesOwn(at+reach) && next-at >= length
+	}
+	a.addRival(Rival{
+		id: fmt.Sprint("ranges", lengths), ask: func() *Question { return q }, Reach: reach, Fits: fits,
+		MovesTimes: true, Overwrites: c.mayHoldRanges(),
+	}, a.values...)
 }
 
 func askAboutDash(c *column, more string) *Question {
@@ -140,7 +145,8 @@ func (c *column) holdsRangesOfHours() bool {
 	return c.content == text && !c.namesID() && !c.namesThing() && c.all(func(text string) bool {
 		from, to, ok := cutRange(text)
 		isPadded := len(text) >= len("07-08") || c.word.has(clockAdjectives)
-		return ok && isPadded && strings.Trim(text, "0123456789") == "-" && (from < to || to == 0)
+		isRound := (to-from)%(5*minuteMillis) == 0 // unlike the years 2026-2027
+		return ok && isPadded && isRound && strings.Trim(text, "0123456789") == "-" && (from < to || to == 0)
 	})
 }
 

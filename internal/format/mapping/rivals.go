@@ -17,6 +17,12 @@ const NearbyMillis = 35 * cell.DayMillis
 type Rival struct {
 	// Ignored are labels in which the saved series may differ from that.
 	Ignored []string
+	// MayHaveMore says that it may also have labels that the table lacks.
+	MayHaveMore bool
+	// Overwrites says that, if the rival is right, a replacement may hit the wrong samples.
+	Overwrites bool
+	// MovesTimes says that the rival has the table's own series at other times. An input that continues them refutes it.
+	MovesTimes bool
 	// Reach is how far from the table's times a saved sample counts, in milliseconds.
 	Reach int64
 	// Fits, if set, narrows that to some samples. It gets the times of one and of the next, or else series.MaxTime.

@@ -60,6 +60,7 @@ func (a *assigner) assignOthers() error {
 		a.values, doubts = []*column{doubts[0].column}, nil
 	}
 	if doubts == nil {
+		a.markStates()
 		a.unknown = without(a.unknown, a.seriesColumns()...)
 		return nil
 	}
@@ -258,13 +259,13 @@ func (r rules) rolesOfNumbers(c *column) []role {
 }
 
 // standsForDevice reports whether whole floats may say whose the readings of a known unit are:
-// under a name like pump, or as one number before them, where no other column names a device.
+// under a name like pump, they are one or two, or recur before the readings.
 func (r rules) standsForDevice(c *column) bool {
 	at := slices.IndexFunc(r.columns, func(other *column) bool { return other.isNumeric() && other.word.has(units+" "+table.Value) })
-	if at < 0 || !c.holdsWholeFloats(1) || c.word.has(statistics+" "+steadyWords) {
+	if at < 0 || !c.holdsWholeFloats(1) || c.word.has(statistics) {
 		return false
 	}
-	return c.namesKind() || c.index < at && c.distinct() == 1 && c.recurs() && !slices.ContainsFunc(r.columns, (*column).namesDevice)
+	return c.namesKind() && (c.distinct() <= 2 || c.index < at && c.recurs() && c.word.is(kinds))
 }
 
 // numbersThings reports whether whole numbers under a name like meter are ids, and not what the meter shows.

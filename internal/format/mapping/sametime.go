@@ -31,15 +31,51 @@ func (a *assigner) seriesColumns() (found []*column) {
 	return found
 }
 
-// saysWhose reports whether an unknown label tells things apart, and so is no status. Its name may show that, as pump does.
-// Where no other label can name the device, so do ids like P7, and names that stand before the readings. Codes like E do not.
+// saysWhose reports whether an unknown label tells things apart, and so is no status. Its name may show that, as pump does,
+// though beside a device it may only describe that. Where no other label can name the device, so do ids like P7,
+// and names that stand before the readings. Codes like E do not.
 func (l *layout) saysWhose(c *column) bool {
-	mayNameDevice := func(other *column) bool { return other != c && !other.namesPlace() }
-	leads := !slices.ContainsFunc(l.values, func(value *column) bool { return value.index < c.index })
-	isName := func(text string) bool { return len(text) > len("EST") && !nameOf(text).has(statusWords) }
-	namesThings := c.all(hasDigit) || leads && c.content == text && c.all(isName)
-	isOnlyName := namesThings && !c.word.isStatus() && !slices.ContainsFunc(l.labels, mayNameDevice)
-	return (isOnlyName || c.namesKind() || c.holdsStates()) && !c.word.has("read reading")
+	others := without(l.labels, c)
+	isDevice := func(other *column) bool {
+		return other.namesDevice() || other.word.is(equipment) && other.index < c.index
+	}
+	mayBeDevice := func(other *column) bool { return !other.namesPlace() }
+	switch {
+	case c.word.has("read reading") || c.content == boolean:
+		return false
+	case c.holdsStates || c.word == "scenario":
+		return true
+	case c.namesKind():
+		return !slices.ContainsFunc(others, isDevice)
+	}
+	return (c.all(hasDigit) || l.leads(c) && c.content == text && c.all(isName)) &&
+		!c.word.isStatus() && !slices.ContainsFunc(others, mayBeDevice)
+}
+
+// leads reports whether c stands before the readings.
+func (l *layout) leads(c *column) bool {
+	return !slices.ContainsFunc(l.values, func(value *column) bool { return value.index < c.index })
+}
+
+// isName tells Harbour and Gas from a status, and from a code like EST.
+func isName(text string) bool {
+	isCode := len(text) < len("EST") || len(text) == len("EST") && (text == strings.ToUpper(text) || text == strings.ToLower(text))
+	return !isCode && !nameOf(text).has(statusWords)
+}
+
+// markStates finds a label state that has places. Codes like CA show that, but for a lone ACT, which also means actual.
+// That and whole names must stand before the readings, with no site or device whose state they could be.
+func (a *assigner) markStates() {
+	for _, c := range a.labels {
+		if c.word != "state" || c.content != text {
+			continue
+		}
+		areCodes := c.all(func(text string) bool { return isAmong(stateCodes, text) })
+		isFirstName := a.leads(c) && !slices.ContainsFunc(a.labels, func(other *column) bool {
+			return other.namesThing() || other.namesID() || other.index < c.index
+		})
+		c.holdsStates = areCodes && !slices.Equal(c.words(), []string{"ACT"}) || isFirstName && (areCodes || c.all(isName))
+	}
 }
 
 // recurs reports whether the cells come twice on average, as the ids of rows do not.

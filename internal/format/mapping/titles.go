@@ -15,11 +15,14 @@ import (
 // A subject is a thing that a title names, as "Meter no. 12" does.
 type subject struct {
 	kind, name string
-	// isPlain is false if the name may be any other words, as in "Smart Meter Web".
-	isPlain bool
+	// full is the name with what else may tell its tables apart, as in "12 Phase A" or "12 MVAr".
+	full string
+	// isSure says that a number or a colon shows the name to be one. It is only likely in "Substation North",
+	// which has the shape of "Line Losses", and neither in "Smart Meter Web".
+	isSure, isLikely bool
 }
 
-func (s subject) String() string { return s.kind + " " + s.name }
+func (s subject) String() string { return s.kind + " " + s.full }
 
 // subjectsOf returns the things that some lines name.
 func subjectsOf(lines ...string) (found []subject) {
@@ -32,13 +35,58 @@ func subjectsOf(lines ...string) (found []subject) {
 			if !isKindOfThing(field) || describesReport {
 				continue
 			}
-			if name := nameIn(fields[i+1:], i == 0); name != "" {
-				isKey := strings.ContainsAny(field, ":,")
-				found = append(found, subject{string(word), name, hasDigit(name) || isKey || i == 0 && isProperName(name)})
+			rest := afterIDWords(fields[i+1:])
+			s := subject{kind: string(word), name: nameIn(rest, i == 0)}
+			s.isSure = hasDigit(s.name) || s.name != "" && strings.ContainsAny(field, ":,")
+			s.isLikely = s.isSure || i == 0 && isProperName(s.name)
+			if s.full = fullName(s.name, rest, i == 0); s.full != "" {
+				found = append(found, s)
 			}
 		}
 	}
 	return found
+}
+
+// afterIDWords skips the likes of "no." and "#".
+func afterIDWords(fields []string) []string {
+	for len(fields) > 0 && (nameOf(fields[0]) == "" || nameOf(fields[0]).is(idWords)) {
+		fields = fields[1:]
+	}
+	return fields
+}
+
+// mostWords is the length of the longest name.
+const mostWords = 3
+
+func areFew(fields []string) bool {
+	return len(fields) < mostWords || len(fields) == mostWords && slices.ContainsFunc(fields, hasDigit)
+}
+
+// fullName returns all of a short line but its periods. In another, it adds further groups of digits
+// to the name, and a phase, unit or zone. Either ends where the next thing begins.
+func fullName(name string, fields []string, beganLine bool) string {
+	isPart := func(field string) bool { return nameOf(field).is("phase unit zone") }
+	for i, field := range fields {
+		beginsThing := isKindOfThing(field) && !isPart(field) && nameIn(afterIDWords(fields[i+1:]), false) != ""
+		if beginsThing || nameOf(field) == "time" { // as in "time zone"
+			fields = fields[:i]
+			break
+		}
+	}
+	words := withoutPeriods(fields)
+	if beganLine && areFew(fields) {
+		name = strings.Join(words, " ")
+	} else if name != "" {
+		for i := 1; i < len(words); i++ {
+			word := strings.TrimRight(words[i], ",;")
+			if isPart(words[i-1]) {
+				name += " " + words[i-1] + " " + word
+			} else if strings.HasSuffix(" "+name, " "+words[i-1]) && len(word) <= len("7890") && cell.IsNumber(word) {
+				name += " " + word
+			}
+		}
+	}
+	return strings.NewReplacer(",", "", ";", "").Replace(name)
 }
 
 // titleWords parts a line at its spaces, and between the word for a thing and its id, as in meter=12 or Meter12.
@@ -63,16 +111,12 @@ func isKindOfThing(field string) bool {
 // nameIn returns the name among the words that follow that for a thing, or "". If that word began a short line, all the
 // rest is the name. Otherwise the name has capitals or digits, and ends with its number or at a comma.
 func nameIn(fields []string, beganLine bool) string {
-	const mostWords = 3
-	for len(fields) > 0 && (nameOf(fields[0]) == "" || nameOf(fields[0]).is(idWords)) {
-		fields = fields[1:]
-	}
 	endsName := func(field string) bool { return isKindOfThing(field) || nameOf(field).is("all type model count") }
 	if next := slices.IndexFunc(fields, endsName); next >= 0 {
 		fields = fields[:next]
 	}
 	fields = slices.DeleteFunc(withoutPeriods(fields), isReportWord)
-	isShort := beganLine && (len(fields) < mostWords || len(fields) == mostWords && slices.ContainsFunc(fields, hasDigit))
+	isShort := beganLine && areFew(fields)
 	var words []string
 	for _, field := range fields[:min(len(fields), mostWords)] {
 		if !isShort && !isProperName(field) {
@@ -97,13 +141,13 @@ func isProperName(text string) bool {
 var periodInTitle = sync.OnceValue(func() *regexp.Regexp {
 	const year = `(19[89]|20[0-6])\d`
 	return regexp.MustCompile(`(?i)^((week|wk|cw|kw|woche|day|month|quarter|page),? \d\d?|(q[1-4]|[ck]?w\d\d?|\d\d?)[-/.]` + year + `|q[1-4]|` +
-		`v\d|\d+[- ]?(min|minutes?|hours?)|` +
+		`v\d|\d\d?[./]\d\d?[./]\d\d|(mon|tues|wednes|thurs|fri|satur|sun)day|\d+[- ]?(min|minutes?|hours?)|` +
 		year + `([-/.]([wq]?\d\d?))?|(\d\d?\.? )?(` + strings.ReplaceAll(monthWords, " ", "|") + `)\.?( \d\d?)?|\d\d?:\d\d(:\d\d)?)[,;]?( |$)`)
 })
 
 // withoutPeriods drops the dates, months and weeks in which the titles of one thing differ.
-// The first word and its number are the thing's name however they look, as in "Feeder MAR 2001",
-// unless that word is a month's whole name before a year.
+// The first word and its number are the thing's name however they look, as in "Feeder MAR 2001" and
+// "Line 2001 to 2002", unless that word is a month's whole name before a year.
 func withoutPeriods(fields []string) (kept []string) {
 	periodAt := func(i int) (words int) {
 		if i < len(fields) && isFullDate(fields[i]) {
@@ -113,7 +157,9 @@ func withoutPeriods(fields []string) (kept []string) {
 	}
 	for i := 0; i < len(fields); {
 		isMonth := len(fields[i]) > len("MAR") && !hasDigit(fields[i]) && periodAt(i+1) > 0
-		numbersName := i == 1 && len(kept) == 1 && !hasDigit(kept[0]) && !isReportWord(kept[0]) && cell.IsNumber(strings.TrimRight(fields[i], ",;"))
+		followsName := i == 1 && len(kept) == 1 && !hasDigit(kept[0]) && !isReportWord(kept[0]) ||
+			i == 2 && len(kept) == 2 && cell.IsNumber(kept[0]) && nameOf(kept[1]).is(endWords)
+		numbersName := followsName && cell.IsNumber(strings.TrimRight(fields[i], ",;"))
 		if words := periodAt(i); words > 0 && (i > 0 || isMonth || strings.Contains(fields[i], "min")) && !numbersName {
 			i += words
 		} else {
@@ -141,9 +187,13 @@ func (l *layout) unlabelled() []subject {
 	})
 }
 
-// isImpliedBy reports whether a label names a device that only one thing of s's kind has. A feeder has many meters.
+// isImpliedBy reports whether a label names a device that only one thing of s's kind has. A feeder has many meters,
+// and one feeder or substation has many transformers or lines.
 func (s subject) isImpliedBy(c *column) bool {
-	return c.namesDevice() && !c.word.is("job "+seriesNames) && (c.word.has(meters) || !name(s.kind).has(meters))
+	kind := name(s.kind)
+	isEquipment := s.isSure && kind.has("feeder "+measuredThings+" "+equipment) && !kind.has(places) && !c.word.has(kind.words()[0])
+	mayHold := kind.has(meters) && s.name != "" || isEquipment && c.word.has("substation feeder") && c.distinct() <= 1
+	return c.namesDevice() && !c.word.is("job "+seriesNames) && (c.word.has(meters) || !mayHold)
 }
 
 // firstLabels returns the labels that the columns give to the first row.
@@ -169,14 +219,14 @@ func asOneThing(meaning string, subjects []subject) Choice {
 // rivalSubjects is for a table in which only the title says whose the readings are.
 // Other samples in its series may be those of another thing.
 func (a *assigner) rivalSubjects() {
-	subjects := slices.DeleteFunc(a.unlabelled(), func(s subject) bool { return !s.isPlain || a.hasLabelFor(s) })
-	saysNotWhose := func(c *column) bool { return !c.word.has(meters+" feeder") || c.word.has(units+" reading") }
+	subjects := slices.DeleteFunc(a.unlabelled(), func(s subject) bool { return a.takesForTopic(s) || a.hasLabelFor(s) })
+	saysNotWhose := func(c *column) bool { return !c.word.has(meters+" feeder") || c.word.has(units+" reading value") }
 	if len(subjects) == 0 || !slices.ContainsFunc(a.values, saysNotWhose) {
 		return
 	}
 	own := Choice{Meaning: "as series of its own"}
 	for _, s := range subjects {
-		own.Flags = append(own.Flags, "--label", s.kind+"="+s.name)
+		own.Flags = append(own.Flags, "--label", s.kind+"="+s.full)
 	}
 	if a.Replaces {
 		own.Flags = append(own.Flags, "--new-series")
@@ -188,7 +238,22 @@ func (a *assigner) rivalSubjects() {
 	if a.AmongOthers { // a label would hold for those too
 		q.Choices, q.Hint = q.Choices[1:], "For series of its own, import that table by itself."
 	}
-	a.addRival(Rival{id: "title", Reach: series.MaxTime - series.MinTime, ask: func() *Question { return q }}, a.values...)
+	a.addRival(Rival{id: "title", Overwrites: true, Reach: series.MaxTime - series.MinTime, ask: func() *Question { return q }}, a.values...)
+}
+
+// takesForTopic reports whether mere words say what is measured, since the table says whose that is.
+// Columns like Harbour and Mill do. Under a title with a word like "report", so does a site, or any columns but units.
+func (a *assigner) takesForTopic(s subject) bool {
+	if s.isSure || !s.isLikely {
+		return !s.isSure
+	}
+	isQuantity := func(c *column) bool { return c.word.has(units + " " + reportWords) }
+	isCode := func(c *column) bool { return !isName(c.name) || hasDigit(c.name) }
+	hasThings := len(a.values) > 1 && !slices.ContainsFunc(a.values, isQuantity)
+	if slices.ContainsFunc(strings.Fields(s.full), isReportWord) {
+		return hasThings || slices.ContainsFunc(a.labels, (*column).namesPlace)
+	}
+	return hasThings && !slices.ContainsFunc(a.values, isCode)
 }
 
 // hasLabelFor reports whether the series tell s from others of its kind.

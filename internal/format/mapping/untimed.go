@@ -33,7 +33,7 @@ func (m *mapper) checkSkipped(row int, timeErr error) error {
 	hasReading := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
 	switch subjects := subjectsOf(line); {
 	case nameOf(line).has(statistics):
-	case subjects != nil && (subjects[0].isPlain || len(strings.Fields(line)) == 2) &&
+	case subjects != nil && (subjects[0].isLikely || subjects[0].name != "" && len(strings.Fields(line)) == 2) &&
 		!slices.Contains(m.subjects, subjects[0]) && m.hasHeader && m.labels == nil:
 		return fmt.Errorf("%.60q seems to say whose the next rows are; put that in a column, or import each part with its own --label", subjects[0])
 	case isDated && hasReading:

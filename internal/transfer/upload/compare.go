@@ -73,8 +73,10 @@ func (j *importJob) checkAgainstCluster(ctx context.Context) error {
 
 // checkUnseen is for a token that may not read. That will do unless the table may well correct other series.
 func (j *importJob) checkUnseen() error {
-	if rivals := j.roles.Rivals(); j.Replace && rivals != nil {
-		return fmt.Errorf("%w (or it may be so, and the token may not read)", rivals[0].Question())
+	for _, rival := range j.roles.Rivals() {
+		if j.Replace && rival.Overwrites {
+			return fmt.Errorf("%w (or it may be so, and the token may not read)", rival.Question())
+		}
 	}
 	unknown := j.roles.Unknown()
 	isUnsure := j.Replace && (unknown != nil || j.roles.CountsColumns()) || slices.ContainsFunc(unknown, j.roles.LooksLikeStatus)

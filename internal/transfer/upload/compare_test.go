@@ -61,10 +61,23 @@ func TestAReplacementHasAWayPastAContestedSample(t *testing.T) {
 
 func TestAReplacementAsksIfItCannotLookForARival(t *testing.T) {
 	for _, failure := range []*fault.Error{fault.New(fault.Internal, "contested").Because(fault.Contested), fault.New(fault.Unauthorized, "no reading")} {
-		cfg := piped("date,meter,H17\n2027-05-14,n,1.5\n")
+		cfg := piped("date,meter,P17\n2027-05-14,n,1.5\n")
 		cfg.Replace, cfg.Cluster = true, failingReads(t, time.Hour, failure)
 		got, _ := delivered(t, cfg)
-		require(t, got, "![--clock-column H17] [--value-column H17]")
+		require(t, got, "![--clock-column P17] [--value-column P17]")
+	}
+}
+
+func TestATokenThatMayNotReadReplacesPlainTables(t *testing.T) {
+	for _, table := range []string{
+		"time,transformer,kw\n2027-05-14 06:00,North,1.5", "date,F1,F2\n2027-05-14,1.5,2.5", "date,site,m3\n2027-05-14,a,1.5",
+		"time,kw\n2027-05-14T13:00-05:00,1.5",
+	} {
+		cfg := piped(table)
+		cfg.Replace, cfg.Cluster = true, failingReads(t, time.Hour, fault.New(fault.Unauthorized, "no reading"))
+		if got, _ := delivered(t, cfg); got[0] == '!' {
+			t.Errorf("%s is refused: %s", table, got)
+		}
 	}
 }
 

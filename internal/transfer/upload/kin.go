@@ -21,12 +21,14 @@ const (
 func (j *importJob) strictness(label string) strictness {
 	value, isStated := j.Mapping.Labels[label]
 	switch {
-	case j.NewSeries || label == "__name__" || mapping.NamesVersion(label):
+	case j.NewSeries || label == "__name__":
 		return mustEqual
 	case label == mapping.ColumnLabel:
 		return mayLack
 	case j.roles.HasStatusColumn(label): // even if a flag overrules its cells, which may not suit every series
 		return mayDiffer
+	case mapping.NamesVersion(label) && (value != "" || j.roles.HasLabel(label)):
+		return mustEqual
 	case value == "" && (isStated || j.roles.MayBeStatus(label) || j.Replace && j.roles.IsUnknown(label)):
 		return mayDiffer
 	case j.Replace: // a correction may have fewer columns, or more

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/mapping"
@@ -14,8 +15,8 @@ import (
 
 // compareRival returns the rival's question if a saved sample speaks for it, or if one that might cannot be read.
 func (c *comparison) compareRival(ctx context.Context, rival mapping.Rival) error {
-	e := evidence{rival: rival, wanted: make(map[string]*comparedSeries)}
-	var selected selection
+	e := evidence{rival: rival, replaces: c.Replace, wanted: make(map[string]*comparedSeries)}
+	selected := &e.selected
 	query := fetch.Query{Written: true, Start: series.MaxTime, End: series.MinTime}
 	for _, s := range c.batch {
 		if labels := rival.Series(s.labels); labels != nil {
@@ -38,19 +39,28 @@ func (c *comparison) compareRival(ctx context.Context, rival mapping.Rival) erro
 	case err != nil:
 		return err
 	}
-	return e.weigh(series.MaxTime)
+	return e.endSeries()
 }
 
 // An evidence looks through saved samples for one that speaks for a rival.
 type evidence struct {
-	rival mapping.Rival
-	// wanted has the series of the input, by the saved series that would show the rival.
-	wanted map[string]*comparedSeries
+	rival    mapping.Rival
+	replaces bool
+	// wanted has the series of the input, by the saved series that would show the rival. Those are the selected.
+	wanted   map[string]*comparedSeries
+	selected selection
+	last     lastSaved
+}
 
-	// These describe the last sample, which waits for the time of the next.
+// lastSaved describes a saved series as far as it is read. Its last sample waits for the time of the next.
+type lastSaved struct {
 	key    series.Key
 	time   int64
 	counts bool
+	// fits says that an earlier sample speaks for the rival, and repeats that the input has one of them too.
+	fits, repeats bool
+	// continues says that the input comes just one more step after the last two samples.
+	continues bool
 }
 
 // strip removes the labels that do not count, and returns the others as one text.
@@ -62,30 +72,43 @@ func (e *evidence) strip(labels map[string]string) string {
 }
 
 func (e *evidence) add(key series.Key, saved chunk.Samples) error {
-	s := e.wanted[e.strip(key.Map())]
+	labels := key.Map()
+	if e.rival.MayHaveMore {
+		maps.DeleteFunc(labels, func(name, _ string) bool { return e.selected.labels[name] == nil && name != mapping.ColumnLabel })
+	}
+	s, last := e.wanted[e.strip(labels)], &e.last
 	if s == nil {
 		return nil
 	}
-	if !bytes.Equal(key, e.key) {
-		if err := e.weigh(series.MaxTime); err != nil {
+	if !bytes.Equal(key, last.key) {
+		if err := e.endSeries(); err != nil {
 			return err
 		}
-		e.key, e.counts = bytes.Clone(key), false
+		*last = lastSaved{key: bytes.Clone(key)}
 	}
 	for i, t := range saved.Times {
-		if err := e.weigh(t); err != nil {
-			return err
+		if e.weigh(t); last.fits && !e.rival.MovesTimes {
+			return e.rival.Question()
 		}
 		// What an earlier run of this same import has saved shows nothing.
 		at, ok := slices.BinarySearch(s.samples.Times, t)
-		e.time, e.counts = t, !ok || !bytes.Equal(key, s.key) || series.Bits(saved.Values[i]) != series.Bits(s.samples.Values[at])
+		last.continues = s.samples.Times[0]-t == t-last.time
+		last.time, last.counts = t, !ok || !bytes.Equal(key, s.key) || series.Bits(saved.Values[i]) != series.Bits(s.samples.Values[at])
+		last.repeats = last.repeats || !last.counts
 	}
 	return nil
 }
 
-// weigh returns the question if the last sample speaks for the rival.
-func (e *evidence) weigh(next int64) error {
-	if e.counts && (e.rival.Fits == nil || e.rival.Fits(e.time, next)) {
+// weigh notes whether the last sample speaks for the rival.
+func (e *evidence) weigh(next int64) {
+	e.last.fits = e.last.fits || e.last.counts && (e.rival.Fits == nil || e.rival.Fits(e.last.time, next))
+}
+
+// endSeries returns the question if the last series speaks for the rival.
+func (e *evidence) endSeries() error {
+	e.weigh(series.MaxTime)
+	isRefuted := e.rival.MovesTimes && !e.replaces && (e.last.continues || e.last.repeats)
+	if e.last.fits && !isRefuted {
 		return e.rival.Question()
 	}
 	return nil

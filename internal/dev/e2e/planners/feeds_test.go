@@ -163,12 +163,39 @@ func (f *feed) outage() {
 // titledThings names another thing in the title of each file.
 func (f *feed) titledThings() {
 	title := oneOf(f, [4]string{"Meter,%s", "meter", "12", "13"}, [4]string{"Load of feeder %s", "feeder", "MAR 1101", "MAR 1102"},
-		[4]string{"Site: %s", "site", "North", "South"}, [4]string{"Readings of meter no. %s in January 2027", "meter", "4711-01", "4711-02"})
+		[4]string{"Site: %s", "site", "North", "South"}, [4]string{"Readings of meter no. %s in January 2027", "meter", "4711-01", "4711-02"},
+		[4]string{"Feeder %s", "feeder", "12 Phase L1", "12 Phase L2"}, [4]string{"MPAN,%s", "mpan", "12 3456 7890 121", "12 3456 7890 122"})
 	f.add(fmt.Sprintf(title[0], title[2])+"\ntime,kw", "", "").row(feedClock(6))
 	f.reading(6, "__name__", "kw")
 	hour := oneOf(f, 6, 7, -24*90)
 	f.add(fmt.Sprintf(title[0], title[3])+"\ntime,kw", oneOf(f, "", "--replace"), title[1]+"="+title[3]).row(feedClock(hour))
 	f.reading(hour, "__name__", "kw", title[1], title[3])
+}
+
+// titledFeeders has a label for the substation, and its feeders only in the titles.
+func (f *feed) titledFeeders() {
+	for i, label := range []string{"", "2"} {
+		f.add(fmt.Sprintf("Feeder %d\ntime,substation,kw", i+1), "--replace", strings.Repeat("feeder=2", i)).row(feedClock(6), "North")
+		f.reading(6, "__name__", "kw", "substation", "North", "feeder", label)
+	}
+}
+
+// reports has a column for each place, under a title that begins with a word for a thing.
+func (f *feed) reports() {
+	title := oneOf(f, "Transformer Loading Report", "Feeder Load Forecast", "Substation SCADA Export", "Line Losses")
+	for day := range 2 {
+		f.add(title+"\ntime,Harbour,Mill", "", "").row(feedClock(24 * day))
+		f.reading(24*day, "__name__", "Harbour")
+		f.reading(24*day, "__name__", "Mill")
+	}
+}
+
+// steadyOffsets sends a file every six hours from Chicago, whose times also look like the starts of ranges.
+func (f *feed) steadyOffsets() {
+	for hour := 0; hour < 60; hour += 6 {
+		f.add("time,meter,kw", "", "").row(feedTime(hour).Format("2006-01-02T15:04")+"-06:00", "m")
+		f.reading(hour+6, "__name__", "kw", "meter", "m")
+	}
 }
 
 // plainTitles has titles that name no thing, or none that the table does not.
@@ -213,7 +240,7 @@ func (f *feed) rangeOfHours() {
 
 // floatedDevice sends a file for each device, with its number as a float.
 func (f *feed) floatedDevice() {
-	name := oneOf(f, "pump", "Strang")
+	name := oneOf(f, "pump", "store")
 	for _, id := range []string{"2.0", "3.0"} {
 		file := f.add("time,"+name+",kw", "", "--label-column "+name)
 		for hour := range 2 {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/cli"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestEveryPartOfATableIsReadAsTheWholeIs(t *testing.T) {
@@ -20,6 +21,51 @@ func TestEveryPartOfATableIsReadAsTheWholeIs(t *testing.T) {
 
 func TestMetersThatOnlyTitlesNameStayApartAcrossRuns(t *testing.T) {
 	importFeeds(t, 30, (*feed).titledThings)
+}
+
+func TestASubstationsLabelHidesNoTitledFeeder(t *testing.T) { importFeeds(t, 1, (*feed).titledFeeders) }
+
+func TestAJobsOwnSamplesRaiseNoQuestion(t *testing.T) {
+	importFeeds(t, 12, (*feed).steadyOffsets, (*feed).reports, (*feed).reports, (*feed).reports)
+}
+
+func TestASecondFileThatOnlyLooksPlainStops(t *testing.T) {
+	t.Parallel()
+	for name, tables := range map[string][2]string{
+		"name":   {"Standort Nord|time,Wirkleistung,Blindleistung|T1,1.5,2.5", "Standort Süd|time,Wirkleistung,Blindleistung|T2,3.5,4.5"},
+		"holder": {"Turbine 1|time,plant,kw|T1,Harbour,1.5", "Turbine 2|time,plant,kw|T2,Harbour,2.5"},
+		"status": {"time,site,kw,generator|T1,s,1.5,on", "time,site,kw,generator|T1,s,2.5,off"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "is saved unasked", func(t *testing.T) {
+				user, command := importer{T: t}, "import --server "+up(t, 1).URL+" "
+				user.must(command + sheet(t, tables[0]))
+				if _, ok := user.run(command + sheet(t, tables[1])); ok {
+					t.Errorf("%s is saved unasked", tables[1])
+				}
+			})
+		})
+	}
+}
+
+func TestASoundSecondFileNeedsNoFlag(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "only the title names", func(t *testing.T) {
+		c := up(t, 1)
+		for _, row := range []string{"T1,1.5", "T2,2.5"} {
+			c.Sluice("import", sheet(t, "Line Losses|time,kw|"+row)).Succeeded()
+		}
+	})
+}
+
+func TestACorrectedHourFindsItsDayUnderOtherLabels(t *testing.T) {
+	t.Parallel()
+	c, header := up(t, 1), "date,meter,unit,status"
+	for hour := range 24 {
+		header += fmt.Sprint(",H", hour+1)
+	}
+	c.Sluice("import", sheet(t, header+"|2027-01-04,m,kWh,estimated"+strings.Repeat(",1.5", 24))).Succeeded()
+	c.Sluice("import", "--replace", sheet(t, "date,meter,status,H2|2027-01-04,m,actual,9.5")).Exited(1, "--clock-column H2")
 }
 
 func TestAColumnKeepsItsRoleAcrossRuns(t *testing.T) {
