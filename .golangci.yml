@@ -151,6 +151,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/floor
             - kestrelgrid.example/sluice/internal/storage
             - kestrelgrid.example/sluice/internal/query
             - kestrelgrid.example/sluice/internal/write

@@ -29,8 +29,8 @@ takes writes, and shows the cluster's status page at /.`)
 // newNodeCommand returns "storage" or "query", which take the same flags.
 func newNodeCommand(kind, short, long string) *cobra.Command {
 	var (
-		cfg                              node.Config
-		name, level, logFormat, stateDir string
+		cfg                    node.Config
+		name, level, logFormat string
 	)
 	cmd := &cobra.Command{
 		Use:   kind + " --topology FILE --name NAME",
@@ -56,7 +56,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
 			}
 			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
-			cfg.FloorFile = filepath.Join(cmp.Or(stateDir, filepath.Dir(cfg.TopologyFile)), name+".confirmed.json")
+			cfg.StateDir = cmp.Or(cfg.StateDir, filepath.Dir(cfg.TopologyFile))
 			warnOfSharedRack(cfg)
 			return node.Run(cmd.Context(), cfg)
 		},
@@ -72,7 +72,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout,
 		"how long running exports get to finish after SIGTERM")
 	if kind == "query" {
-		flags.StringVar(&stateDir, "state-dir", "", "the `folder` in which the server records writes that only two replicas have (default: that of the topology)")
+		flags.StringVar(&cfg.StateDir, "state-dir", "", "the `folder` in which the server records writes that only two replicas have (default: that of the topology)")
 	}
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

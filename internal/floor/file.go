@@ -7,12 +7,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
@@ -24,8 +26,8 @@ const (
 // A file lets floors outlast their server. It is needed only once two disks of a shard have gone bad.
 // So if it is lost or damaged, or its own disk is full or hangs, the server goes on without it.
 type file struct {
-	path, cluster string
-	log           *slog.Logger
+	path string
+	log  *slog.Logger
 
 	// These belong to the save that runs.
 	written   stream.Floors
@@ -40,20 +42,24 @@ type file struct {
 }
 
 type fileContent struct {
-	Cluster string        `json:"cluster"`
-	Floors  stream.Floors `json:"floors"`
+	Floors stream.Floors `json:"floors"`
 }
 
-func openFile(path, cluster string, log *slog.Logger) *file {
-	f := &file{path: path, cluster: cluster, log: log}
+// FileName returns that of a server's Config.File. Clusters may share a folder, also with their copies.
+func FileName(t *topology.Topology, server string) string {
+	return strings.TrimSuffix(server+"@"+t.Cluster+"@"+t.Copy, "@") + ".confirmed.json"
+}
+
+func openFile(path string, log *slog.Logger) *file {
+	f := &file{path: path, log: log}
 	var content fileContent
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = envelope.Unmarshal(text, fileVersion, &content)
 	}
-	if err == nil && content.Cluster == cluster {
+	if err == nil {
 		f.floors, f.written = content.Floors, content.Floors.Clone()
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("the server goes on without its record of confirmed writes", "error", err)
 	}
 	return f
@@ -91,7 +97,11 @@ func (f *file) saveChanges() {
 		saved, floors := f.next, f.floors.Clone()
 		f.next, f.overdueAt = nil, time.Now().Add(maxSaveWait)
 		f.mu.Unlock()
+		overdue := time.AfterFunc(maxSaveWait, func() {
+			f.log.Warn("the server confirms writes without recording them, since its disk is slow; see --state-dir")
+		})
 		f.save(floors)
+		overdue.Stop()
 		close(saved)
 		f.mu.Lock()
 	}
@@ -106,7 +116,9 @@ func (f *file) save(floors stream.Floors) {
 	case len(floors) == 0:
 		err = os.RemoveAll(f.path)
 	default:
-		err = envelope.WriteFile(f.path, fileVersion, fileContent{f.cluster, floors})
+		if err = os.MkdirAll(filepath.Dir(f.path), 0o750); err == nil {
+			err = envelope.WriteFile(f.path, fileVersion, fileContent{floors})
+		}
 	}
 	if err == nil {
 		err = ospath.SyncDir(filepath.Dir(f.path))

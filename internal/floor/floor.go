@@ -8,6 +8,7 @@ package floor
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type Keeper struct {
 	// checked has, by shard, the last that a replica has shown, and leaders the seat that has last confirmed an entry.
 	checked map[int]succession
 	leaders map[int]int
+	// onAll has, by shard, the last entry that all three replicas are known to have had.
+	onAll map[int]stream.Entry
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -54,12 +57,12 @@ type succession struct{ from, to uint64 }
 
 // Open returns a Keeper with the floors in the file, which answers the replicas that start.
 func Open(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, checked: make(map[int]succession), leaders: make(map[int]int)}
+	k := &Keeper{cfg: cfg, checked: make(map[int]succession), leaders: make(map[int]int), onAll: make(map[int]stream.Entry)}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	if cfg.File != "" {
-		k.file = openFile(cfg.File, cfg.Topology.Snapshot().Cluster, cfg.Log)
+		k.file = openFile(cfg.File, cfg.Log)
 		k.floors = k.file.clone()
-		k.auditor.Go(func() { (&auditor{Keeper: k}).run() })
+		k.auditor.Go((&auditor{Keeper: k, atStart: k.file.clone()}).run)
 	}
 	wire.HandleJSON(cfg.Network, wire.LastSaved, k.answerLastSaved)
 	wire.HandleJSON(cfg.Network, wire.Confirmed, k.answerConfirmed)
@@ -72,37 +75,64 @@ func (k *Keeper) Close() {
 	k.auditor.Wait()
 }
 
-// For returns the floors of a query that begins now.
+// For returns the floors of a query that begins now. It first asks whether those that are only recalled still bind.
 func (k *Keeper) For(p series.Placement, shards []int) stream.Floors {
+	floors := k.current(p, shards)
+	if floors == nil {
+		return nil
+	}
+	recalled := slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return !floors.Of(shard).IsRecalled() })
+	if len(recalled) == 0 {
+		return floors
+	}
+	k.ShowAll(k.ctx, recalled)
+	return k.current(p, shards)
+}
+
+func (k *Keeper) current(p series.Placement, shards []int) stream.Floors {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.floors.For(p, shards)
 }
 
-func (k *Keeper) of(shard int) wire.Position {
+func (k *Keeper) of(shard int) stream.Floor {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return wire.Position(k.floors.Of(shard))
+	return k.floors.Of(shard)
+}
+
+func (k *Keeper) lastOnAll(shard int) stream.Entry {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.onAll[shard]
 }
 
 // Raise notes an entry that the replica in a seat has saved for the series of a residue. Its term must have passed Check.
 // Only afterwards may a client hear of it.
 func (k *Keeper) Raise(seat int, residue series.Residue, saved wire.Receipt) {
+	shard, floor := residue.Remainder, stream.Floor{Entry: stream.Entry(saved.Position)}
 	k.mu.Lock()
-	k.floors.Raise(residue, stream.Entry(saved.Position))
-	k.leaders[residue.Remainder] = seat
+	k.floors.Raise(residue, floor)
+	k.leaders[shard] = seat
 	k.mu.Unlock()
 	if saved.ThirdIsAway && k.file != nil {
-		k.file.update(func(kept *stream.Floors) { kept.Raise(residue, stream.Entry(saved.Position)) })
+		if k.file.clone().Of(shard).Index == 0 { // learn how far the third has come, or else make do with the last audit
+			ctx, cancel := context.WithTimeout(k.ctx, askTimeout)
+			defer cancel()
+			_, _ = k.show(ctx, k.cfg.Topology.Snapshot().Replicas(shard)[seat], wire.HoldsRequest{Shard: shard, Floor: floor})
+		}
+		floor.OnAll = k.lastOnAll(shard)
+		k.file.update(func(kept *stream.Floors) { kept.Raise(residue, floor) })
 	}
 }
 
 // Check is Show for the leader of a term. It takes one call after each election.
 func (k *Keeper) Check(ctx context.Context, replica *topology.Node, shard int, term uint64) error {
 	k.mu.Lock()
-	step, checked := succession{k.floors.Of(shard).Term, term}, k.checked[shard]
+	floor, checked := k.floors.Of(shard), k.checked[shard]
 	k.mu.Unlock()
-	if step.from == step.to || step == checked {
+	step := succession{floor.Term, term}
+	if step.from == step.to && !floor.IsRecalled() || step == checked {
 		return nil
 	}
 	if err := k.Show(ctx, replica, shard); err != nil {
@@ -114,19 +144,24 @@ func (k *Keeper) Check(ctx context.Context, replica *topology.Node, shard int, t
 	return nil
 }
 
-// Show fails unless a replica holds its shard's floor.
+// Show fails unless a replica holds its shard's floor, or that binds it no longer.
 func (k *Keeper) Show(ctx context.Context, replica *topology.Node, shard int) error {
-	return show(ctx, k.cfg.Network, replica, wire.HoldsRequest{Shard: shard, Saved: k.of(shard)})
+	_, err := k.show(ctx, replica, wire.HoldsRequest{Shard: shard, Floor: k.of(shard)})
+	return objection(err)
 }
 
 // ShowAll shows some shards their floors, so that those which lack one know it.
 func (k *Keeper) ShowAll(ctx context.Context, shards []int) {
 	t := k.cfg.Topology.Snapshot()
-	AreHeld(ctx, k.cfg.Network, t, k.For(t.Placement(), shards), shards)
+	areHeld(ctx, k.show, t, k.current(t.Placement(), shards), shards)
 }
 
 // AreHeld reports whether, for each of some shards and those split off from them, a replica says in time that it holds the floor.
 func AreHeld(ctx context.Context, network wire.Network, t *topology.Topology, floors stream.Floors, shards []int) bool {
+	return areHeld(ctx, showOver(network), t, floors, shards)
+}
+
+func areHeld(ctx context.Context, show showFunc, t *topology.Topology, floors stream.Floors, shards []int) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var (
@@ -136,7 +171,7 @@ func AreHeld(ctx context.Context, network wire.Network, t *topology.Topology, fl
 	for _, parent := range shards {
 		for _, shard := range t.Successors(parent) {
 			calls.Go(func() {
-				if !isHeld(ctx, network, t, wire.HoldsRequest{Shard: shard, Saved: wire.Position(floors.Of(shard))}) {
+				if !isHeld(ctx, show, t, wire.HoldsRequest{Shard: shard, Floor: floors.Of(shard)}) {
 					isInDoubt.Store(true)
 				}
 			})
@@ -146,7 +181,7 @@ func AreHeld(ctx context.Context, network wire.Network, t *topology.Topology, fl
 	return !isInDoubt.Load()
 }
 
-func isHeld(ctx context.Context, network wire.Network, t *topology.Topology, req wire.HoldsRequest) bool {
+func isHeld(ctx context.Context, show showFunc, t *topology.Topology, req wire.HoldsRequest) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, topology.Replicas)
@@ -156,7 +191,8 @@ func isHeld(ctx context.Context, network wire.Network, t *topology.Topology, req
 				answers <- ctx.Err()
 				return
 			}
-			answers <- show(ctx, network, t.Replicas(req.Shard)[(topology.FirstChoice(req.Shard)+turn)%topology.Replicas], req)
+			_, err := show(ctx, t.Replicas(req.Shard)[(topology.FirstChoice(req.Shard)+turn)%topology.Replicas], req)
+			answers <- objection(err)
 		}()
 	}
 	for range topology.Replicas {
@@ -167,12 +203,21 @@ func isHeld(ctx context.Context, network wire.Network, t *topology.Topology, req
 	return false
 }
 
-func show(ctx context.Context, network wire.Network, replica *topology.Node, req wire.HoldsRequest) error {
-	if req.Saved == (wire.Position{}) {
-		return nil
+// A showFunc makes the call wire.HoldsSaved.
+type showFunc func(context.Context, *topology.Node, wire.HoldsRequest) (wire.HoldsReply, error)
+
+func showOver(network wire.Network) showFunc {
+	return func(ctx context.Context, replica *topology.Node, req wire.HoldsRequest) (wire.HoldsReply, error) {
+		if req.Floor.Index == 0 && !req.AsksModulus {
+			return wire.HoldsReply{}, nil
+		}
+		return wire.CallJSON[wire.HoldsReply](ctx, network, replica, wire.HoldsSaved, req)
 	}
-	_, err := wire.CallJSON[wire.HoldsReply](ctx, network, replica, wire.HoldsSaved, req)
-	if fault.ReasonOf(err) == fault.Unserved { // release cbf88cf3 cannot tell, and must serve during an upgrade
+}
+
+// objection drops the error of release cbf88cf3, which cannot tell what it holds, and must serve during an upgrade.
+func objection(err error) error {
+	if fault.ReasonOf(err) == fault.Unserved {
 		return nil
 	}
 	return err

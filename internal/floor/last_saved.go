@@ -3,12 +3,14 @@ package floor
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -24,43 +26,55 @@ const (
 type inquiries struct {
 	mu sync.Mutex
 	// next asks the mids and leaves, once. It is nil after it has begun to, since their answers could be older than a question.
-	next func() map[int]wire.Position
+	next func() map[int]wire.Remembered
 }
 
 // answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (k *Keeper) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Position, error) {
+func (k *Keeper) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Remembered, error) {
 	shard := *cmp.Or(req.Shard, &from.Shard)
 	if shard < 0 {
-		return wire.Position{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
+		return wire.Remembered{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
 	}
-	last := k.confirmedBelow()[shard]
-	if own := k.of(shard); last.Less(own) {
-		last = own
+	return unite(k.confirmedBelow()[shard], k.remembered(shard)), nil
+}
+
+func (k *Keeper) remembered(shard int) wire.Remembered {
+	floor := k.of(shard)
+	if floor.IsRecalled() {
+		return wire.Remembered{Recalled: []stream.Floor{floor}}
 	}
-	return last, nil
+	return wire.Remembered{Position: wire.Position(floor.Entry)}
+}
+
+func unite(a, b wire.Remembered) wire.Remembered {
+	if a.Less(b.Position) {
+		a.Position = b.Position
+	}
+	a.Recalled = slices.Concat(a.Recalled, b.Recalled)
+	return a
 }
 
 // answerConfirmed answers wire.Confirmed.
-func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Position, error) {
-	floors := make(map[int]wire.Position)
+func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Remembered, error) {
+	floors := make(map[int]wire.Remembered)
 	for shard := range k.cfg.Topology.Snapshot().Shards {
-		if floor := k.of(shard); floor != (wire.Position{}) {
-			floors[shard] = floor
+		if k.of(shard).Index > 0 {
+			floors[shard] = k.remembered(shard)
 		}
 	}
 	return floors, nil
 }
 
 // confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
-func (k *Keeper) confirmedBelow() map[int]wire.Position {
+func (k *Keeper) confirmedBelow() map[int]wire.Remembered {
 	if k.cfg.Topology.Snapshot().Height() == 1 {
 		return nil
 	}
 	q := &k.inquiries
 	q.mu.Lock()
 	if q.next == nil {
-		q.next = sync.OnceValue(func() map[int]wire.Position {
+		q.next = sync.OnceValue(func() map[int]wire.Remembered {
 			timing.Sleep(k.ctx, inquiryDelay)
 			q.mu.Lock()
 			q.next = nil
@@ -74,25 +88,23 @@ func (k *Keeper) confirmedBelow() map[int]wire.Position {
 }
 
 // inquire does without the servers that do not answer.
-func (k *Keeper) inquire() map[int]wire.Position {
+func (k *Keeper) inquire() map[int]wire.Remembered {
 	ctx, cancel := context.WithTimeout(k.ctx, inquiryTimeout)
 	defer cancel()
 	var (
 		calls sync.WaitGroup
 		mu    sync.Mutex
-		last  = make(map[int]wire.Position)
+		last  = make(map[int]wire.Remembered)
 	)
 	t := k.cfg.Topology.Snapshot()
 	for tier := 1; tier < t.Height(); tier++ {
 		for _, server := range t.Tier(tier) {
 			calls.Go(func() {
-				saved, _ := wire.CallJSON[map[int]wire.Position](ctx, k.cfg.Network, server, wire.Confirmed, struct{}{})
+				saved, _ := wire.CallJSON[map[int]wire.Remembered](ctx, k.cfg.Network, server, wire.Confirmed, struct{}{})
 				mu.Lock()
 				defer mu.Unlock()
-				for shard, position := range saved {
-					if last[shard].Less(position) {
-						last[shard] = position
-					}
+				for shard, remembered := range saved {
+					last[shard] = unite(last[shard], remembered)
 				}
 			})
 		}

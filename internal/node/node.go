@@ -43,8 +43,8 @@ type Config struct {
 	// TopologyFile is where Topology came from. The operator's token may lie beside it.
 	// It is read again only for the address of a peer that has moved.
 	TopologyFile string
-	// FloorFile is a query server's floor.Config.File.
-	FloorFile string
+	// StateDir is the folder of a query server's floor.Config.File.
+	StateDir string
 	// Version names the build.
 	Version string
 	// Listen replaces Self.Address as the address to listen on.

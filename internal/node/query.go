@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/floor"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
@@ -32,7 +34,8 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log, FloorFile: n.FloorFile})
+	floorFile := filepath.Join(n.StateDir, floor.FileName(n.Topology, n.Self.Name))
+	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log, FloorFile: floorFile})
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{

@@ -33,7 +33,7 @@ const (
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10
 	// confirmedBytes covers one shard of a request's Confirmed, in its map and in a child's request.
-	confirmedBytes = 80
+	confirmedBytes = 120
 )
 
 // A streamJob is what a run is to do, which settles the memory that it needs.

@@ -178,7 +178,7 @@ func (c *cluster) start(name string) {
 					c.addMembership(node.Shard, &standing)
 					c.data.knows(node.Replica, &standing)
 				}
-				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Entry{}
+				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Floor{}
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -18,9 +19,9 @@ const (
 	OverrideUpgrade = "upgrade.override" // nothing → OverrideReply
 
 	// A replica makes this call to the roots.
-	LastSaved = "shard.witness" // LastSavedRequest → the Position of the last write that a query server was told is saved there
+	LastSaved = "shard.witness" // LastSavedRequest → what the query servers have Remembered
 	// A root passes that question on to the mids and leaves.
-	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
+	Confirmed = "shard.confirmed" // nothing → by shard, what this server has Remembered
 
 	// A query server makes this call to a leader in a new term, before it writes there, and now and then while it does not write.
 	HoldsSaved = "shard.holdssaved" // HoldsRequest → HoldsReply, or else fault.ShardUnavailable
@@ -41,13 +42,28 @@ const (
 // A HoldsRequest names the last entry of a shard that a query server was told is saved.
 type HoldsRequest struct {
 	Shard int
-	Saved Position
+	Floor stream.Floor
 	// AwaitsAll has a leader wait briefly until both its peers hold the entry too.
-	AwaitsAll bool `json:",omitzero"`
+	AwaitsAll   bool `json:",omitzero"`
+	AsksModulus bool `json:",omitzero"`
 }
 
-// A HoldsReply comes from a replica that holds the entry. Only one that Leads can say that AllHold it.
-type HoldsReply struct{ Leads, AllHold bool }
+// A HoldsReply comes from a replica that the floor does not stop. Only one that Leads says more.
+type HoldsReply struct {
+	Leads bool
+	// OnAll is the last entry that all three replicas are known to have, or zero.
+	OnAll stream.Entry
+	// HasGoneBack says that the shard lacks even the floor's OnAll.
+	HasGoneBack bool `json:",omitzero"`
+	// Modulus is that of the shard's residue, if it was asked for and is sure.
+	Modulus int `json:",omitzero"`
+}
+
+// Remembered is what some query servers know of a shard's writes: the last that any log must hold, and the floors that they recall.
+type Remembered struct {
+	Position
+	Recalled []stream.Floor `json:",omitempty"`
+}
 
 // A Receipt names an entry that is saved. ThirdIsAway says that it may stay on two replicas for long.
 type Receipt struct {

@@ -63,8 +63,12 @@ func (r *Replica) stubFailure(s *store.Store) error {
 
 // AskPeers implements archive.Replica.
 func (r *Replica) AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte] {
+	return r.session.Load().askPeers(ctx, method, request)
+}
+
+func (s *session) askPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		s, peers := r.session.Load(), raft.Peers(r.self)
+		peers := raft.Peers(s.self)
 		answers := make(chan []byte, len(peers))
 		for _, peer := range peers {
 			go func() {

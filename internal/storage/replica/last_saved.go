@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -26,11 +27,11 @@ func (s *session) askWriters() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
 	roots := s.cfg.Nodes.Snapshot().Tier(s.cfg.Nodes.Snapshot().Height())
-	saved := make([]wire.Position, len(roots))
+	saved := make([]wire.Remembered, len(roots))
 	var calls sync.WaitGroup
 	for i, root := range roots {
 		calls.Go(func() {
-			saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.LastSaved, wire.LastSavedRequest{Shard: &s.cfg.Self.Shard})
+			saved[i], _ = wire.CallJSON[wire.Remembered](ctx, s.cfg.Network, root, wire.LastSaved, wire.LastSavedRequest{Shard: &s.cfg.Self.Shard})
 		})
 	}
 	calls.Wait()
@@ -40,11 +41,19 @@ func (s *session) askWriters() {
 		_, _ = receive(ctx, s.loop, s.liaison.tried)
 		_, _ = receive(s.ctx, s.loop, s.liaison.cleared)
 	}
-	var last raft.Position
-	for _, position := range saved {
-		if last.Less(raft.Position(position)) {
-			last = raft.Position(position)
+	var (
+		last     raft.Position
+		recalled []raft.Recall
+	)
+	for _, remembered := range saved {
+		if last.Less(raft.Position(remembered.Position)) {
+			last = raft.Position(remembered.Position)
+		}
+		for _, floor := range remembered.Recalled {
+			if onAll := raft.Position(floor.OnAll); s.view.Load().holdsConfirmed(onAll) != continuity.Diverged {
+				recalled = append(recalled, raft.Recall{Saved: raft.Position(floor.Entry), OnAll: onAll})
+			}
 		}
 	}
-	s.tell(func() { s.node.HeardFromWriters(last) })
+	s.tell(func() { s.node.HeardFromWriters(last, recalled...) })
 }

@@ -33,7 +33,11 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
-	confirmed := s.lostEntry.check(v, raft.Position(req.Confirmed.Of(r.cfg.Self.Shard)))
+	floor := req.Confirmed.Of(r.cfg.Self.Shard)
+	confirmed := s.lostEntry.check(v, floor)
+	if confirmed == continuity.Unknown && floor.Term > v.Term {
+		s.judgeLack(v, floor)
+	}
 	if s.lostEntry.stops(v) {
 		return nil, errLacksConfirmed
 	}

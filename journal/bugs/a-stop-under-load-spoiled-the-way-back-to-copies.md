@@ -1,0 +1,16 @@
+# A stop under load spoiled the way back to copies
+
+**Class:** hang. **State:** fixed.
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Storage nodes were stopped one by one while senders wrote, and then the root. All disks went back to copies, or were formatted. Every node was then ready, and each read and write got 503. No release had this.
+
+**Cause.** Once the first replica had stopped, writes were on two replicas only, so the root [recorded them on its disk](../keeping-a-servers-floors.md). That design assumed that a sound cluster leaves no file, and had been tried only without load.
+
+**Fix.** The file also says how far the third replica had come. A shard that lacks even that has gone back on all three disks, and the server forgets the floor once a leader says so.
+Forgetting at a stop in good order would not do: a rolling restart looks the same.
+
+**Test.** `TestAllDisksGoBackAfterAStopUnderLoad` and, for the other side, `TestTwoDisksGoBackBeyondWhatTheThirdHas` in `internal/storage/replica`, with mutants.
+
+**Cost.** One more call before the first write that is recorded. A server that has restarted no longer notices two old disks if the third is emptied too, and the copies are from before that one left. Release cbf88cf3 does not either.
