@@ -21,13 +21,14 @@ The status asks the same question, and names the nodes. An override ends the wai
 
 **Cost.** After a power cut that half of the storage nodes do not survive, the other shards wait for an operator. So it is at each later cold start, until those nodes are drained or removed. A round makes no more calls than before. A status canvasses while the placers are not sure, which takes up to a second for each 256 silent nodes.
 
-## An override
+## An override: tried and withdrawn
 
-A node that runs on, cut off, needs no cold round. Only a lease could stop it, and every read would then depend on the map and on clocks. So the override asks for a fact: the node's port refuses, or `--stopped` names it or its machine.
+A node that runs on, cut off, needs no cold round. Only a lease could stop it, and every read would then depend on the map and on clocks. So we had the override ask for a fact: the node's port refused, or a new flag, `--stopped`, named it or its machine.
 
-It asks only where the silent nodes could go on by themselves. That is half of the placers, since one old disk then makes a quorum, and any replica on three machines, since it may be one of a [fixed pair](fixed-pairs.md). Any other replica needs the map to serve again, and the map knows of the override.
-Looking for a pair on the disks that answer would spare most operators the flag, but one of those disks may be old.
+It asked only where the silent nodes could go on by themselves. That is half of the placers, since one old disk then makes a quorum, and any replica on three machines, since it may be one of a [fixed pair](fixed-pairs.md).
+Looking for a pair on the disks that answer would have spared most operators the flag, but one of those disks may be old.
 
-**Cost.** A script that overrides beside a machine that is switched off may need the flag. It fails with the list of nodes.
+**Why it was withdrawn.** A machine that is switched off is as silent as one that is cut off. So the released command was refused just when operators need it, and the `sluice` of cbf88cf3 could not send the flag at all.
+Nor did it end the bugs: the refusal listed the names to paste, and a firewall that rejects connections passed for a stopped node.
 
-**What is left.** A firewall that rejects connections looks like a stopped node. Asking for the flag there too would break every script that was written for an earlier release.
+An override thus still gives up silent nodes, and its operator must make sure that they are stopped.

@@ -24,8 +24,7 @@ func newOverrideCommand() *cobra.Command {
 says for what. This tells such replicas to recover from the peers that answer.
 Writes that were saved only on the missing disks are lost, and exports can only
 warn of that. Make sure first that the missing nodes are stopped, not merely cut
-off. A node that answers the server or a peer is never given up. Silent nodes
-that could go on by themselves are given up only if --stopped names them.
+off. A node that answers the server or a peer is never given up.
 
 If all three replicas have lost the same samples to damage, it makes them drop
 those samples, and log each range. Other replicas that are not waiting are left
@@ -63,7 +62,6 @@ before the loss stay protected.`,
 	cmd.Flags().StringVar((*string)(&request.KeepFounding), "keep-founding", "",
 		"if a shard was founded again by \"sluice init\", `which` founding to keep: first or last")
 	cmd.Flags().StringVar(&request.KeepMap, "keep-map", "", "if \"sluice status\" says that the map has forked, the `node` whose line to keep")
-	cmd.Flags().StringSliceVar(&request.Stopped, "stopped", nil, "a `list` of nodes or machines that do not answer, and that you know to be stopped")
 	cmd.Flags().BoolVar(&acknowledge, "acknowledge", false, "override nothing, and end the warnings of these shards' earlier losses")
 	return cmd
 }

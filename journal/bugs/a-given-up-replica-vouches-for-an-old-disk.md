@@ -11,9 +11,9 @@ That happened even while A could reach C and the roots, if B answered first.
 
 **Fix.** In part. A replica now believes such a peer only once the third replica and the roots have answered or failed, and none has shown a term from after a later override. That costs up to 2 s when a replica restarts beside a silent machine.
 
-An override on three machines also [gives up no silent replica](../silence-gives-up-nobody.md), unless the operator names it as stopped. A replica that has stopped vouches for nobody until it has recovered again.
+An override that gave up no silent replica, unless the operator named it as stopped, was [tried and withdrawn](../silence-gives-up-nobody.md#an-override-tried-and-withdrawn).
 
-What is left takes a false word, or a return of B while it is cut off with A's old disk. That cannot be ended. If A and B reach nobody who knows better, they are exactly as if C had died and A had restarted, which must need no operator. Waiting for the map would not help, since the two are a quorum of the old one.
+The rest cannot be ended. If A and B reach nobody who knows better, they are exactly as if C had died and A had restarted, which must need no operator. Waiting for the map would not help, since the two are a quorum of the old one.
 So stop a node before you give it up. If you cannot, restore or empty no other disk until it is stopped or back. Without a bad disk nothing goes wrong: the walks now leave such a node running until the next disk goes bad.
 
-**Test.** `TestAGivenUpReplicaVouchesForNoOldDisk` in `internal/storage/replica` is expected to fail. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the first part that is fixed, and `TestOneOfAFixedPairIsNotGivenUpForItsSilence` the second.
+**Test.** `TestAGivenUpReplicaVouchesForNoOldDisk` in `internal/storage/replica` is expected to fail. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the part that is fixed.

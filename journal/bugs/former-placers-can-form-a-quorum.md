@@ -8,9 +8,9 @@
 
 **Cause.** All that they can reach is exactly in an earlier state.
 
-**Fix.** Those that reach any such node [now find the later map](../asking-around-for-another-map.md), and two lines that meet again come to one. [Two more rules](../silence-gives-up-nobody.md) cover most of the time in which they are cut off. Placers that have restarted need most storage nodes to answer. And an override leaves out no silent half of the placers, unless the operator names them as stopped.
+**Fix.** Those that reach any such node [now find the later map](../asking-around-for-another-map.md), and two lines that meet again come to one. Placers that have restarted also [need most storage nodes to answer](../silence-gives-up-nobody.md).
 
-Two cases are left. The operator's word, or a port's refusal, may be false. Or most of the storage nodes that the former placers know answer, and none has heard of the later map: their topology may lack all the machines that were added since. Those nodes are then exactly a cluster after a power cut, which must start by itself.
+Two cases are left. An override may leave them running. Or most of the storage nodes that the former placers know answer, and none has heard of the later map: their topology may lack all the machines that were added since. Those nodes are then exactly a cluster after a power cut, which must start by itself.
 The assumption of one bad disk among the placers also stays. Beyond it, a map goes back only if every node with a later copy is silent at that moment, and those are a minority.
 
 If such a line has changed its layout more often than the cluster has, or one of its shards has a longer log than the true one had at its last move, it can [take that shard's seats](a-forked-map-gave-a-shard-to-old-disks.md) when the links return. The true replicas then set their disks aside.
@@ -19,8 +19,8 @@ No recorded fact can help, since it would be on the other side of the cut. Three
 
 | Idea | Why not |
 |---|---|
-| Refuse to rebuild the map if the absent placers would be a quorum | That is just when it has to be rebuilt. It now asks for the operator's word. |
+| Refuse to rebuild the map if the absent placers would be a quorum | That is just when it has to be rebuilt. Asking the operator to name them as stopped was [tried and withdrawn](../silence-gives-up-nobody.md#an-override-tried-and-withdrawn). |
 | List the ended histories in the layout, so that a query server refuses them | It helps only a server that has heard of the override, and is then cut off with the old replicas. At least one of those has to start on an old disk, and a replica that starts already asks the roots. |
 | A lease for the map | Clocks would then decide answers, and a cluster that was off for longer could not start. |
 
-**Test.** `TestMembersThatAForcedRoundLeftOutFormNoQuorum` and `TestRetiredMembersOnOldDisksFormNoQuorum` in `internal/storage/placer/register` are expected to fail, and show the two cases. `TestFormerPlacersThatAreCutOffWaitForMostNodes` and `TestARebuildLeavesOutNoSilentQuorumUnnamed` have the part that is fixed.
+**Test.** `TestMembersThatAForcedRoundLeftOutFormNoQuorum` and `TestRetiredMembersOnOldDisksFormNoQuorum` in `internal/storage/placer/register` are expected to fail, and show the two cases. `TestFormerPlacersThatAreCutOffWaitForMostNodes` has the part that is fixed.

@@ -21,8 +21,6 @@ type OverrideRequest struct {
 	KeepFounding override.Choice `json:"keep_founding,omitempty"`
 	// KeepMap names the node whose line of the map goes on, if that has forked.
 	KeepMap string `json:"keep_map,omitempty"`
-	// Stopped names silent nodes, or their machines, that the operator knows not to run.
-	Stopped []string `json:"stopped,omitempty"`
 	// RollCall changes nothing. The client of release fd531f7c sends it.
 	RollCall bool `json:"roll_call,omitempty"`
 }
@@ -61,7 +59,6 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 		return nil, fault.New(fault.BadRequest, "there is no node %q whose map could be kept", req.KeepMap)
 	}
 	cfg.Floors.ShowAll(ctx, shards)
-	overriding.Stopped = req.Stopped
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	overriding.LongestPause = timing.StartWatch(ctx, 0).LongestPause

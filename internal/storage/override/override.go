@@ -61,7 +61,6 @@ type Config struct {
 	Keep     Choice
 	// KeepMap names the node whose line goes on, if the map has forked.
 	KeepMap string
-	Stopped placer.Stopped
 	// LongestPause, if set, tells for how long this server has stood still since the operator's request.
 	LongestPause func() time.Duration
 }
@@ -89,14 +88,14 @@ func Run(ctx context.Context, cfg Config, shards []int) ([]Verdict, error) {
 	)
 	gather := cfg.gatherReports                                                 // with the layout as it is now
 	gathering.Go(func() (err error) { reports, err = gather(ctx); return err }) // the map may be waiting for the same machines
-	rebuilt, err := cfg.Placer.Rebuild(ctx, cfg.KeepMap, cfg.Stopped, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
+	rebuilt, err := cfg.Placer.Rebuild(ctx, cfg.KeepMap, func() ([]placer.Request, error) { err := gathering.Wait(); return reports, err })
 	if errors.Is(err, register.ErrOvertaken) && cfg.KeepMap == "" { // the later rounds may be those of the rebuilt map
 		_, err = cfg.Placer.Do(ctx, placer.Request{})
 	}
 	cfg.Topology = cfg.Placer.Topology.Snapshot() // the map may have brought a later layout
 	if rebuilt != "" {
 		verdicts[0] = []Verdict{{Node: MapNode, OverrideReply: wire.OverrideReply{Taken: true, Waiting: rebuilt}}}
-	} else if _, isSilent := errors.AsType[*placer.SilentError](err); isSilent || errors.Is(err, register.ErrForked) { // every shard may be well
+	} else if errors.Is(err, register.ErrForked) { // every shard may be well
 		verdicts[0] = refuse(MapNode, err)
 	}
 	each(shards, func(i, shard int) { verdicts[i+1] = cfg.override(ctx, shard, err) })
@@ -147,9 +146,6 @@ func (cfg Config) override(ctx context.Context, shard int, mapFailure error) []V
 		}
 		if s.need() == nothing {
 			return s.verdicts(nil)
-		}
-		if failure == nil {
-			failure = cfg.Stopped.Require(cfg.Topology, s.mayGoOn(cfg.Topology))
 		}
 		if failure == nil {
 			failure = cfg.reseed(ctx, s, revision)

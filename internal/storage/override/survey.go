@@ -98,8 +98,6 @@ func (cfg Config) firstNodes(shard int) [raft.Size]*topology.Node {
 	return nodes
 }
 
-var errUnseated = errors.New("another node has its seat")
-
 func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.Founding) *shardSurvey {
 	seated := slices.DeleteFunc(slices.Clone(s.surveys[:]), func(v Survey) bool { return v.IsGuest || v.Founding.Excludes(kept) })
 	best := slices.MaxFunc(append(seated, Survey{}), func(a, b Survey) int {
@@ -116,7 +114,7 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 	}
 	for seat, node := range s.nodes { // a guest that the best log names has only missed its addition
 		if s.surveys[seat].IsGuest && best.Nodes[seat] != raft.NodeID(node.ID()) {
-			s.surveys[seat], s.errs[seat] = Survey{}, errUnseated
+			s.surveys[seat], s.errs[seat] = Survey{}, errors.New("another node has its seat")
 		}
 	}
 	return s
@@ -167,17 +165,6 @@ func (s *shardSurvey) lags(row placer.Row) bool {
 // isRunning reports whether a replica answers this server or a peer.
 func (s *shardSurvey) isRunning(seat int) bool {
 	return wire.IsRunning(s.errs[seat]) || slices.ContainsFunc(s.surveys[:], func(v Survey) bool { return v.Running[seat] })
-}
-
-// mayGoOn returns the silent replicas that could serve the shard without the map's consent. On three machines
-// each may be one of a fixed pair, from which a peer with a bad disk recovers alone.
-func (s *shardSurvey) mayGoOn(t *topology.Topology) (names []string) {
-	for seat, node := range s.nodes {
-		if err := s.errs[seat]; placer.IsSilence(err) && !errors.Is(err, errUnseated) && placer.HasThreeMachines(t) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
 }
 
 // awaited returns a peer that runs, if a replica waits because it cannot call that one.

@@ -28,8 +28,6 @@ type wideSite struct {
 	// former are the first six placers, and copies their disks of that time.
 	former []string
 	copies map[string]*vfs.MemFS
-	// stopped is the word of the operator who rebuilds the map.
-	stopped Stopped
 }
 
 func onWideSite(t *testing.T, test func(*wideSite)) {
@@ -126,7 +124,7 @@ func (f *wideSite) returnFormerAmongMost() {
 }
 
 func (f *wideSite) rebuild(keep string) error {
-	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, f.stopped, func() ([]Request, error) { return nil, nil })
+	_, err := f.placers["root-0"].Rebuild(f.t.Context(), keep, func() ([]Request, error) { return nil, nil })
 	return err
 }
 
@@ -185,7 +183,6 @@ func TestAnOperatorEndsTheWaitForMostNodes(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		f.cutOff(append([]string{"root-0"}, f.former...))
 		f.returnFormer()
-		f.stopped = namesOf(f.cluster, topology.Storage)
 		f.must(f.rebuild(""))
 		f.must(f.record(f.former[0], "later"))
 	})
@@ -270,24 +267,12 @@ func TestAForcedRoundPassesBesideASilentPlacerAndOtherRounds(t *testing.T) {
 	})
 }
 
-func TestARebuildLeavesOutNoSilentQuorumUnnamed(t *testing.T) {
-	onWideSite(t, func(f *wideSite) {
-		leftOut := f.former[2:]
-		f.cutOff(leftOut)
-		f.stopped = leftOut[1:]
-		if err := f.rebuild(""); err == nil || !strings.HasSuffix(err.Error(), "--stopped "+leftOut[0]) {
-			f.t.Errorf("the rebuild ends with %v", err)
-		}
-	})
-}
-
 func TestPlacersThatARebuildLeftOutRetireWhenTheyAreReachedAgain(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		_, err := f.placers["root-0"].Change(f.t.Context(), nil)
 		f.must(err)
 		leftOut := f.former[2:]
 		f.cutOff(leftOut)
-		f.stopped = leftOut // which is false
 		f.must(f.rebuild(""))
 		f.must(f.record("root-0", "later"))
 		f.must(f.record(leftOut[0], "apart"))

@@ -101,7 +101,7 @@ func TestARebuildWaitsForNoNodeAfterAnother(t *testing.T) {
 		site.dead.Store("db1", true)
 		site.dead.Store("db2", true)
 		began := time.Now()
-		waited, err := placers["root-0"].Rebuild(t.Context(), "", Stopped{"db1", "db2"}, func() ([]Request, error) { return nil, nil })
+		waited, err := placers["root-0"].Rebuild(t.Context(), "", func() ([]Request, error) { return nil, nil })
 		if took := time.Since(began); err != nil || waited == "" || took > 2*dialTimeout+3*callTimeout {
 			t.Errorf("after %v, it has waited for %q: %v", took, waited, err)
 		}

@@ -19,7 +19,7 @@ const rollCallTimeout = 2500 * time.Millisecond
 // Rebuild makes the placers that answer the only ones, if the map has no quorum, and then returns what it waited for.
 // They keep the latest map that any of them or this node has, with the reports. The others must be gone.
 // If the map has forked, it keeps the line of the node keep.
-func (p *Placer) Rebuild(ctx context.Context, keep string, stopped Stopped, reports func() ([]Request, error)) (waited string, _ error) {
+func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Request, error)) (waited string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var gathering sync.WaitGroup // the placers that are left may have missed a revocation
@@ -50,7 +50,7 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, stopped Stopped, repo
 	case !lacksQuorum:
 		return "", err
 	default:
-		if err := p.requireGone(ctx, latest, lack.Absent, stopped); err != nil {
+		if err := p.requireGone(ctx, lack.Absent); err != nil {
 			return "", err
 		}
 	}
@@ -79,21 +79,14 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, stopped Stopped, repo
 	return waited, nil
 }
 
-// requireGone fails if one of some absent nodes is running. If the silent ones are half as many as the placers,
-// one old disk would make them a quorum, so they must be named as stopped.
-func (p *Placer) requireGone(ctx context.Context, latest register.Value, absent []string, stopped Stopped) (running error) {
-	var silent []string
+// requireGone fails if one of some absent placers is running.
+func (p *Placer) requireGone(ctx context.Context, absent []string) (running error) {
 	p.tender.each(ctx, absent, noValue, func(name string, _ time.Time, _ register.Promise, err error) {
 		if wire.IsRunning(err) && err != nil {
 			running = fmt.Errorf("the map waits for %s, which is running: %w", name, err)
-		} else if IsSilence(err) {
-			silent = append(silent, name)
 		}
 	})
-	if running != nil || 2*len(silent) < len(latest.Members) {
-		return running
-	}
-	return stopped.Require(p.Topology.Snapshot(), silent)
+	return running
 }
 
 // seizeTurn fails the rounds that are ahead, each of which would wait for the same silent placers.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/token"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
@@ -24,7 +23,7 @@ func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
 		if root.NewTokenReader().Read(t.Context()) == nil {
 			t.Error("the tokens are read from a single placer")
 		}
-		_, err := root.Rebuild(t.Context(), "", namesOf(root.Topology.Snapshot(), topology.Storage), func() ([]Request, error) { return nil, nil })
+		_, err := root.Rebuild(t.Context(), "", func() ([]Request, error) { return nil, nil })
 		if m, _ := placers["storage-0-a"].Accepted(); err != nil || m.Tokens.Active().Digest() != (token.Set{{Hash: "b"}}).Digest() {
 			t.Errorf("the map has %v: %v", m.Tokens, err)
 		}

@@ -196,8 +196,6 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"_, _ = receive(ctx, s.loop, s.liaison.tried)\n\t\t_, _ = receive(s.ctx, s.loop, s.liaison.cleared)", ""},
 		"a disk of version 4 goes on beside a silent map": {"TestRetiredFoundersFromBeforeVersion5WaitForASilentMap", "last_saved.go",
 			"_, _ = receive(s.ctx, s.loop, s.liaison.cleared)", ""},
-		"silence counts as stopped": {"TestNoReplicaOfThreeMachinesIsGivenUpForItsSilence", "../override/survey.go",
-			"placer.IsSilence(err)", "false"},
 		"an old map is ready": {"TestAPlacerLacksTheMapUntilItHasAcceptedOne", "../placer/tend.go", " || !p.tender.lacksQuorum", ""},
 		"no pair is fixed":    {"TestAReplicaThatReturnsIsReadOnThreeMachines", "raft/roster.go", "n.fixesPairs && !full", "false"},
 		"a scrub that hangs shows nothing": {"TestAnIdleLeaderWhoseStoreHangsKeepsNoPeerOut", "lead.go",

@@ -250,20 +250,11 @@ func (s *shard) override() bool {
 	return slices.ContainsFunc(s.overrideVerdicts(), func(v override.Verdict) bool { return v.Taken && v.Node != override.MapNode })
 }
 
-// overrideVerdicts is that of an operator who calls every silent node stopped, truly or not.
 func (s *shard) overrideVerdicts() []override.Verdict {
-	var stopped []string
-	for _, n := range slices.Concat(s.topology.Nodes, s.layouts[0].Snapshot().Nodes) {
-		stopped = append(stopped, n.Name)
-	}
-	return s.overrideWithout(stopped...)
-}
-
-func (s *shard) overrideWithout(stopped ...string) []override.Verdict {
 	root := s.topology.Tier(1)[0]
 	verdicts, err := override.Run(s.t.Context(), override.Config{
 		Topology: s.layouts[0].Snapshot(), Network: s.process(root), Placer: s.roots[0], Log: slog.New(traceHandler{&s.trace, root.Name}),
-		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap, Stopped: stopped,
+		Random: seeded(s.options.seed + uint64(time.Now().UnixNano())), Keep: s.keep, KeepMap: s.keepMap,
 	}, s.layouts[0].Snapshot().AllShards())
 	s.trace.add("override", []any{verdicts, err})
 	return verdicts

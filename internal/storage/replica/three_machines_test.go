@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/override"
 )
 
 // returnBesideHalfAPair has C come back after B, one of the pair that went on without it, has died.
@@ -126,43 +124,6 @@ func TestAGivenUpReplicaVouchesInVainBesideARoot(t *testing.T) {
 		s.setDistance(s.topology.Tier(1)[0], 100*time.Millisecond)
 		s.startAWithout(s.machines[C].node)
 	})
-}
-
-func TestOneOfAFixedPairIsNotGivenUpForItsSilence(t *testing.T) {
-	inShard(t, options{hasThreeMachines: true}, func(s *shard) {
-		s.save(x.with(1))
-		s.crash(C)
-		s.awaitFence(C)
-		time.Sleep(10 * time.Second) // the placers become a pair too
-		s.isolate(B)
-		s.start(C)
-		s.requireWordOn(B)
-	})
-}
-
-// The map has a quorum, and no disk that answers shows a pair. But one of those may be old.
-func TestNoReplicaOfThreeMachinesIsGivenUpForItsSilence(t *testing.T) {
-	inShard(t, options{hasThreeMachines: true}, func(s *shard) {
-		s.save(x.with(1))
-		s.crash(A, C)
-		b := s.machines[B].node
-		s.impose(false, func(r route) bool { return (r.from == b || r.to == b) && !strings.Contains(r.method, "map.") })
-		s.start(A, C)
-		s.requireWordOn(B)
-	})
-}
-
-// requireWordOn requires that an override is taken only once it names a replica as stopped.
-func (s *shard) requireWordOn(replica int) {
-	time.Sleep(time.Minute)
-	name, isTaken := s.machines[replica].node.Name, func(v override.Verdict) bool { return v.Taken }
-	if said := s.overrideWithout(); slices.ContainsFunc(said, isTaken) || !strings.Contains(fmt.Sprint(said), "--stopped "+name) {
-		s.t.Fatalf("broken promise: without the operator's word, the override says %v", said)
-	}
-	if said := s.overrideWithout(name); !slices.ContainsFunc(said, isTaken) {
-		s.t.Fatalf("with the operator's word, the override says %v", said)
-	}
-	s.awaitReady(A, C)
 }
 
 func TestAGivenUpReplicaVouchesForNoOldDisk(t *testing.T) {
