@@ -285,6 +285,7 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, noted placer.Re
 		}
 	}
 	record.Reseed, record.Parent = raft.Override(noted.Row.Row, history, ids, disks, s.need() == salvage)
+	record.Reseed.Through = s.keptThrough(record.Reseed)
 	record.Reseed.Modulus = cfg.Topology.Modulus(s.shard)
 	recorded, err := cfg.Placer.Do(ctx, placer.Request{Shard: s.shard, Record: &record})
 	switch {

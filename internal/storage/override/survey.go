@@ -34,6 +34,8 @@ type Survey struct {
 	IsUnmendable bool
 	// NeedsRefill says that its store is too old for the log. It takes no damaged copy, so it may never catch up.
 	NeedsRefill bool
+	// Unreadable is the entry that its store needs next, if its log has lost that.
+	Unreadable uint64 `json:",omitzero"`
 	// LacksCut says that it has caught up, and is still from before a split.
 	LacksCut bool
 	// LacksConfirmed says that its log has gone on without an entry which a query server has confirmed.
@@ -225,7 +227,7 @@ func (s *shardSurvey) need() need {
 		return nothing
 	case len(s.foundings) > 1, waitsFor(raft.OtherFounding):
 		return giveUp
-	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0:
+	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0, s.lostEntry() > 0:
 		return salvage
 	case s.count(func(v Survey) bool { return v.LacksCut }) == present, s.count(s.hasLostConfirmed) > 0:
 		return giveUp

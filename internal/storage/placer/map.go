@@ -163,9 +163,10 @@ func (r *Row) record(rec Record) {
 	if !r.IsCurrent(rec.Parent) {
 		through, lossless = 0, false
 	}
-	ancestors := []raft.Ancestor{{ID: rec.Parent, Through: rec.Reseed.Through, Lossless: rec.Reseed.Lossless}}
+	ancestors := []raft.Ancestor{{ID: rec.Parent, Through: rec.Reseed.Through, Branch: rec.Reseed.Branch, Lossless: rec.Reseed.Lossless}}
 	for _, a := range r.Ancestors {
-		ancestors = addAncestor(ancestors, raft.Ancestor{ID: a.ID, Through: min(a.Through, through), Lossless: a.Lossless && lossless})
+		a.Through, a.Branch, a.Lossless = min(a.Through, through), cmp.Or(a.Branch, rec.Reseed.Branch), a.Lossless && lossless
+		ancestors = addAncestor(ancestors, a)
 	}
 	for _, id := range append(rec.Abandons, current) {
 		ancestors = addAncestor(ancestors, raft.Ancestor{ID: id})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,73 @@ func TestAStoreWithLostWritesIsKeptWithoutItsLog(t *testing.T) {
 		s.finish(C)
 		s.expectKeptStore(C, applied)
 	})
+}
+
+func TestAStoreWithLostWritesIsKeptWithoutItsLogAfterManyRestarts(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restore(C, s.goBackAndRestart())
+		s.replaceFolder(C, datadir.LogDir, nil)
+		s.finish(C)
+	})
+}
+
+func TestAnOverrideKeepsBothSidesOfARollbackBesideALongerStoreWithoutItsLog(t *testing.T) {
+	t.Parallel()
+	forEach(t, map[string]func(*story, values){
+		"two logs go on": func(s *story, _ values) { s.startAndOverride(A, B, C); s.finish(C) },
+		"one log is set aside": func(s *story, longer values) {
+			s.wipe(B)
+			s.startAndOverride(A, B, C)
+			s.want = longer
+			s.finish(A)
+		},
+		"an absent log is set aside": func(s *story, longer values) {
+			s.wipe(B)
+			s.startAndOverride(B, C)
+			s.want = longer
+			s.finish(A)
+		},
+	}, func(s *story, then func(*story, values)) {
+		first := maps.Clone(s.want)
+		s.write("longer", 150, A, B, C)
+		longer := s.want
+		s.want = first
+		later := s.goBack()
+		s.crash(A, B, C)
+		s.restore(C, later)
+		s.replaceFolder(C, datadir.LogDir, nil)
+		then(s, longer)
+	})
+}
+
+func TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"log/*.log", "log/state"} {
+		for _, goesBack := range []bool{false, true} {
+			inStory(t, options{}, func(s *story) {
+				written := s.fill("only in the logs", 20)
+				s.crash(A, B, C)
+				if goesBack {
+					s.restore(C, s.goBack())
+				} else {
+					maps.Copy(s.want, written)
+				}
+				path := s.files(C, file)[0]
+				if data := s.contents(C, path); file == "log/state" {
+					s.damage(C, path, 0, len(data))
+				} else {
+					s.damage(C, path, 0, bytes.Index(data, []byte("only in the logs")))
+					s.must(s.machines[C].disk.Remove(s.files(C, "log/state")[0]))
+				}
+				s.finish(raft.None)
+				time.Sleep(10 * time.Minute)
+				if isKept := s.has(C, datadir.DamagedDir); isKept != goesBack {
+					s.t.Errorf("with a bad %s and a rollback %t, the log is kept: %t", file, goesBack, isKept)
+				}
+			})
+		}
+	}
 }
 
 func TestASoundStoreIsNotKeptWithoutItsLog(t *testing.T) {
@@ -64,9 +132,22 @@ func TestADiskWithLostWritesHaltsItsShardAfterAPowerCut(t *testing.T) {
 
 func TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt(t *testing.T) {
 	t.Parallel()
-	forEach(t, map[string]int64{"one write": 1}, func(s *story, writes int64) {
-		s.cutPowerAfter(writes)
-		s.restore(C, s.goBack())
+	forEach(t, map[string]func(*story){
+		"at once":           func(*story) {},
+		"after an override": func(s *story) { s.goOnWithout(C) },
+		"after a stand-in": func(s *story) {
+			s.crash(B)
+			s.awaitFence(B)
+			s.write("as a pair", 3, A, C)
+			s.crash(C)
+			s.start(B)
+			s.write("stood in", 3, A, B)
+		},
+	}, func(s *story, meanwhile func(*story)) {
+		s.cutPowerAfter(1)
+		later := s.goBack()
+		meanwhile(s)
+		s.restore(C, later)
 		s.finish(raft.None)
 		const kept = "/data/overridden/log/"
 		names, _ := s.machines[C].disk.List(kept) // it may be missing

@@ -56,7 +56,8 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
 	survey.LacksCut, survey.LacksConfirmed = s.bequest.lacksCut(), s.lostEntry.stops(v)
-	survey.NeedsRefill = s.store.Load().Applied() < v.needed
+	survey.Unreadable = s.applier.Unreadable()
+	survey.NeedsRefill = s.store.Load().Applied() < v.needed || survey.Unreadable > 0
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
 	if v.blocked {
 		survey.Obstacle = v.obstacle

@@ -37,13 +37,15 @@ type inventory struct {
 	Applied uint64
 	// Losses is how often the store has given up damaged samples.
 	Losses uint64
+	// Damaged is what it has set aside.
+	Damaged remains `json:",omitzero"`
 }
 
 func (i inventory) reach() uint64 { return max(i.Last.Index, i.Applied) }
 
 func inventoryOf(s *session) inventory {
 	v, own := s.view.Load(), s.store.Load()
-	i := inventory{own.Residue(), v.Line(), v.Last, own.Applied(), own.Losses().Count}
+	i := inventory{own.Residue(), v.Line(), v.Last, own.Applied(), own.Losses().Count, remainsIn(s.dir)}
 	if h := s.heir.Load(); h != nil {
 		i.Line = h.LineAt(i.Applied)
 		if i.Series == s.cfg.Nodes.Snapshot().FirstResidue(s.cfg.Self.Shard) { // it is cut, but its entries are the parent's
@@ -98,7 +100,7 @@ func vouchFor(s *session, disk inventory) (datadir.Proof, error) {
 		return datadir.Unproven, nil
 	case verdict != continuity.Held:
 		return datadir.Unproven, fault.New(fault.Unavailable, "its log is shorter")
-	case s.hasHadLoss():
+	case s.hasHadLoss(), !disk.Damaged.areHeldBy(&s.view.Load().Status):
 		return datadir.EntriesHeld, nil
 	default:
 		return datadir.AllHeld, nil

@@ -11,6 +11,8 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		tail       = "TestTheEndOfALogIsKeptIfARollbackMayHaveLostIt"
 		unsaved    = "TestTheEndOfALogIsNotKeptIfItWasNeverSaved"
 		unlogged   = "TestAStoreWithLostWritesIsKeptWithoutItsLog"
+		adopted    = "TestAnOverrideKeepsBothSidesOfARollbackBesideALongerStoreWithoutItsLog"
+		lostEntry  = "TestOneOverrideGivesUpOnlyTheEntriesThatNoReplicaHas"
 		gap        = "./wal/TestALogGoesOnPastAGapWhoseOutlineIsKnown"
 		torn       = "./wal/TestAfterAPowerCutDamageDoesNotPassForATornWrite"
 		stale      = "TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange"
@@ -42,6 +44,14 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a log continues any store":     {unlogged, "raft/durable.go", "d.checkStore(d.state.Leaps, d.log.At(index))", ""},
 		"any branch is held":            {unlogged, "raft/branch.go", "!isJudged &&", "false && !isJudged &&"},
 		"a store names no branch":       {"TestASoundStoreIsNotKeptWithoutItsLog", "history.go", "s.followBranch()", ""},
+
+		"an adopted store holds any disk": {adopted, "raft/history.go", "case n.mayBeOffBranch(row)", "case false"},
+		"any store is adopted":            {adopted, "raft/branch.go", "against < Size-1", "against < Size"},
+		"a reseed forgets every recovery": {tail, "raft/history.go", "= joined[out]", "= 0 * joined[out]"},
+		"any damaged log is held":         {"TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites", "parts.go", "Damaged: remainsIn(s.dir)", ""},
+		"no lost entry is given up":       {lostEntry, "../override/lost_entry.go", "if stuck.Unreadable > 0", "if false"},
+		"any lost entry is given up":      {"TestAnOverrideGivesUpNoEntryThatARefillCanBring", "../override/lost_entry.go", "(mayHelp) == 0", "(mayHelp) >= 0"},
+		"a lost entry keeps no disk":      {lostEntry, "../override/lost_entry.go", "min(r.Through, lost-1)", "r.Through"},
 
 		"writers are asked only at a start": {"TestOneOverrideSufficesAfterWritersWereSilent", "last_saved.go", "v.Lost && v.blocked", "v.Lost && false"},
 

@@ -128,6 +128,8 @@ func (s *session) waiting() string {
 		return "has damage that it cannot mend yet: " + s.mender.Unmendable()
 	case failure != nil:
 		return failure.Error()
+	case s.applier.Unreadable() > 0:
+		return "its log has lost an entry, and it waits for a peer that has it; if none has, see `sluice override`"
 	case v.leader == raft.None && v.lacksRoom != raft.None:
 		return "waits for " + s.name(v, v.lacksRoom) + ", whose disk is too full for it to catch up"
 	case v.obstacle == raft.MapAway:

@@ -50,6 +50,8 @@ type Applier struct {
 	// failure is why the store cannot go on, if it cannot.
 	failure   atomic.Pointer[error]
 	needsCopy atomic.Bool
+	// unreadable is the next entry to hand over, if the log has lost that.
+	unreadable atomic.Uint64
 
 	// These belong to the log's goroutine. fed is the last index that was handed over.
 	fed     uint64
@@ -68,7 +70,7 @@ type task struct {
 // New returns an Applier. The store need not be open yet.
 func New(cfg Config) *Applier { return &Applier{cfg: cfg, tasks: make(chan task, MaxTasks)} }
 
-// IsBusy reports whether a task is not finished. Any goroutine may call it, like the next three.
+// IsBusy reports whether a task is not finished. Any goroutine may call it, like the next four.
 func (a *Applier) IsBusy() bool { return a.pending.Load() > 0 }
 
 // Failure returns why the store cannot go on, or nil.
@@ -77,6 +79,14 @@ func (a *Applier) Failure() error {
 		return *failure
 	}
 	return nil
+}
+
+// Unreadable returns the entry that the store needs next, if the log has lost that, or 0.
+func (a *Applier) Unreadable() uint64 {
+	if index := a.unreadable.Load(); index == a.cfg.Store.Load().Applied()+1 {
+		return index
+	}
+	return 0
 }
 
 // Fail sets Failure, until the store next applies an entry.

@@ -29,6 +29,7 @@ func (a *Applier) Feed(log Entries) (isAwaited bool) {
 		needed, isNextDamaged := log.Needed(), log.Damaged() == a.fed+1
 		if isNextDamaged {
 			needed = max(needed, a.fed+1)
+			a.unreadable.Store(a.fed + 1)
 		}
 		if idle && needed <= a.fed && a.needsCopy.Swap(false) {
 			a.hand(task{needed: a.fed})
@@ -46,6 +47,7 @@ func (a *Applier) Feed(log Entries) (isAwaited bool) {
 		if len(entries) == 0 {
 			break
 		}
+		a.unreadable.Store(0)
 		a.fed += uint64(len(entries))
 		waiters := a.waiting.takeThrough(a.fed)
 		isAwaited = isAwaited || len(waiters) > 0

@@ -15,7 +15,7 @@ const (
 	Unproven Proof = iota
 	// EntriesHeld means that they hold all that the store and the log do.
 	EntriesHeld
-	// AllHeld means that they have never given anything up either. So they also hold what is in DamagedDir, which nobody can read.
+	// AllHeld means that they also hold what is in DamagedDir: they continue what can be read of it, and have never given anything up.
 	AllHeld
 )
 

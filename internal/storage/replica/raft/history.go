@@ -49,6 +49,8 @@ func (h *History) learn(same History) {
 type Ancestor struct {
 	ID      HistoryID
 	Through uint64
+	// Branch is that of the first store that a reseed has adopted since, if any.
+	Branch Position `json:",omitzero"`
 	// Lossless says that every reseed since has been.
 	Lossless bool `json:",omitzero"`
 }
@@ -157,6 +159,8 @@ func (n *Node) Placed(q Question, row Row) {
 		}
 	case n.state.Salvages && !n.state.Seeds && !n.isSeedOf(row.Reseed): // its store is not what its entries make
 		n.outcome = GivenUp
+	case n.mayBeOffBranch(row) && !n.isSeedOf(row.Reseed):
+		n.outcome = GivenUp
 	case n.reach() <= through && n.mayHoldLostTail(row.Reseed, through):
 		n.outcome = LogGivenUp
 	case n.reach() <= through || n.isSeedOf(row.Reseed):
@@ -189,6 +193,16 @@ func (d *durable) enter(h History) {
 	d.state.Former, d.state.History = &Ancestor{ID: d.state.History.ID, Through: d.reach()}, h
 	if !h.ID.IsFounding() {
 		d.state.Joined = [Size]uint64{} // nobody has recovered in it yet
+	}
+}
+
+// enterBy is enter, but remembers the last recovery of a replica that the reseed has left out.
+// Only that can tell a disk which returns to its seat that another has been there.
+func (d *durable) enterBy(r Reseed) {
+	joined := d.state.Joined
+	d.enter(r.History)
+	if out := r.Roster.Out(); out != None {
+		d.state.Joined[out] = joined[out]
 	}
 }
 

@@ -40,6 +40,8 @@ type Reseed struct {
 	Roster Roster
 	// Through is the last index that a disk from before may have taken for committed, and still be kept.
 	Through uint64
+	// Branch is that of an adopted store. Only a disk of the same branch is known to have no other entries.
+	Branch Position `json:",omitzero"`
 	// Lossless says that the history has all that the one before had committed.
 	Lossless bool `json:",omitzero"`
 	// Salvages says that the seed's store gives up damaged samples. The others copy that store.
@@ -56,6 +58,8 @@ type Disk struct {
 	// Store and Mended are as given to Stored and Mended. Saved is the last entry of which writers were told.
 	Store, Mended uint64
 	Saved         Position
+	// Branch is that of its last committed entry.
+	Branch Position
 	// Salvages says that its store may have begun to give up samples for an earlier override, and has not ended.
 	Salvages bool
 	// HadRecovered says that it has forgotten nothing.
@@ -69,7 +73,7 @@ func (n *Node) Freeze(id HistoryID) Disk {
 	terms := slices.Concat([]Position{n.log.base.Position}, n.log.terms)
 	return Disk{
 		Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.savedAfter(n.log.last),
-		Salvages: n.state.Salvages, HadRecovered: n.thawsRecovered,
+		Salvages: n.state.Salvages, HadRecovered: n.thawsRecovered, Branch: n.ownBranch(),
 	}
 }
 
@@ -113,8 +117,8 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 		seed, through = bestLog(present)
 	}
 	r.Seed, r.After, r.Through = seed.Node, seed.Last, through
-	if ahead := slices.MaxFunc(present, func(a, b Disk) int { return cmp.Compare(a.Store, b.Store) }); ahead.Store > seed.Last.Index {
-		seed = ahead
+	if ahead := longestStore(present); ahead.Store > seed.Last.Index {
+		seed, r.Branch = ahead, cmp.Or(ahead.Branch, trunk)
 		// No log has that entry, so a disk that is just as far could not show that it has the same.
 		r.Seed, r.After, r.Through = seed.Node, Position{first - 1, seed.Store}, seed.Store-1
 	}
@@ -198,7 +202,7 @@ func (n *Node) join(r Reseed) {
 		n.state.Lost = false // it has promised nothing in this history
 	}
 	n.state.Seeds = n.isSeedOf(r)
-	n.enter(r.History)
+	n.enterBy(r)
 	if n.state.Seeds && r.After.IsAdopted() {
 		n.reset(Base{Position: r.After})
 	}
