@@ -11,6 +11,6 @@
 **Fix.** A [floor](../keeping-a-servers-floors.md) belongs to the residue that its write stated, and so binds both halves. An heir gets its parent's leaps with each piece of news, and the new shard begins with them.
 The root could have asked the parent instead. But a new shard would then be unreadable while its parent is down, and the parent's override would hide the child's loss.
 
-A shard that cbf88cf3 has split off has no leaps from before its cut. Nor has an heir that restarts at the cut, and then reaches no parent.
+A shard that cbf88cf3 has split off has no leaps from before its cut. At first, neither had [an heir that restarted at the cut](restarted-heirs-gave-up-their-stores.md).
 
 **Test.** `TestANewShardMustHoldWhatItsParentHadConfirmed` in `internal/storage/replica`, with a mutant, and `TestAFloorBindsOnlyTheShardsThatAreSplitOffAfterIt` in `internal/model/stream`.

@@ -121,7 +121,7 @@ func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
 	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(); return cut != nil }) != nil || cut.Child != child {
 		return nil, fault.New(fault.Unavailable, "the replica that it copies cannot confirm the cut")
 	}
-	return cbor.Marshal(heir.News{Cut: cut, Leaps: b.view.Load().Leaps})
+	return cbor.Marshal(heir.News{Cut: cut})
 }
 
 func (b *bequest) news(req heir.Request, last uint64) heir.News {

@@ -15,6 +15,10 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"a stale writer is served":   {"TestGrowing", "write.go", "s.store.Load().Residue()); refused {", "s.store.Load().Residue()); refused && false {"},
 		"a parent keeps both halves": {"TestGrowing", "../store/command/cut.go", "return !d.Kept.Holds(", "return false && !d.Kept.Holds("},
 
+		"an heir has lost its log": {"TestHeirsThatHaveRestartedKeepTheirStores", "raft/birth.go", "n.unlogged = unloggedStore{}", ""},
+		"an heir saves no leaps": {"TestAnHeirThatRestartsAtTheCutNeedsNoParentForItsLeaps", "heir/heir.go",
+			`json:",omitempty"`, `json:"-"`},
+
 		"rounds go on until the cut": {"TestASplitUnderWritesHoldsNoneUpForLong", "round.go", " || s.cutter.isPausing", ""},
 		"no heir goes first":         {"TestASplitUnderWritesHoldsNoneUpForLong", "leadership/preferred.go", "return topology.FirstChoice(shard)", "return 0"},
 		"a crash undoes half a birth": {"TestAPowerCutAtAnySyncOfASplitLosesNothing", "heir/heir.go",

@@ -34,7 +34,7 @@ type Request struct {
 
 // News is what an heir is to do next.
 type News struct {
-	// Cut is set, and else only Leaps, once the heir's shard has been split off.
+	// Cut is set, and nothing else, once the heir's shard has been split off.
 	Cut *placer.Cut
 	// History and Line are the replica's. IsForeign says that the heir's store is not of that line.
 	History   raft.HistoryID
@@ -69,7 +69,7 @@ type parents struct {
 	seat    topology.Seat
 	// source is the one that the heir follows, and that keeps its log for it. line is what that has last shown.
 	source int
-	line   raft.Line
+	line   descent
 }
 
 func (p *parents) shard() int { return p.nodes.Snapshot().Parent(p.seat.Shard) }
@@ -89,7 +89,7 @@ func (p *parents) ask(ctx context.Context, slot int, method string, req Request)
 
 // Call is for wire.Snapshot alone.
 func (p *parents) Call(ctx context.Context, slot int, _ string, request []byte) ([]byte, error) {
-	return p.ask(ctx, slot, SnapshotCall, Request{Line: p.line, Snapshot: request})
+	return p.ask(ctx, slot, SnapshotCall, Request{Line: p.line.Line, Snapshot: request})
 }
 
 func (p *parents) Name(slot int) string { return p.nodes.Snapshot().Replicas(p.shard())[slot].Name }

@@ -30,8 +30,7 @@ import (
 )
 
 const (
-	// lineNote holds a raft.Line whose Last is the first entry of the store's last term. It lies in the store's folder,
-	// and so goes wherever the store goes.
+	// lineNote holds a descent. It lies in the store's folder, and so goes wherever the store goes.
 	lineNote = "LINE"
 	// The pause after a step that has failed doubles between these.
 	minPause, maxPause = 20 * time.Millisecond, time.Second
@@ -68,12 +67,27 @@ type Heir struct {
 	parents  *parents
 	refiller *refill.Refiller
 	// noted is the lineNote.
-	noted   atomic.Pointer[raft.Line]
+	noted   atomic.Pointer[descent]
 	failure atomic.Pointer[error]
 	// hasCopied says that the store has come from a parent since New.
 	hasCopied bool
-	// leaps are the parent's, as of its last news.
-	leaps raft.Leaps
+}
+
+// A descent says which of the parent's entries a store holds. The Line ends at an entry of the store's last term.
+type descent struct {
+	raft.Line
+	// Leaps are the parent's, at least through that term. They are in binary, since their JSON has only a few.
+	Leaps []byte `json:",omitempty"`
+}
+
+func descentOf(news News) descent {
+	leaps, _ := news.Leaps.MarshalBinary() // it never fails
+	return descent{news.Line, leaps}
+}
+
+func (d *descent) leaps() (leaps raft.Leaps) {
+	_ = leaps.UnmarshalBinary(d.Leaps) // release cbf88cf3 has noted none
+	return leaps
 }
 
 // An Inheritance is what a replica's log begins with, as raft.Node.Inherit takes it.
@@ -115,14 +129,14 @@ func (h *Heir) storeFolder() datadir.Dir { return h.folder(h.cfg.Store.Dir.Path(
 
 // noteStore takes the outcome of opening a store.
 func (h *Heir) noteStore(err error) {
-	if h.noted.Store(new(datadir.ReadNote[raft.Line](h.storeFolder(), lineNote))); err != nil {
+	if h.noted.Store(new(datadir.ReadNote[descent](h.storeFolder(), lineNote))); err != nil {
 		h.end(err)
 	}
 }
 
 // LineAt returns that of the store, once it has applied an entry.
 func (h *Heir) LineAt(applied uint64) raft.Line {
-	line := *h.noted.Load()
+	line := h.noted.Load().Line
 	line.Last.Index = max(line.Last.Index, applied)
 	return line
 }
@@ -151,9 +165,6 @@ func (h *Heir) Run() (*Inheritance, error) {
 
 func (h *Heir) step() (_ *Inheritance, isOver bool, _ error) {
 	news, err := h.askParent()
-	if err == nil && !news.IsForeign {
-		h.leaps = news.Leaps
-	}
 	switch hasBegun := !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self); {
 	case hasBegun, news.Cut != nil:
 		inheritance, err := h.inherit(news.Cut)
@@ -181,7 +192,7 @@ func (h *Heir) askParent() (news News, _ error) {
 
 func (h *Heir) catchUp(news News) error {
 	own := h.cfg.Store.Load()
-	if h.parents.line = news.Line; own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
+	if h.parents.line = descentOf(news); own.Applied() < news.Base || own.Stats().DamagedFiles > 0 {
 		return h.refiller.Refill(max(news.Base, own.Applied()))
 	}
 	for _, e := range news.Entries {
@@ -191,7 +202,7 @@ func (h *Heir) catchUp(news News) error {
 		if store.IsAttachment(e.Command()) && !h.hasCopied { // the parent may have let go of its files long ago
 			return h.refiller.Refill(e.Index)
 		}
-		if line := news.Line; e.Term != h.noted.Load().Last.Term || own.Applied() == 0 {
+		if line := h.parents.line; e.Term != h.noted.Load().Last.Term || own.Applied() == 0 {
 			line.Last = e.Position
 			if err := h.storeFolder().SaveNote(lineNote, line); err != nil {
 				return err
@@ -260,7 +271,7 @@ func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
 		}
 	}
 	isSure := reply.Row.Incarnations[self.Replica] == h.cfg.Incarnation
-	return &Inheritance{birth, from, h.leaps, isSure}, own.Flush(h.ctx)
+	return &Inheritance{birth, from, h.noted.Load().leaps(), isSure}, own.Flush(h.ctx)
 }
 
 // Hold answers HoldCall.

@@ -48,6 +48,7 @@ func (s *Status) Birth(id HistoryID, heirs [Size]NodeID) Reseed {
 func (n *Node) Inherit(birth Reseed, from Line, leaps Leaps, isSure bool) {
 	first := birth.Roster
 	n.stored = first.Index
+	n.unlogged = unloggedStore{} // an heir has lost no log, and its Line has shown whose entries it holds
 	n.enter(birth.History)
 	n.reset(Base{first.Position(), first})
 	n.state.Lost, n.state.Version = false, NamesNodes
