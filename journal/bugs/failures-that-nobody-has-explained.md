@@ -10,7 +10,6 @@
 - 11 of 47,500 schedules of `TestHealing` failed, and 1 of 49,500 of `TestGrowing`. Healing's seeds 558, 2033564 and 2033897, and Growing's 1096257, ended "never whole". Seed 2020646 is unexplained, and nine failures were not read, so they could be losses. The simulations have changed since, and those seeds may now run other schedules.
 - One schedule of healing lost a write after the map had gone back. A change to the simulation that forbade that order of faults was never reviewed, and is left out.
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. One benchmark of backups hung. One replica's excerpts were still due after 90 s.
-- Growing's seed 700254 ended "never whole" once, and passed four replays. The schedule had put the map back, and then cut the power. The map had a quorum again, but a parent shard did not know one of its heirs.
 
 **Cause.** Unknown, but for the first: `--keep` needs each replica's word on what it reads.
 
