@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -19,11 +18,7 @@ func (c *Coordinator) Undecided(ctx context.Context, server *topology.Node) ([]i
 		shards, _ := t.saveOnEach(ctx, t.topology.AllShards(), wire.Samples, nil)
 		return shards, nil
 	}
-	shards, err := wire.CallJSON[[]int](ctx, c.cfg.Network, server, wire.Undecided, struct{}{})
-	if fault.ReasonOf(err) == fault.Unserved { // by release cbf88cf3, whose calls are found only in the logs
-		return nil, nil
-	}
-	return shards, err
+	return wire.CallJSON[[]int](ctx, c.cfg.Network, server, wire.Undecided, struct{}{})
 }
 
 // answerUndecided answers wire.Undecided.

@@ -8,7 +8,7 @@
 
 **Cause.** [The earlier fix](an-undecided-write-outlasts-its-token.md) sent its empty write only from the revoking server. That decides what a log has, but this call was still in the other root's socket.
 
-**Fix.** Every server sends an empty write to the shards that it has called, and `revoke` names those that take none. A server of cbf88cf3 cannot do so, and is passed over.
+**Fix.** Every server sends an empty write to the shards that it has called, and `revoke` names those that take none.
 An empty replacement as a fence would not work: leaders refuse late samples only after a deletion.
 
 **Test.** `TestAServerNamesTheShardsThatMayStillGetItsCalls`.

@@ -1,12 +1,15 @@
 package teams_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
 // A proxy that has answered a first copy with 504 can deliver it after the command has sent the second.
@@ -37,5 +40,33 @@ func TestALateCopyOfARevocationOrALimitSparesWhatCameAfterIt(t *testing.T) {
 			t.Errorf("the new token's write gets %v", reply)
 		}
 		return nil
+	})
+}
+
+// Only a call that could save the samples finds out which series are new.
+func TestTheLimitOnNewSeriesComesBeforeATicket(t *testing.T) {
+	knownbug.Expect(t, "the replacement gets 428", func(t *testing.T) {
+		r := up(t)
+		secret, now := r.add("sender", "write,correct", "--max-new-series", "1"), time.Now().UnixMilli()
+		e2e.Eventually(t, func() error {
+			if reply := r.send(secret, r.URL+writePath, manySeries("kw", 2, now)); reply.Status != http.StatusBadRequest {
+				return fmt.Errorf("a write beyond the limit gets %v", reply)
+			}
+			header, body := manySeries("amps", 1, now).RemoteWrite()
+			request, err := http.NewRequest(http.MethodPost, r.URL+writeproto.ReplacePath, bytes.NewReader(body))
+			r.must(err)
+			header.Set("Authorization", "Bearer "+secret)
+			request.Header, request.GetBody = header, nil // so it is sent only once
+			response, err := r.HTTP.Do(request)
+			r.must(err)
+			r.must(response.Body.Close())
+			if response.StatusCode == http.StatusServiceUnavailable {
+				return fmt.Errorf("the replacement still gets %s", response.Status)
+			}
+			if response.StatusCode != http.StatusBadRequest {
+				t.Errorf("the replacement gets %d", response.StatusCode)
+			}
+			return nil
+		})
 	})
 }
