@@ -50,7 +50,7 @@ A command first fetches a ticket from `/api/v1/admin/ticket`, and sends it as `X
 |---|---|
 | The id of the map's last order | In the round that records a token, drain, hold, machine or growth. Each of those draws a new id, even if it changes nothing else. |
 | The sum of the rows' revisions | Before an override, and after an acknowledgement has gathered the losses. Every override raises it. |
-| A hash of the troubles: the shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only a refusal has it, since a survey takes seconds. |
+| A hash of the troubles: the shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only those two routes get it, since a survey takes seconds. |
 | The time | On arrival, against a minute. That stops the copy of a command which failed, and which nothing has followed. |
 
 A refusal is a 428 with a new ticket. A command that still runs takes that and goes on, so commands side by side, and clocks that differ, only cost a round trip. The ticket has its own header, so that no script which repeats edits renews it by accident.

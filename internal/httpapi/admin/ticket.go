@@ -21,7 +21,7 @@ import (
 // fetches a ticket, which names the state of the map, and the request counts only in that state.
 // See journal/tickets-for-late-requests.md.
 const (
-	// TicketPath gives a ticket as a string of JSON, for writeproto.AdminTicketHeader.
+	// TicketPath gives a ticket as a string of JSON, for writeproto.AdminTicketHeader. Its parameter "for" names the route.
 	TicketPath = "/api/v1/admin/ticket"
 	// GivenHeader marks a request that only waits for an order which has been given.
 	GivenHeader = "X-Sluice-Given"
@@ -41,8 +41,7 @@ type ticket struct {
 	lastOrder uint64
 	// revisions is the sum of the rows'. It rises with each override, and when a replica starts to wait for its peers.
 	revisions uint64
-	// troubles is a hash of what an override might give up, or 0 for nothing. Finding that out can take seconds,
-	// so only the ticket in a refusal by checkShards has it.
+	// troubles is a hash of what an override might give up, or 0 for nothing. The revisions show only what replicas could tell the map.
 	troubles uint64
 	issuedMS int64
 }
@@ -51,10 +50,22 @@ func (t ticket) String() string {
 	return fmt.Sprintf(ticketFormat, t.lastOrder, t.revisions, t.troubles, t.issuedMS)
 }
 
-// issue needs no quorum, so that an override can get a ticket too.
-func (cfg Config) issue(ctx context.Context) ticket {
-	view, _ := cfg.Placer.Look(ctx) // a map that has forked counts as empty
-	return ticketFor(view)
+// issue returns a ticket for a route. It needs no quorum, so that an override can get one too.
+func (cfg Config) issue(ctx context.Context, route string) ticket {
+	if route != OverridePath && route != AcknowledgePath {
+		view, _ := cfg.Placer.Look(ctx) // a map that has forked counts as empty
+		return ticketFor(view)
+	}
+	surveyed := make(chan string, 1)
+	go func() { surveyed <- override.Troubles(ctx, cfg.overriding()) }()
+	view, err := cfg.Placer.Look(ctx)
+	troubles := <-surveyed
+	if err != nil || view.Lack != nil {
+		troubles += fmt.Sprint(override.MapNode, view.Revision)
+	}
+	t := ticketFor(view)
+	t.troubles = crc64.Checksum([]byte(troubles), crc64.MakeTable(crc64.ECMA))
+	return t
 }
 
 func ticketFor(view placer.View) ticket {
@@ -72,35 +83,25 @@ type delivery struct {
 	// ticket is nil for a client of release cbf88cf3, and for a request that changes nothing.
 	ticket  *ticket
 	isGiven bool
-	// next is the ticket for the command's next request, if its check has made one.
-	next *ticket
 }
 
 type deliveryKey struct{}
 
 func withDelivery(r *http.Request) (context.Context, error) {
-	d := &delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
+	d := delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
 	if text := r.Header.Get(writeproto.AdminTicketHeader); text != "" {
 		d.ticket = new(ticket)
 		_, err := fmt.Sscanf(text, ticketFormat, &d.ticket.lastOrder, &d.ticket.revisions, &d.ticket.troubles, &d.ticket.issuedMS)
 		if err != nil || time.Since(time.UnixMilli(d.ticket.issuedMS)) > ticketLifetime {
-			return r.Context(), errLate
+			return nil, errLate
 		}
 	}
 	return context.WithValue(r.Context(), deliveryKey{}, d), nil
 }
 
-func deliveryOf(ctx context.Context) *delivery {
-	d, _ := ctx.Value(deliveryKey{}).(*delivery)
-	return cmp.Or(d, new(delivery))
-}
-
-// nextTicket returns the one that goes with errLate.
-func (cfg Config) nextTicket(ctx context.Context) ticket {
-	if next := deliveryOf(ctx).next; next != nil {
-		return *next
-	}
-	return cfg.issue(ctx)
+func deliveryOf(ctx context.Context) delivery {
+	d, _ := ctx.Value(deliveryKey{}).(delivery)
+	return d
 }
 
 // give records a request's order. If the request only waits, give requires that the order still stands.
@@ -142,23 +143,12 @@ func (cfg Config) round(ctx context.Context, order heal.Order) (*topology.Topolo
 }
 
 // checkShards fails if the map or a shard may have another trouble or loss than at the request's ticket.
-// The revisions show only what replicas could tell the map, so it asks them too.
 func (cfg Config) checkShards(ctx context.Context) error {
-	d := deliveryOf(ctx)
-	if d.ticket == nil {
+	t := deliveryOf(ctx).ticket
+	if t == nil {
 		return nil
 	}
-	surveyed := make(chan string, 1)
-	go func() { surveyed <- override.Troubles(ctx, cfg.overriding()) }()
-	view, err := cfg.Placer.Look(ctx)
-	troubles := <-surveyed
-	if err != nil || view.Lack != nil {
-		troubles += fmt.Sprint(override.MapNode, view.Revision)
-	}
-	now := ticketFor(view)
-	now.troubles = crc64.Checksum([]byte(troubles), crc64.MakeTable(crc64.ECMA))
-	if now.revisions != d.ticket.revisions || now.troubles != d.ticket.troubles {
-		d.next = &now
+	if now := cfg.issue(ctx, OverridePath); now.revisions != t.revisions || now.troubles != t.troubles {
 		return errLate
 	}
 	return nil
