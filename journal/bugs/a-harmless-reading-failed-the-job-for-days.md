@@ -10,4 +10,6 @@
 
 **Fix.** In a cluster with retention, such a night is published again, with its files as they are and its present input. If retention is turned on only later, the next run does that, provided that the look-back has not expired at once.
 
-**Test.** `TestALateReadingThatChangedNothingStaysHarmlessAsTheLookBackExpires` in `internal/dev/e2e/retention`.
+A tester broke my first version in three ways. The new manifest vouched for a history after a rollback, so the next correction published wrong values unasked; it now needs the proof of continuity. That run exited 0 in place of 3 after an override. And untouched nights of cbf88cf3, which have no daily input, never got one, and failed in the same way.
+
+**Test.** `TestALateReadingThatChangedNothingStaysHarmlessAsTheLookBackExpires` and `TestANightOfTheFifthReleaseGetsItsDailyInputUnlessItsHistoryIsInDoubt` in `internal/dev/e2e/retention`.

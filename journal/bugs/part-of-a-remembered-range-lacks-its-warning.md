@@ -12,6 +12,6 @@
 
 I first wanted the cache to give parts only of results in which no series missed any step. That is exact, but one outage among millions of meters would end every sliding range's reuse. Two gaps in a row would take a meter that comes back for one reading during an outage for a slow one.
 
-A series with no steady pace, or under four slow readings, can still warn in a short computed range and not in a long one. The manual promises the warning only for a series that keeps its interval.
+A tester then used gaps of 13 and 17 minutes, which make no streak, and also got a false warning for a sound part. So a range is now cut only from one that begins on the same day. A zoom is computed anew, and a sliding range can differ from a computed one only by the verdict on less than a day at its start.
 
 **Test.** `TestPartOfARememberedRangeKeepsItsLookBackWarning` in `internal/dev/e2e/queries`.

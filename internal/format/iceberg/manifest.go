@@ -108,16 +108,17 @@ type TimeRange struct {
 // A Manifest lists the files of one date.
 type Manifest struct {
 	Files []DataFile
-	// Removed are the files that its snapshot takes out of the table. Only readers of changes need them.
-	Removed []DataFile
+	// Removed are the files that the snapshot RemovedBy takes out of the table. Only readers of changes need them.
+	Removed   []DataFile
+	RemovedBy int64 // which an entry could inherit, but pyiceberg then misreads its status
 	// Note is the writer's own, and readers pass over it.
 	Note []byte
 	// IsChecked says that it was decoded from a file with a checksum.
 	IsChecked bool
 }
 
-// Replacing returns m as the successor of a manifest, whose files it either keeps or removes.
-func (m Manifest) Replacing(old Manifest, listed Listed) Manifest {
+// Replacing returns m as the successor of a manifest, and the files of that which it does not keep.
+func (m Manifest) Replacing(old Manifest, listed Listed) (_ Manifest, dropped []DataFile) {
 	m.Files = slices.Clone(m.Files)
 	byPath := make(map[string]*DataFile, len(m.Files))
 	for i, file := range m.Files {
@@ -128,10 +129,10 @@ func (m Manifest) Replacing(old Manifest, listed Listed) Manifest {
 		if kept := byPath[file.Path]; kept != nil {
 			kept.AddedBy = file.AddedBy
 		} else {
-			m.Removed = append(m.Removed, file)
+			dropped = append(dropped, file)
 		}
 	}
-	return m
+	return m, dropped
 }
 
 // Encode returns the file of a manifest in that table. times may be nil.
@@ -150,7 +151,7 @@ func (m Manifest) Encode(table Metadata, date Date, times *TimeRange) ([]byte, e
 	for i, file := range slices.Concat(m.Files, m.Removed) {
 		switch e, by := &entries[i], file.AddedBy; {
 		case i >= len(m.Files):
-			e.Status, e.Sequence, e.FileSequence = deleted, &by.Sequence, &by.Sequence
+			e.Status, e.SnapshotID, e.Sequence, e.FileSequence = deleted, &m.RemovedBy, &by.Sequence, &by.Sequence
 		case by != Origin{}:
 			e.Status, e.SnapshotID, e.Sequence, e.FileSequence = existing, &by.SnapshotID, &by.Sequence, &by.Sequence
 			crcs[i] = file.CRC32C
@@ -166,7 +167,7 @@ func (m Manifest) Encode(table Metadata, date Date, times *TimeRange) ([]byte, e
 	crcText, _ := json.Marshal(crcs)
 	specText, _ := json.Marshal(spec)
 	return encodeAvro(fmt.Sprintf(manifestSchema, spec[0].Name), entries, map[string][]byte{
-		"format-version": []byte(strconv.Itoa(formatVersion)), "content": []byte("data"), noteKey: m.Note, crcKey: crcText,
+		"format-version": []byte(strconv.Itoa(formatVersion)), "content": []byte("data"), noteKey: append([]byte{}, m.Note...), crcKey: crcText,
 		"schema": schemaText, "schema-id": []byte("0"), "partition-spec": specText, "partition-spec-id": []byte("0"),
 	})
 }

@@ -36,6 +36,8 @@ type key struct {
 	step, lookback int64
 	// A range that may slide has its first step modulo the step here, and the day of its last settled one.
 	steps
+	// firstDay keeps apart a range that begins much later, in which a series may have another pace, and so other warnings.
+	firstDay int64
 }
 
 // knowsItsRange finds whatever makes a step's value depend on the query's other steps, and some harmless words too.
@@ -52,7 +54,7 @@ func (q question) settled() (_ key, _ steps, isWorthIt bool) {
 		return key{}, steps{}, false
 	}
 	s := steps{req.Start, req.End}
-	k := key{strings.Clone(req.Query), strings.Clone(req.Zone), req.Step, req.Lookback, s} // or it would keep their whole form
+	k := key{strings.Clone(req.Query), strings.Clone(req.Zone), req.Step, req.Lookback, s, chunk.WindowStart(s.first)} // or it would keep their whole form
 	if req.Step == 0 || q.who.Plan.Zone != nil || knowsItsRange.MatchString(req.Query) {
 		return k, s, newest < today
 	}

@@ -72,17 +72,27 @@ func (c *checkpoint) rawInput(was earlier, lineage result.Lineage) *result.Input
 	return input
 }
 
-// needsNewRecord reports whether a fresh export is to be published again, to record an input that has changed to no effect.
-// Once its look-back has expired, nobody could tell that change from one that matters.
-func (r *exportRun) needsNewRecord(ctx context.Context) (bool, error) {
-	now, m := r.comparison.daily, r.comparison.manifest
-	if now == nil || !now.MayReadBefore(chunk.WindowStart(r.Query.Start)) || maps.Equal(now, m.DailyInput) {
+// needsNewRecord reports whether a fresh export is to be published again, to record a daily input that it lacks, or that has
+// changed to no effect. Once its look-back has expired, nobody could tell that from a change that matters.
+func (r *exportRun) needsNewRecord(ctx context.Context) (_ bool, err error) {
+	c, m := &r.comparison, r.comparison.manifest
+	if r.Query.Step == 0 || r.Query.Agg != "" || c.isUntouched() && m.DailyInput != nil {
 		return false, nil
 	}
-	cutoff, err := r.Client.RetainedFrom(ctx)
-	if err != nil || cutoff == series.MinTime {
+	if cutoff, err := r.Client.RetainedFrom(ctx); err != nil || cutoff == series.MinTime {
 		return false, err
 	}
-	r.Notify(r.Out + " is fresh, and gets a manifest with its changed input")
+	now, lineage := c.daily, c.lineage
+	if c.isUntouched() {
+		if now, err = r.Client.DailyInput(ctx, c.query); err == nil {
+			lineage, err = r.Client.LineageAtStart(ctx)
+		}
+	}
+	// After a loss, a new manifest would vouch for the history that lacks what the export has read.
+	if err != nil || now == nil || !now.MayReadBefore(chunk.WindowStart(r.Query.Start)) || maps.Equal(now, m.DailyInput) ||
+		m.CheckContinuity(r.Query.Cluster, lineage) != nil {
+		return false, err
+	}
+	r.Notify(r.Out + " is fresh, and gets a manifest with its present input")
 	return true, nil
 }

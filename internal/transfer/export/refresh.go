@@ -75,14 +75,14 @@ func (r *exportRun) judge(ctx context.Context, was earlier) (stays *files.Manife
 	case !all(m.Files, was.has):
 		return nil, nil
 	}
-	if isDue, err := r.needsNewRecord(ctx); isDue || err != nil {
-		return nil, err
-	}
 	if err := r.checkMinimum(m.Trailer.Totals, was); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(m.Warnings, result.NamesLoss) { // or a second try would silence the first one's exit status
 		r.Client.Heed(r.comparison.tallied.Warnings)
+	}
+	if isDue, err := r.needsNewRecord(ctx); isDue || err != nil {
+		return nil, err
 	}
 	r.Notify(r.Out + " is fresh")
 	return m, nil

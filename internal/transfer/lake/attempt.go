@@ -123,8 +123,9 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 	if err != nil {
 		return err
 	}
+	var dropped []iceberg.DataFile
 	if a.replaced != nil {
-		manifest = manifest.Replacing(a.replaced.Manifest, a.base.nights[a.night.Date])
+		manifest, dropped = manifest.Replacing(a.replaced.Manifest, a.base.nights[a.night.Date])
 	}
 	first := a.newMetadata(a.source.Manifest)
 	content, err := manifest.Encode(first, date, a.rows.times(a.source.Manifest))
@@ -151,6 +152,9 @@ func (a *attempt) commit(ctx context.Context, manifest iceberg.Manifest) error {
 		}
 		snapshot := a.newSnapshot(current, next)
 		next.nights[a.night.Date] = manifest.Listed(next.path(name), len(content), date, snapshot)
+		if next.removal, err = a.recordRemoval(ctx, next, snapshot, date, dropped); err != nil {
+			return false, err
+		}
 		return true, a.addSnapshot(ctx, next, snapshot)
 	})
 	return err
@@ -174,6 +178,9 @@ func (a *attempt) newSnapshot(current, next *version) iceberg.Snapshot {
 // addSnapshot writes the list of next's nights, and makes s its current snapshot.
 func (a *attempt) addSnapshot(ctx context.Context, next *version, s iceberg.Snapshot) error {
 	var list []iceberg.Listed
+	if next.removal != nil {
+		list = append(list, *next.removal)
+	}
 	for _, date := range slices.Sorted(maps.Keys(next.nights)) {
 		list = append(list, next.nights[date])
 	}

@@ -3,7 +3,9 @@ package lake
 import (
 	"encoding/json"
 	"maps"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
@@ -27,7 +29,7 @@ func TestTheSnapshotOfARefreshedNightRecordsWhatItRemoves(t *testing.T) {
 		live := make(map[string]int64)
 		for _, listed := range list.Manifests {
 			manifest, err := iceberg.DecodeManifest(w.files[listed.Path])
-			if err != nil || int(listed.DeletedFiles) != len(manifest.Removed) {
+			if err != nil || int(listed.DeletedFiles) != len(manifest.Removed) || listed.DeletedRows != int64(len(manifest.Removed)) { // each has a row
 				t.Fatalf("%+v is listed as %+v: %v", manifest, listed, err)
 			}
 			for _, file := range manifest.Files {
@@ -54,4 +56,26 @@ func TestTheSnapshotOfARefreshedNightRecordsWhatItRemoves(t *testing.T) {
 	if kept == 0 {
 		t.Error("no refresh has kept a file")
 	}
+}
+
+func TestALostRemovalIsMendedAndAnExpiredOneGoes(t *testing.T) {
+	w := newWorld(t)
+	removals := func() (paths []string) {
+		for path := range w.files {
+			if strings.Contains(path, removalsDir) {
+				paths = append(paths, path)
+			}
+		}
+		return paths
+	}
+	for range 3 {
+		w.refresh("2027-01-03", 1)
+		w.mustRun("2027-01-03", new(time.Duration))
+	}
+	if len(removals()) != 1 {
+		t.Fatalf("one snapshot has the removals %v", removals())
+	}
+	delete(w.files, removals()[0])
+	w.mustRun("2027-01-03", nil)
+	w.check()
 }

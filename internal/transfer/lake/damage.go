@@ -2,6 +2,7 @@ package lake
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,9 @@ func (c *catalog) readNights(ctx context.Context, v *version) (map[string]iceber
 		list, err := iceberg.DecodeList(file)
 		if isChecked = list.IsChecked; err != nil {
 			return nil, err
+		}
+		if all := list.Manifests; len(all) > 0 && v.isRemoval(all[0]) {
+			v.removal, list.Manifests = &all[0], all[1:]
 		}
 		return v.byDate(list.Manifests)
 	})
@@ -182,5 +186,5 @@ func (c *catalog) checkNight(ctx context.Context, v *version, date string) (*hel
 	if err != nil {
 		return nil, err
 	}
-	return held, held.checkPresent(sizes)
+	return held, cmp.Or(held.checkPresent(sizes), c.checkRemoval(ctx, v, date))
 }

@@ -15,6 +15,7 @@ import (
 //	metadata/version-hint.text                 the number of the current version
 //	metadata/vN.metadata.json                  version N; writing it is the commit
 //	metadata/snap-N-ID.avro                    the manifest list of a try at version N
+//	metadata/.removed/DATE-N-ID-removed.avro   what that list's snapshot removes
 //	metadata/DATE-BASE-ID.begun                an attempt at a night, which began at version BASE, has files
 //	metadata/DATE-BASE-ID-DIGEST.avro          its manifest, and the digest of its export
 //	data/DATE/DATE-BASE-ID-NUMBER.parquet      its files

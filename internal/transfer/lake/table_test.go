@@ -230,6 +230,9 @@ func (w *world) check() map[string]bool {
 		clear(current)
 		for _, listed := range list.Manifests {
 			manifest, manifestErr := iceberg.DecodeManifest(read(listed.Path))
+			if len(manifest.Removed) > 0 && len(manifest.Files) == 0 {
+				continue
+			}
 			var content []int
 			for _, file := range manifest.Files {
 				content = append(content, numberOf(read(file.Path)))

@@ -49,6 +49,9 @@ func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
 			return err
 		}
 	}
+	if err := t.tidyRemovals(ctx, v, needed); err != nil {
+		return err
+	}
 	return t.removeAll(ctx, metadataDir, garbage)
 }
 

@@ -35,6 +35,8 @@ type version struct {
 	iceberg.Metadata
 	// nights has the one manifest of each date. Its Sequence is the number of the version that added it.
 	nights map[string]iceberg.Listed
+	// removal is the current snapshot's, if it has one.
+	removal *iceberg.Listed
 }
 
 func (v *version) path(name string) string { return v.Location + "/" + name }
@@ -68,7 +70,7 @@ func (v *version) hasOvertaken(attempt origin) bool {
 // A snapshot's age counts from the commit that followed it. Counted from its own, as is usual in Iceberg,
 // the snapshot of a quiet table would go the moment that it is replaced, under its readers.
 func (v *version) next(now time.Time, keep *time.Duration) *version {
-	next := &version{v.number + 1, v.Metadata, maps.Clone(v.nights)}
+	next := &version{v.number + 1, v.Metadata, maps.Clone(v.nights), v.removal}
 	next.Properties, next.Snapshots = maps.Clone(v.Properties), slices.Clone(v.Snapshots)
 	next.Properties[versionProperty] = strconv.FormatInt(next.number, 10)
 	if keep != nil {

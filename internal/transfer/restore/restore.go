@@ -220,8 +220,10 @@ func (r *restoreRun) restoreDays(ctx context.Context, written, attachable []cata
 	if err := cmp.Or(tasks.Wait(), err); err != nil {
 		return err
 	}
-	r.checkReplaced(ctx, slices.Concat(written, left))
-	r.record(ctx) // already, since the cluster has all that it can get, and should not wait for the check to have backups
+	r.record(ctx)             // already, since the cluster has all that it can get, and should not wait for the check to have backups
+	if r.asked.Err() == nil { // or it has failed already
+		r.readBack(ctx, slices.Concat(written, left))
+	}
 	return r.checkAttached(ctx, slices.DeleteFunc(attachable, func(day catalog.Day) bool { return slices.Contains(left, day) }))
 }
 

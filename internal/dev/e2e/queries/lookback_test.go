@@ -9,13 +9,13 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
-// A meter reports every minute for two days, and then every 15 minutes.
+// A meter reports every minute for two days, and then after 17 and 13 minutes in turn.
 func TestPartOfARememberedRangeKeepsItsLookBackWarning(t *testing.T) {
 	t.Parallel()
 	const first, minute, day = 1767225600, 60, 24 * 60 * 60
 	c, samples := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0"), e2e.Samples{}
 	for at := int64(0); at < 6*day; at += minute {
-		if at < 2*day || at%(15*minute) == 7*minute {
+		if at < 2*day || at%(30*minute) == 7*minute || at%(30*minute) == 24*minute {
 			samples[e2e.Point{Name: "kw", Time: (first + at) * 1000}] = 1
 		}
 	}

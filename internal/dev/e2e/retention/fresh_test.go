@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/files"
 )
 
 func TestExpiredNightsAreLeftAlone(t *testing.T) {
@@ -79,5 +80,27 @@ func TestALateReadingThatChangedNothingStaysHarmlessAsTheLookBackExpires(t *test
 	e2e.Run(t, "verify", dir).Succeeded()
 	if _, err := os.Stat(parts[0]); err != nil {
 		t.Errorf("the night's file has not stayed: %v", err)
+	}
+}
+
+func TestANightOfTheFifthReleaseGetsItsDailyInputUnlessItsHistoryIsInDoubt(t *testing.T) {
+	c := up(t)
+	c.Save(e2e.Samples{{Name: "kw", Time: daysAgo(6)}: 10})
+	retain(t, c, 0, 9)
+	yesterday := time.UnixMilli(daysAgo(1)).UTC().Format(time.DateOnly)
+	for _, isInDoubt := range []bool{false, true} {
+		out := t.TempDir()
+		refresh := func() *files.Manifest {
+			c.Sluice("export", "--query", "max_over_time(kw[7d])", "--step", "1h", "--day", yesterday, "--if-changed", "--out", out).Succeeded()
+			m, err := files.LoadManifest(files.ManifestPath(out))
+			must(t, err)
+			return m
+		}
+		old := refresh()
+		old.DailyInput, old.History.RolledBack = nil, isInDoubt
+		must(t, old.Save(files.ManifestPath(out)))
+		if now := refresh(); (now.DailyInput == nil) != isInDoubt || now.History.RolledBack != isInDoubt {
+			t.Errorf("in doubt: %t; the manifest has %v and %+v", isInDoubt, now.DailyInput, now.History)
+		}
 	}
 }

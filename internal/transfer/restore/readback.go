@@ -5,16 +5,15 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
-	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-// checkReplaced has a cluster with an archive read back the days that were written with Replace. A plain write reads what
-// it is compared with. A replacement is only laid over that, and queries go on failing if the file beneath it is lost.
-func (r *restoreRun) checkReplaced(ctx context.Context, days []catalog.Day) {
-	if r.action() != task.Replace || !r.hasArchive {
+// readBack has a cluster with an archive read the days that were written. Samples are only laid over what it has,
+// and its queries go on failing if a file beneath them is lost.
+func (r *restoreRun) readBack(ctx context.Context, days []catalog.Day) {
+	if r.DryRun || !r.hasArchive {
 		return
 	}
 	for _, day := range days {
