@@ -80,6 +80,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
 - [Noticing two bad disks](noticing-two-bad-disks.md) †: roots as witnesses, and leaps of the term.
 - [Proving that a cluster continues a copy](proving-continuity.md): one test for backups, nights, tables and refills, with "unknown" as an answer.
+- [Keeping a server's floors](keeping-a-servers-floors.md): what a query server has confirmed, in memory and on its disk.
+- [Tickets for late requests](tickets-for-late-requests.md): plain edits and admin commands name the state that they were decided on.
 - [One proof before a disk is erased](proof-before-erasing.md): what is kept if that proof fails.
 - [Dangling stubs](dangling-stubs.md): replicas that point at removed files of the archive.
 - [Spares and learners](spares-and-learners.md): a scheduler that can only waste a copy, and a disk that is emptied only on the voters' word.
@@ -133,6 +135,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Stuck frames and slow links](stuck-frames-and-slow-links.md): lost packets, and how many connections to use.
 - [One bad file costs only that file](one-bad-file.md): a store's errors in classes, and commands that list what is not done.
 - [A second reading is a question](a-second-reading-is-a-question.md): import's guesses, and why repairing them kept failing.
+- [Saved samples choose between readings](saved-samples-choose-between-readings.md): import asks the cluster where a file alone cannot tell.
+- [Silent parents](silent-parents.md): cancelling within a second behind a frozen server.
+- [Signed admin requests](signed-admin-requests.md): the operator's token stays with its client.
 - [Patience and work](patience-and-work.md): a rolling restart must not use up the time that a client waits for a server.
 - [Keys go to the client as differences](packed-frames.md): fewer bytes for labels.
 - [Heartbeats that pass a proxy, and a cancellation that sticks](exports-behind-a-proxy.md): what nginx broke.

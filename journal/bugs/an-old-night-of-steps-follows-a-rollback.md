@@ -8,6 +8,6 @@
 
 **Cause.** That night [records no log](../proving-continuity.md), so a rollback looks like a correction.
 
-**Fix.** None was tried. Refusing every such refresh would need an operator for each stale night after the upgrade.
+**Fix.** None is possible from what is recorded. One cluster has restarted and then had a correction. Another has gone back to disks from before one. Both show a cold start after the night's time and another value, and the night names no entry of any log. Refusing every such refresh would need an operator for each stale night after the upgrade.
 
 **Test.** `TestAnExportWithoutAHistoryKeepsItsValuesAfterARollback`, expected to fail.
