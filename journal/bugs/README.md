@@ -1,41 +1,27 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 62 are open in whole or in part, and 723 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 45 are open in whole or in part, and 791 are fixed or closed.
 
 ## Open
 
 - [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
-- [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
-- [A late admin request undoes its successor](a-late-admin-request-undoes-its-successor.md) (loss)
-- [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
-- [A store without its log is refilled unseen](a-store-without-its-log-is-refilled-unseen.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
-- [An override of damage drops sound samples](an-override-of-damage-drops-sound-samples.md) (loss)
-- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
-- [Stale settings can still reach a shard](stale-settings-can-still-reach-a-shard.md) (loss)
-- [The proofs of continuity have holes](the-proofs-of-continuity-have-holes.md) (loss)
-- [A bucket takes an export inside another](a-bucket-takes-an-export-inside-another.md) (wrong answer)
+- [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
+- [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
-- [A night stays fresh across a changed engine](a-night-stays-fresh-across-a-changed-engine.md) (wrong answer)
-- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
-- [A refreshed night records no removal](a-refreshed-night-records-no-removal.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
-- [Gaps in the guards of histories](gaps-in-the-new-guards-of-histories.md) (wrong answer)
-- [Ids in long titles are missed](ids-in-long-titles-are-missed.md) (wrong answer)
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
-- [Part of a remembered range lacks its warning](part-of-a-remembered-range-lacks-its-warning.md) (wrong answer)
-- [Prometheus counts twice behind a proxy](prometheus-counts-twice-behind-a-proxy.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
-- [An archive can exhaust a small replica](an-archive-can-exhaust-a-small-replica.md) (crash)
 - [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
+- [A replaced heir fits only its old seat](a-replaced-heir-fits-only-its-old-seat.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md) (hang)
-- [Certificates miss added machines](certificates-miss-added-machines.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [Full disks can stay full](full-disks-can-stay-full.md) (hang)
@@ -49,20 +35,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
-- [An upgrade leaves a quiet root refusing a sound shard](an-upgrade-leaves-a-quiet-root-refusing.md) (outage)
+- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
+- [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md) (outage)
 - [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
-- [A write that got no answer can be saved after its token is revoked](an-undecided-write-outlasts-its-token.md) (security)
-- [Clients can take or see more than their share](clients-can-take-or-see-more-than-their-share.md) (security)
-- [Revoked credentials can still work](revoked-credentials-can-still-work.md) (security)
-- [Strangers can pass for the operator or a node](strangers-can-pass-for-the-operator-or-a-node.md) (security)
-- [Up forgets outside credentials](up-forgets-outside-credentials.md) (security)
-- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md) (promise)
-- [A clock change stops all nights of last](a-clock-change-stops-all-nights-of-last.md) (promise)
+- [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md) (security)
+- [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
-- [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md) (promise)
+- [A lost block at an election stops the shard](a-lost-block-at-an-election-stops-the-shard.md) (promise)
+- [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
+- [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
-- [Slow readers use up the memory for archived days](slow-readers-use-up-the-memory-for-archived-days.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Some work grows faster than its job](some-work-grows-faster-than-its-job.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
@@ -89,6 +72,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
 - [A backup to another kind of URL stayed on the client's disk](a-backup-to-a-url-stayed-on-the-client.md)
 - [A backup was complete without its files](a-backup-was-complete-without-its-files.md)
+- [A busy root recorded nothing beside a slow replica](a-busy-root-recorded-nothing-beside-a-slow-replica.md)
 - [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
@@ -96,8 +80,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy of the disks took the original's backups](a-copy-of-the-disks-took-the-backups.md)
 - [A copy that got newer disks lost its archived days](a-refreshed-copy-lost-its-archived-days.md)
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
+- [A damaged log with lost writes was deleted](a-damaged-log-with-lost-writes-was-deleted.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
+- [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
 - [A deposed leader called known series new](a-deposed-leader-called-known-series-new.md)
@@ -114,17 +100,21 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A job without `--if-changed` replaced an old night by half of it](a-plain-job-shrank-a-night-without-a-history.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
+- [A late admin request undoes its successor](a-late-admin-request-undoes-its-successor.md)
+- [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md)
 - [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A partial restore hid a gap from --keep](a-partial-restore-hid-a-gap-from-keep.md)
 - [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
 - [A printed correction relabelled the whole input](a-printed-correction-relabelled-the-whole-input.md)
 - [A rebuilt map seated founders that had been formatted again](a-rebuilt-map-seated-formatted-founders.md)
 - [A refill overwrote the last disk with lost writes](a-refill-overwrote-a-disk-with-lost-writes.md)
 - [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md)
 - [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
+- [A regrown shard vouched for writes that it never had](a-regrown-shard-vouched-for-writes-it-never-had.md)
 - [A replayed attachment, or an old disk, pointed at removed files](a-replayed-attachment-pointed-at-removed-files.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
@@ -133,6 +123,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A restore took the loss from a way back of an upgrade for a deletion](a-second-upgrade-hid-a-rollback.md)
 - [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
+- [A root forgot its attachments](a-root-forgot-its-attachments.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
 - [A running copy on several machines lost its archived days](a-copy-on-several-machines-lost-its-days.md)
@@ -144,15 +135,21 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md)
 - [A store was set aside for an override that it had rejoined](a-store-was-set-aside-for-an-override-that-it-had-rejoined.md)
 - [A store without its log did not show its branch](a-store-without-its-log-does-not-show-its-branch.md)
+- [A store without its log is refilled unseen](a-store-without-its-log-is-refilled-unseen.md)
+- [A store without its log overwrote two sound disks](a-store-without-its-log-overwrote-two-sound-disks.md)
 - [A table took a night from after a loss](a-table-took-a-night-from-after-a-loss.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
 - [Added machines got stale settings](added-machines-got-stale-settings.md)
+- [After a power cut, a disk with lost writes was overwritten](a-power-cut-let-lost-writes-be-overwritten.md)
+- [After a reseed, the end of a returning log was overwritten](after-a-reseed-a-lost-tail-was-overwritten.md)
 - [After a take-over, `--keep` removed a day's last copy](keep-took-a-take-overs-loss-for-a-deletion.md)
 - [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
 - [After an override, a late call passed once the new log reached its index](a-late-call-met-its-index-after-an-override.md)
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
+- [An admin ticket outlives the state that it names](an-admin-ticket-outlives-its-state.md)
 - [An adopted store entered its eras again, so an old copy passed for a later one](an-adopted-store-entered-its-eras-again.md)
+- [An edit's ticket is judged at the wrong time](a-ticket-is-judged-at-the-wrong-time.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
 - [An ended history released an override's replicas](an-ended-history-released-an-overrides-replicas.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
@@ -163,6 +160,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
 - [An override gave up a running replica whose certificate had expired](an-override-gave-up-a-replica-whose-certificate-had-expired.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
+- [An override of damage dropped sound samples](an-override-of-damage-drops-sound-samples.md)
 - [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
@@ -170,11 +168,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Common sheets slipped past import's questions](common-sheets-slipped-past-the-questions.md)
+- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md)
 - [Damage in a log passed for a torn write](damage-passed-for-a-torn-write.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
 - [Heirs returned to an archive that the cluster had left](heirs-returned-to-an-abandoned-archive.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
+- [Import's fifth repair failed both ways](imports-fifth-repair-failed-both-ways.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Leaving a seat erased what an override gave up](leaving-a-seat-erased-what-an-override-gave-up.md)
 - [Narrower rules let misreadings back in](narrower-rules-let-misreadings-back-in.md)
@@ -183,6 +183,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
 - [One bad bit in a table's metadata made the next job drop or delete sound nights](damaged-metadata-cost-a-table-its-nights.md)
 - [One day's export replaces a backup of all time](a-day-replaces-a-backup-of-all-time.md)
+- [One lost block in each log stopped the shard](one-lost-block-in-each-log-stopped-the-shard.md)
 - [One lost file kept sound ones out of a restore](one-lost-file-took-sound-ones-along.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
@@ -191,6 +192,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
+- [Stale settings could still reach a shard](stale-settings-can-still-reach-a-shard.md)
 - [Telegraf lost samples with the manual's settings](telegraf-lost-samples-with-the-manuals-settings.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The archive was known by its spelling](the-archive-was-known-by-its-spelling.md)
@@ -216,6 +218,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Wrong answers
 
+- [--all-time spoiled a range with @](all-time-spoiled-a-pinned-range.md)
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
 - [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
@@ -232,6 +235,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
+- [A bucket took an export inside another](a-bucket-takes-an-export-inside-another.md)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md)
 - [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
 - [A column `battery` with `ok` and `low` cut a device's series up](a-batterys-state-cut-its-series-up.md)
@@ -244,6 +248,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A correction of one column made a second series](a-correction-of-one-column-made-a-second-series.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
 - [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
+- [A cut file in a bucket stayed fresh](a-cut-file-in-a-bucket-stayed-fresh.md)
 - [A daily reading lost its time of day beside a local midnight](a-daily-readings-time-was-left-out.md)
 - [A daily table's samples moved to its `peak_time` or `runtime`](a-days-peak-time-moved-its-sample.md)
 - [A date written as midnight in UTC overruled `--tz`](a-date-in-utc-overruled-the-zone.md)
@@ -255,12 +260,15 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A filter on `night` found no rows in pyiceberg](a-filter-on-night-found-no-rows.md)
+- [A floor of a higher term stopped no shard](a-floor-of-a-higher-term-stopped-no-shard.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
 - [A follower took another history from an old disk, and then vouched for it](a-follower-took-another-history-from-an-old-disk.md)
 - [A frozen patch made a restore undo corrections](a-frozen-patch-made-a-restore-undo-corrections.md)
 - [A gap counted as the start of a read, so a partial result had expired samples](a-gap-counted-as-the-start-of-a-read.md)
 - [A gap from before a growth was fetched only in part](an-old-gap-was-fetched-in-part.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
+- [A given-up layout came back](a-given-up-layout-came-back.md)
+- [A growth ended a root's refusal](a-growth-ended-a-roots-refusal.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
 - [A label with the values AM and PM joined its series](a-label-of-am-and-pm-joined-its-series.md)
@@ -274,11 +282,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A minimum was taken for the minute](a-minimum-was-taken-for-the-minute.md)
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
+- [A night stayed fresh across a changed engine](a-night-stays-fresh-across-a-changed-engine.md)
 - [A night whose look-back passed the retention was never refreshed](a-long-look-back-froze-every-night.md)
 - [A part that met no cutoff vouched for later ones that record none](a-part-that-met-no-cutoff-vouched-for-later-ones.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)
 - [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
+- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md)
 - [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
 - [A power cut brought back the last plan](a-power-cut-brought-back-the-last-plan.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
@@ -288,10 +298,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
 - [A refresh and a table overlooked three changed flags](changed-flags-were-overlooked.md)
 - [A refresh doubled or dropped a sample that a resumed export had misfiled](a-refresh-trusted-a-misfiled-range.md)
+- [A refreshed night recorded no removal](a-refreshed-night-records-no-removal.md)
 - [A renamed label column became readings](a-renamed-label-column-became-readings.md)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
+- [A restore succeeded over a damaged file](a-restore-succeeded-over-a-damaged-file.md)
 - [A restore that attached a damaged file exited with 0](an-attaching-restore-missed-damage.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
 - [A resumed export exited with 0 after an override](a-resumed-export-hid-an-override.md)
@@ -327,6 +339,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old disk mended a peer with samples that had been given up](an-old-disk-mended-a-peer-with-what-was-given-up.md)
 - [An old disk with other damage kept the samples that were given up](an-old-disk-with-other-damage-passed-a-loss.md)
+- [An old leaf ended a root's refusal](an-old-leaf-ended-a-roots-refusal.md)
 - [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
@@ -354,7 +367,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Five kinds of correction counted twice](five-kinds-of-correction-counted-twice.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
+- [Hourly meters and resumed series lacked the warning about the look-back](hourly-and-resumed-series-lacked-the-warning.md)
 - [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
+- [Ids in long titles are missed](ids-in-long-titles-are-missed.md)
 - [Import believed names and types](import-believed-names-and-types.md)
 - [Import exited with 0 for one part of two, and when every sample had expired](import-exited-0-for-a-part.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
@@ -363,6 +378,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
 - [Import's second repair misread plain tables](imports-second-repair-misread-plain-tables.md)
+- [No override ended a root's refusal, and other roots went on answering](no-override-ended-a-roots-refusal.md)
 - [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
 - [Nothing checked a table's files](nothing-checked-a-tables-files.md)
 - [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md)
@@ -371,11 +387,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One shard's retention cutoff cut PromQL and remote read for all shards](one-shards-cutoff-cut-queries.md)
 - [Overlapping downloads swapped the repeated hour](overlapping-downloads-swapped-the-repeated-hour.md)
 - [Parquet's types changed ids and zones](parquet-types-changed-ids-and-zones.md)
+- [Part of a remembered range lacked its warning](part-of-a-remembered-range-lacks-its-warning.md)
 - [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
 - [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md)
 - [Printed answers moved other data](printed-answers-moved-other-data.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
+- [Prometheus counted twice behind a proxy](prometheus-counts-twice-behind-a-proxy.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
 - [Ranges of hours were taken for offsets](ranges-of-hours-were-taken-for-offsets.md)
 - [Readings were taken for a spreadsheet's days](readings-were-taken-for-a-spreadsheets-days.md)
@@ -394,6 +412,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The Go client stopped a write at its first refused sample](the-go-client-stopped-at-a-refused-sample.md)
 - [The Go client's days began at 00:43 if a query had no start](the-go-clients-days-began-at-odd-times.md)
+- [The manual's exports shared a folder](the-manuals-exports-shared-a-folder.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
 - [The numbers of panels that report in turn became readings](numbers-of-panels-became-readings.md)
@@ -422,6 +441,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
 - [With TLS, nginx passed a cut export on as whole](tls-hid-a-cut-response-from-nginx.md)
+- [Zeros over the end of a log pass for an older disk](zeros-over-the-end-of-a-log-pass-for-an-older-disk.md)
 
 ### Crashes
 
@@ -435,6 +455,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A selector panicked at the end of a column](a-selector-panicked-at-the-end-of-a-column.md)
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
+- [An archive could exhaust a small replica](an-archive-can-exhaust-a-small-replica.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
@@ -445,6 +466,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Requests for a frozen or slow node outlived their query, and the OS killed servers](requests-for-a-frozen-node-outlive-their-query.md)
 - [Requests with many parameters killed the root](many-parameters-killed-roots.md)
 - [SIGHUP ended a node without a line in its log](a-hang-up-ended-a-node-without-a-word.md)
+- [Some inputs of a node had no limit](some-inputs-had-no-limit.md)
 - [Sorting a long range took unreserved memory, and could not be cancelled](sorting-a-long-range-killed-servers.md)
 - [The upgrade from format 1 was killed after a budget had been lowered](the-first-formats-upgrade-was-killed-after-a-budget-was-lowered.md)
 
@@ -454,6 +476,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup failed on a root that had not heard of a growth](a-backup-failed-on-a-root-that-lagged.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
+- [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
@@ -464,6 +487,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failing bucket delayed the reads and writes of local days](a-failing-bucket-delayed-local-days.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
+- [A harmless late reading failed the nightly job for days](a-harmless-reading-failed-the-job-for-days.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A late reply to a fetch halted three sound replicas](a-late-fetch-halted-three-sound-replicas.md)
 - [A leader appended a fence that its other follower could no longer commit](a-fence-was-appended-beside-a-silent-third.md)
@@ -477,6 +501,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
 - [A patch just under the limit of memory stopped all backups](a-patch-just-under-the-limit-stopped-backups.md)
 - [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
+- [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
@@ -499,6 +524,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
 - [A stop misjudged a slow replica, and left no fence](a-stop-misjudged-a-slow-replica-and-left-no-fence.md)
+- [A stop under load spoiled the way back to copies](a-stop-under-load-spoiled-the-way-back-to-copies.md)
+- [A stopped export published without its lineage](a-stopped-export-published-without-its-lineage.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A store from before an adoption halted its shard](a-store-from-before-an-adoption-halted-its-shard.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
@@ -510,13 +537,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override failed when empty disks learned their founding](an-override-failed-when-empty-disks-learned-their-founding.md)
+- [An override had to be repeated](an-override-had-to-be-repeated.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
 - [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)
+- [An upgrade leaves a quiet root refusing a sound shard](an-upgrade-leaves-a-quiet-root-refusing.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
+- [Certificates missed added machines](certificates-miss-added-machines.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
+- [Edits with tickets fail each other halfway](ticketed-edits-fail-each-other.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
 - [Import's comparison gave up too soon](the-comparison-gave-up-too-soon.md)
@@ -532,10 +563,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One lost or frozen manifest stopped `--keep`](one-bad-manifest-stopped-keep.md)
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
 - [One sick leader stopped a restore from the archive](one-sick-leader-stopped-an-attaching-restore.md)
+- [Other rounds starved a rebuild of the map](other-rounds-starved-a-rebuild-of-the-map.md)
+- [Printed commands failed, or went in circles](printed-commands-failed-or-went-in-circles.md)
+- [Restarted heirs gave up their stores](restarted-heirs-gave-up-their-stores.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
+- [The floor of an undone growth blocked the next](the-floor-of-an-undone-growth-blocked-the-next.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
 - [The manual's nginx had two mistakes](the-manuals-nginx-had-two-mistakes.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
@@ -557,9 +592,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md)
 - [A revoked token still wrote, deleted, and added an admin token](a-revoked-token-finished-its-requests.md)
 - [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
+- [A write that got no answer can be saved after its token is revoked](an-undecided-write-outlasts-its-token.md)
+- [A write that waits in a socket outlasts its token](a-write-in-a-socket-outlasts-its-token.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
+- [Clients could take more than their share](clients-can-take-or-see-more-than-their-share.md)
+- [Revoked credentials could still work](revoked-credentials-can-still-work.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
+- [Strangers could pass for the operator or a node](strangers-can-pass-for-the-operator-or-a-node.md)
+- [The fixes to tokens and slots had six faults](the-security-fixes-had-six-faults.md)
 - [The manual's command could grant the empty token](the-empty-token-could-be-granted.md)
+- [Up forgot outside credentials](up-forgets-outside-credentials.md)
 
 ### Other broken promises
 
@@ -580,6 +622,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
 - [A backup or a restore could fail just because one of its tasks had succeeded](a-losing-attempt-failed-its-backup.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
+- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
+- [A clock change stopped all nights of --last](a-clock-change-stops-all-nights-of-last.md)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A copy of a cluster took over its original's backups](a-copy-took-its-originals-backups.md)
@@ -593,6 +637,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
+- [A frozen root kept cancelled queries for 10 s](a-frozen-root-kept-cancelled-queries.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
@@ -650,6 +695,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
+- [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md)
 - [A time of day like 001500 could not be imported](six-digits-were-no-time-of-day.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A voter emptied its disk on an old release](a-voter-emptied-its-disk-on-an-old-release.md)
@@ -665,6 +711,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An `up` that still waited stopped the nodes of the next](a-waiting-up-stopped-the-next-ones-nodes.md)
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
+- [An emptied replica said ready for a moment](an-emptied-replica-said-ready-for-a-moment.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
 - [An export failed with `ExpiredToken`, though new keys lay in the credentials file](new-keys-in-the-credentials-file-were-not-read.md)
 - [An export from the beginning skipped kept samples, and named the cutoff as its start](a-skipped-step-was-not-named.md)
@@ -675,6 +722,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
 - [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
+- [An override gives up beside the map that it has rebuilt](an-override-gives-up-beside-its-rebuilt-map.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
 - [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
@@ -684,6 +732,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Ceph refused an export at its end, since its upload had a part that the list left out](ceph-refused-uploads-with-a-spare-part.md)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
+- [Deleted samples stayed in the backups after a move and a growth](deleted-samples-stayed-after-a-move-and-a-growth.md)
 - [Deleted samples stayed in the backups if their series had gained as many](new-samples-hid-a-deletion-from-the-backups.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
@@ -704,6 +753,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Long tables with text under an unknown name needed a flag](long-tables-needed-a-flag.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
+- [No override freed a shard from a lost block](no-override-freed-a-shard-from-a-lost-block.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
 - [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md)
 - [On a full server, a small query's operators found no memory](a-small-querys-operators-found-no-memory.md)
@@ -733,6 +783,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
 - [Six messages misled their readers](six-messages-misled.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
+- [Slow readers used up the memory for archived days](slow-readers-use-up-the-memory-for-archived-days.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md)
