@@ -40,11 +40,12 @@ func checkNotNestedInBucket(ctx context.Context, store *s3.Bucket, out s3.Locati
 	for _, path := range foldersAbove("/" + out.Key) {
 		folder := s3.Location{Bucket: out.Bucket, Key: strings.TrimPrefix(path, "/")}
 		text, _, err := store.Get(ctx, folder.Child(files.FolderManifest))
-		if fault.Is(err, fault.Unauthorized) { // a job needs rights only below its own prefix
+		switch {
+		case fault.Is(err, fault.Unauthorized): // a job needs rights only below its own prefix
 			return nil
-		} else if s3.ClassOf(err) == s3.Unreadable {
+		case s3.ClassOf(err) == s3.Unreadable:
 			return errNested(folder.String(), out.String())
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if _, err := files.ParseManifest(text); err == nil {
