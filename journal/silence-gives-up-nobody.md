@@ -5,7 +5,7 @@ We had argued that they cannot tell their state from a harmless one. That is tru
 
 ## A round that rests on disks
 
-It already asked every storage node. Now it fails if the silent ones are on several machines, and are more than those that answer, or as many with a spare among them. Founding a map is such a round.
+It already asked every storage node. Now it fails if the silent ones are on three machines, not all in one rack, and are more than those that answer, or as many with a spare among them. Founding a map is such a round.
 
 | Option | Outcome |
 |---|---|
@@ -15,7 +15,7 @@ It already asked every storage node. Now it fails if the silent ones are on seve
 | Always a strict majority | Of two shards, neither could start without the other. A tie matters where spares may have taken the seats. |
 | **Most of the storage nodes that the value knows** | Chosen. |
 
-Nodes that are drained, or have lost their first seat, do not count as silent. Otherwise a cluster whose old machines were switched off could not restart.
+Drained nodes do not count as silent. Otherwise a cluster whose old machines were switched off could not restart. Nor do [added spares that have never run](bugs/silent-spares-stopped-a-cold-start.md).
 Nor does a node that has not known the call for 2 s. It runs fd531f7c, and the upgrade would wait at the first shard. A node that is slow to start looks the same.
 The status asks the same question, and names the nodes. An override ends the wait, and takes nothing from a shard that is whole.
 

@@ -1,6 +1,6 @@
 # Cut-off founders answer for their former shard
 
-**Class:** loss. **State:** fixed.
+**Class:** loss. **State:** open.
 
 **Found by** an independent tester (a model).
 
@@ -8,14 +8,15 @@
 
 **Cause.** Silence counted as consent, twice. Founders without a map asked around, and founded a second one though the nodes that held their shard had not answered. And a disk from before version 5 waited only 2 s for the map.
 
-**Fix.** A map is founded, or goes on from disks alone, [only if most storage nodes answer](../silence-gives-up-nobody.md).
-A sound disk from before version 5 waits for the map's answer at a cold start, unless a node shows that the upgrade is still under way: a peer runs fd531f7c, or a founder of the map has not known its calls for 2 s.
+**Fix.** In part. A map is founded, or goes on from disks alone, [only if most storage nodes answer](../silence-gives-up-nobody.md).
+A sound disk from before version 5 waits for the map's answer at a cold start, unless a node shows that the upgrade is still under way: a peer runs fd531f7c, or a founder of the map has for 2 s not known its calls, or [found no map](a-dead-founder-stopped-upgraded-shards.md).
 
 **What did not work.** A founding's id in the topology: each machine has its own copy of that file, written before the id is drawn, and a restored image brings the old one. Having `init` refuse beside silent peers: every new cluster has only those.
 The wait at first held empty disks too. They then missed what the roots knew, and an override had to be repeated; `TestOneOverrideSufficesAfterWritersWereSilent` caught that.
 
-**What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do founders that run the program of fd531f7c again.
+**What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do all three if just one runs the program of fd531f7c again: a second tester got a complete export with 10 of 110 samples, and a 204.
+The wait cannot simply hold beside such a node, since every upgrade has them, and has no map yet. Each replica would have to canvass all nodes itself, which was not tried.
 
 **Cost.** A new cluster serves only once most of its storage nodes run. A shard whose first cold start after fd531f7c finds the map without a quorum waits, like any other.
 
-**Test.** `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.
+**Test.** `TestOneOldProgramDoesNotShowThatThereIsNoMap` is expected to fail. The part that is fixed has `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.

@@ -10,7 +10,7 @@
 
 **Fix.** Those that reach any such node [now find the later map](../asking-around-for-another-map.md), and two lines that meet again come to one. Placers that have restarted also [need most storage nodes to answer](../silence-gives-up-nobody.md).
 
-Two cases are left. An override may leave them running. Or most of the storage nodes that the former placers know answer, and none has heard of the later map: their topology may lack all the machines that were added since. Those nodes are then exactly a cluster after a power cut, which must start by itself.
+Two cases are left. An override may leave them running. Or most of the storage nodes that the former placers know answer, and none has heard of the later map: their topology may lack all the machines that were added since, or have them only as [spares that have never run](silent-spares-stopped-a-cold-start.md). Those nodes are then exactly a cluster after a power cut, which must start by itself.
 The assumption of one bad disk among the placers also stays. Beyond it, a map goes back only if every node with a later copy is silent at that moment, and those are a minority.
 
 If such a line has changed its layout more often than the cluster has, or one of its shards has a longer log than the true one had at its last move, it can [take that shard's seats](a-forked-map-gave-a-shard-to-old-disks.md) when the links return. The true replicas then set their disks aside.

@@ -26,6 +26,8 @@ const (
 	Upgrading Reason = "upgrading"
 	// MapWaits means that the placers have no quorum.
 	MapWaits Reason = "map_waits"
+	// NoMap means that the map waits to be founded, and that most storage nodes know of none.
+	NoMap Reason = "no_map"
 	// Overtaken means that a placer has promised a later round.
 	Overtaken Reason = "overtaken"
 	// Twin means that the caller is not the process that answers at its address.

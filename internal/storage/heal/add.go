@@ -97,7 +97,7 @@ func Add(machine Machine) Order {
 		}
 		for _, n := range flat.NodesOn(machine.Host) {
 			if t.Node(n.Name) == nil {
-				m.Relayout(func(l *topology.Layout) { l.Add(n) })
+				m.Plan(n)
 			}
 		}
 		return nil

@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -147,28 +148,41 @@ func (p *Placer) findRivals(ctx context.Context, v register.Value) (rivals, unhe
 }
 
 // unheard returns the storage nodes that a canvass has not reached, if the cluster may have moved to those since v.
-// They must be on several machines, and be most of the nodes, or half with a spare among them.
-// Nodes that v knows to be retired do not count, since they are often off for good.
+// They must be most of the nodes, or half with a spare among them, and be on three machines, not all in one rack.
+// Drained nodes do not count, since they are often off for good, nor spares that have yet to be started.
 func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 	t := p.Topology.Snapshot()
 	m, _ := p.coder.decode(v.Data) // it is empty until it is founded
 	if m.Layout.Supersedes(t.Layout()) {
 		t = t.With(m.Layout)
 	}
-	heard, hasSpare, s, machines := 0, false, newSpread(t, nil), map[string]bool{}
+	heard, hasSpare, s := 0, false, newSpread(t, nil)
+	machines, racks := map[string]bool{}, map[string]bool{}
 	for _, name := range namesOf(t, topology.Storage) {
-		n, first := t.Node(name), t.File().Node(name)
-		isRetired := slices.Contains(m.Drained, name) || n.IsSpare() && first != nil && !first.IsSpare()
+		n := t.Node(name)
+		mayBeOff := slices.Contains(m.Drained, name) || n.IsSpare() && slices.Contains(m.Unstarted, name)
 		if _, ok := found[name]; ok || p.unservedBy(name).HasLasted() {
 			heard++
-		} else if !isRetired {
-			silent, hasSpare, machines[s.machine(n)] = append(silent, name), hasSpare || n.IsSpare(), true
+		} else if !mayBeOff {
+			silent, hasSpare = append(silent, name), hasSpare || n.IsSpare()
+			machines[s.machine(n)], racks[cmp.Or(n.Rack, s.machine(n))] = true, true
 		}
 	}
-	if len(machines) > 1 && (len(silent) > heard || len(silent) == heard && hasSpare) {
+	if len(machines) >= topology.Replicas && len(racks) > 1 && (len(silent) > heard || len(silent) == heard && hasSpare) {
 		return silent
 	}
 	return nil
+}
+
+// findsNoMap reports whether this node is a founder, and only the absence of another keeps it from founding the map.
+func (p *Placer) findsNoMap(ctx context.Context) bool {
+	own, _ := p.member.Accepted()
+	knowsOfMap := own.Ballot != register.Ballot{} || p.Topology.Snapshot().Layout().Origin != 0
+	if knowsOfMap || !slices.Contains(p.proposer.Founders, p.cfg.Self.Name) {
+		return false
+	}
+	found := p.canvassAll(ctx)
+	return len(found.rivalsOf(own)) == 0 && len(p.unheard(found, own)) == 0
 }
 
 func (p *Placer) canvassAll(ctx context.Context) copies {

@@ -107,8 +107,9 @@ func (c *Client) Known() (nodes []*topology.Node) {
 	return nodes
 }
 
-// ErrUnserved is part of a request's failure if a founder did not know the call. If that lasts, there may be no map yet.
-var ErrUnserved = errors.New("a node is starting, or runs a release that has no map")
+// ErrUnfounded is part of a request's failure if a founder has found no map, or did not know the call.
+// The latter may only be starting, so it counts only if it lasts.
+var ErrUnfounded = errors.New("there may be no map yet")
 
 // Do makes a request. After an error it may have had its effect, or have it later.
 func (c *Client) Do(ctx context.Context, req Request) (Reply, error) {
@@ -132,7 +133,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	}
 	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
-	isUnserved := false
+	isUnfounded := false
 	for pending := 0; (len(names) > 0 || pending > 0) && ctx.Err() == nil; {
 		if len(names) > 0 {
 			go c.watch(ctx, names[0], req, answers, silent)
@@ -150,16 +151,20 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 				c.learn(a.from, a.from != first, a.Placers)
 				return a.Reply, nil
 			}
-			if fault.ReasonOf(a.err) == fault.MapWaits {
+			switch reason := fault.ReasonOf(a.err); {
+			case reason == fault.MapWaits:
 				failure = a.err
+			case reason == fault.NoMap:
+				failure, isUnfounded = fault.New(fault.Unavailable, "%v", a.err).Because(fault.MapWaits), true
+			case reason == fault.Unserved && slices.Contains(founders(c.Topology.Snapshot()), a.from):
+				isUnfounded = true
 			}
-			isUnserved = isUnserved || fault.ReasonOf(a.err) == fault.Unserved && slices.Contains(founders(c.Topology.Snapshot()), a.from)
 		case <-silent:
 		case <-ctx.Done():
 		}
 	}
-	if isUnserved {
-		failure = fmt.Errorf("%w; %w", failure, ErrUnserved)
+	if isUnfounded {
+		failure = fmt.Errorf("%w; %w", failure, ErrUnfounded)
 	}
 	return Reply{}, failure
 }

@@ -34,8 +34,17 @@ func (m *Map) Relayout(change func(*topology.Layout)) {
 	}
 }
 
+// Plan adds a node that has yet to be started.
+func (m *Map) Plan(n *topology.Node) {
+	m.Relayout(func(l *topology.Layout) { l.Add(n) })
+	if n.Role == topology.Storage {
+		m.Unstarted = append(slices.Clip(m.Unstarted), n.Name)
+	}
+}
+
 // admit adds a spare to the layout, unless that has had one of its name. Other nodes' files may lack it.
 func (m *Map) admit(spare *topology.Node) {
+	m.Unstarted = slices.DeleteFunc(slices.Clone(m.Unstarted), func(name string) bool { return name == spare.Name })
 	if !slices.ContainsFunc(m.Layout.Added, spare.Is) && !slices.Contains(m.Layout.Removed, spare.Name) {
 		m.Relayout(func(l *topology.Layout) { l.Added = append(l.Added, spare) })
 	}

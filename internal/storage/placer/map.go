@@ -29,6 +29,8 @@ type Map struct {
 	Layout topology.Layout `json:",omitzero"`
 	// Drained names the nodes that are to hold no replica.
 	Drained []string `json:",omitempty"`
+	// Unstarted names the spares that an operator has added, until they introduce themselves. The slice is never changed.
+	Unstarted []string `json:",omitempty"`
 	// Holds has the time, in milliseconds, until which each host's replicas are not replaced.
 	Holds  map[string]int64 `json:",omitempty"`
 	Tokens token.Set        `json:",omitempty"`

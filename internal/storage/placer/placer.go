@@ -264,6 +264,8 @@ type batch struct {
 	done     chan struct{}
 	outcome  outcome
 	err      error
+	// hasNoMap says that the round has failed in a cluster whose map was never founded.
+	hasNoMap bool
 }
 
 // An outcome is the map as a round has left it.
@@ -285,7 +287,10 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	if isFirst {
 		p.run(b)
 	}
-	if <-b.done; b.err != nil {
+	if <-b.done; b.hasNoMap {
+		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.NoMap)
+	}
+	if b.err != nil {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
 	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
@@ -309,6 +314,7 @@ func (p *Placer) run(b *batch) {
 			m.Apply(req)
 		}
 	})
+	b.hasNoMap = b.err != nil && p.findsNoMap(p.ctx)
 }
 
 // attempts is how often a change is tried while other rounds overtake it.

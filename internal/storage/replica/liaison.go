@@ -99,7 +99,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(l.tried)
 	}
 	l.isAsking, l.answered, l.failure = false, l.loop.now, err
-	l.unserved.Note(errors.Is(err, placer.ErrUnserved))
+	l.unserved.Note(errors.Is(err, placer.ErrUnfounded))
 	if err != nil {
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
 		return
@@ -122,6 +122,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 
 // mayBeRetired reports whether the disk is from before version 5, and nothing shows that its shard still is.
 // A node that runs release fd531f7c does: a peer, or one that would keep the map. The latter answers like one that is starting.
+// So does a founder that has asked around, and found no map.
 func (l *liaison) mayBeRetired(own raft.Status) bool {
 	if own.Version >= raft.NamesNodes || own.Knows < raft.NamesNodes || own.Role != raft.Recovering || own.Lost {
 		return false
