@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 45 are open in whole or in part, and 791 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 46 are open in whole or in part, and 794 are fixed or closed.
 
 ## Open
 
@@ -9,6 +9,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
+- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
@@ -168,10 +169,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Common sheets slipped past import's questions](common-sheets-slipped-past-the-questions.md)
-- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md)
 - [Damage in a log passed for a torn write](damage-passed-for-a-torn-write.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
+- [Healthy spares counted as retired](healthy-spares-counted-as-retired.md)
 - [Heirs returned to an archive that the cluster had left](heirs-returned-to-an-abandoned-archive.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [Import's fifth repair failed both ways](imports-fifth-repair-failed-both-ways.md)
@@ -480,6 +481,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
+- [A dead founder stopped upgraded shards](a-dead-founder-stopped-upgraded-shards.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
@@ -566,6 +568,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Other rounds starved a rebuild of the map](other-rounds-starved-a-rebuild-of-the-map.md)
 - [Printed commands failed, or went in circles](printed-commands-failed-or-went-in-circles.md)
 - [Restarted heirs gave up their stores](restarted-heirs-gave-up-their-stores.md)
+- [Silent spares stopped a cold start](silent-spares-stopped-a-cold-start.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
@@ -853,6 +856,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Tests of cancellation took the replicas' comparison for a query's memory](tests-of-cancellation-met-the-replicas-comparison.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
 - [The benchmark mistook the form of a peer's block](the-benchmark-mistook-the-form-of-a-peers-block.md)
+- [The checker summed beyond its record](the-checker-summed-beyond-its-record.md)
 - [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)

@@ -46,6 +46,9 @@ func (c *checker) largeQuery(r *rand.Rand) wire.Query {
 		if r.IntN(4) == 0 {
 			resample(r, &q)
 		}
+		if q.End > both.End { // a whole last step has taken it beyond the generated samples that the record has
+			q.End -= q.Step
+		}
 	}
 	if r.IntN(6) == 0 {
 		q.Through = pick(r, c.plan.plain).Labels
