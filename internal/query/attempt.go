@@ -73,7 +73,11 @@ func (a *attempt) send(grant flow.Grant) {
 			req.Place = r.req.Place
 		}
 	}
-	a.stream = r.cfg.Network.Open(a.node, req.Encode(), grant)
+	open := r.cfg.Network.Open
+	if in.lostWork {
+		open = r.cfg.Network.OpenUnwatched
+	}
+	a.stream = open(a.node, req.Encode(), grant)
 	a.seen, a.window.Grant = a.stream.Liveness(), a.stream.Grant
 }
 

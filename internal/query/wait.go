@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -132,6 +134,7 @@ func (in *input) poll(a *attempt) error {
 	}
 	if fault.ReasonOf(err) == fault.CallerPaused { // the node is sound, so it keeps its turn
 		in.reopen(a)
+		in.run.reopenUnheard()
 		return nil
 	}
 	if fault.ReasonOf(err) == fault.Split {
@@ -140,7 +143,12 @@ func (in *input) poll(a *attempt) error {
 	if ended := a.endedAt(); in.run.missedShard && !ended.IsZero() {
 		in.hedge.Backdate(a.node, ended) // shards that failed together are waited for together
 	}
-	if a.stream.Liveness().Broken != nil {
+	if seen := a.stream.Liveness(); seen.Broken != nil {
+		if seen.Heard > 0 { // a node also hangs up if this server pauses in the midst of a frame
+			in.noteLoss(a)
+			in.hedge.HungUp(a.node)
+			in.run.reopenUnheard()
+		}
 		in.run.moveBroken(time.Now())
 	}
 	if a == in.primary { // the machine may name the same node again, which takes a new stream
@@ -150,8 +158,21 @@ func (in *input) poll(a *attempt) error {
 	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica || in.late)
 }
 
+// reopenUnheard reopens the other streams that this server's pause has ended. Their work would otherwise be redone one at a time.
+func (r *streamRun) reopenUnheard() {
+	for _, a := range slices.Collect(maps.Keys(r.attempts)) {
+		if a.input.hedge.State() == hedge.Flowing && a.stream.Liveness().WasUnheard {
+			a.input.reopen(a)
+		}
+	}
+}
+
+// noteLoss records that this server's pause may have ended a.
+func (in *input) noteLoss(a *attempt) { in.lostWork = in.lostWork || a.id != in.streamID }
+
 // reopen gives a's place and window to a new stream from the same node.
 func (in *input) reopen(a *attempt) {
+	in.noteLoss(a)
 	a.drop()
 	if again := in.openIn(a.window, a.window.Restart(in.heldBytes()), a.node); a == in.primary {
 		in.primary = again
@@ -168,6 +189,7 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 		in.streamID, in.standing = a.id, a.standing
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
+	in.lostWork = false
 	notes := a.stream.TakeNotes()
 	if notes.Sparse > 0 {
 		in.run.out.Sparse(notes.Sparse)

@@ -50,7 +50,9 @@ type setup struct {
 	warmUp time.Duration
 	// unreadable makes every scan fail at its first sample.
 	unreadable bool
-	seed       uint64
+	// unwatched is as in transport.Config.
+	unwatched bool
+	seed      uint64
 }
 
 type cluster struct {
@@ -151,7 +153,7 @@ func (c *cluster) start(name string) {
 	p.holder, p.end = holder, end
 	go c.growth.answerDoubts(life, holder, 2*c.latency)
 	p.network = transport.NewNetwork(transport.Config{
-		Topology: holder, Self: node, Ledger: p.ledger, Log: log,
+		Topology: holder, Self: node, Ledger: p.ledger, Log: log, Unwatched: c.unwatched,
 		Dial: func(_ context.Context, to *topology.Node) (net.Conn, error) { return c.dial(name, to.Name) },
 	})
 	if node.Role == topology.Storage {

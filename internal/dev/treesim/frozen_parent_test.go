@@ -1,12 +1,14 @@
 package treesim
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -26,53 +28,91 @@ func TestACancelledQueryIsFreedPastItsFrozenRoot(t *testing.T) {
 }
 
 func TestARootThatPausesGivesTheWholeAnswer(t *testing.T) {
-	for _, tiers := range [][]int{{1}, {1, 1}, {2, 1, 1}} {
-		for _, pause := range []time.Duration{time.Second, 6 * time.Second} {
-			scenario(t, fmt.Sprint(tiers, pause), heavy(2, tiers...), func(t *testing.T, c *cluster) {
-				c.kill(c.topology.Replicas(0)[2].Name) // so there is no spare
-				got, frames := &reading{gaps: map[int]series.Cursor{}}, 0
-				req := everything()
-				req.ShardWait = 0
-				err := c.readFrom(t.Context(), c.process("root-0").node, req, got, func() {
-					if frames++; frames%3 == 0 && frames < 30 {
-						time.Sleep(time.Second) // until it waits for its client, since a simulated freeze does not stop its timers
-						thaw := freeze(c, "root-0")
-						time.Sleep(pause)
-						thaw()
-					}
+	// A simulated freeze stops no timers, so a busy root without patience can only pause for less than a second.
+	for _, p := range []struct{ idle, pause, shardWait time.Duration }{
+		{pause: time.Second, shardWait: stream.DefaultShardWait},
+		{pause: 6 * time.Second, shardWait: stream.DefaultShardWait},
+		{pause: 950 * time.Millisecond},
+		{idle: time.Second, pause: time.Second},
+		{idle: time.Second, pause: 6 * time.Second},
+	} {
+		for _, tiers := range [][]int{{1}, {1, 1}, {2, 1, 1}} {
+			scenario(t, fmt.Sprint(tiers, p.idle, p.pause), heavy(2, tiers...), func(_ *testing.T, c *cluster) {
+				c.readWithoutASpare(p.shardWait, func() {
+					time.Sleep(p.idle)
+					c.pauseRoot(p.pause)
 				})
-				if err == nil {
-					err = got.check(c.data.expect(everything()), true)
-				}
-				if err != nil || frames < 3 {
-					t.Errorf("after %d frames: %v", frames, err)
-				}
 			})
 		}
 	}
 }
 
-// Otherwise work that takes longer than the time between two pauses would never finish.
-func TestARootThatKeepsPausingKeepsItsStreams(t *testing.T) {
-	scenario(t, "", heavy(1, 1, 1), func(t *testing.T, c *cluster) {
-		survivesAPause := func() bool {
-			defer c.openUnread().Close()
-			thaw := freeze(c, "root-0")
-			defer time.Sleep(time.Second)
-			defer thaw()
-			time.Sleep(time.Second)
-			return c.process("leaf-0").streams() > 0
+// A replica hangs up on a root that pauses in the midst of a frame.
+func TestAReplicaThatHangsUpIsDialledAgain(t *testing.T) {
+	scenario(t, "", heavy(1, 1), func(_ *testing.T, c *cluster) {
+		c.readWithoutASpare(0, func() {
+			for _, replica := range c.topology.Replicas(0) {
+				c.process("root-0").network.Move(replica, replica.Address) // which breaks its links
+			}
+		})
+	})
+}
+
+func TestWorkThatOutlastsTheTimeBetweenPausesIsLostOnlyOnce(t *testing.T) {
+	const every, work = 62 * time.Second, 70 * time.Second
+	s := plain(20, 3, 3, 1)
+	s.warmUp = work
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), every+work+10*time.Second)
+		defer cancel()
+		for i := range time.Duration(2) {
+			time.AfterFunc((i+1)*every, func() { c.pauseRoot(900 * time.Millisecond) })
 		}
-		for range 5 {
-			survivesAPause()
+		got, err := c.read(ctx, everything(), nil)
+		if err == nil {
+			err = got.check(c.data.expect(everything()), true)
 		}
-		if !survivesAPause() {
-			t.Error("it has lost its streams for the sixth time in a row")
-		}
-		if time.Sleep(2 * time.Minute); survivesAPause() {
-			t.Error("its old pauses still count")
+		if err != nil {
+			t.Error(err)
 		}
 	})
+}
+
+func TestEarlierPausesDoNotKeepANewQueryPastItsFrozenRoot(t *testing.T) {
+	scenario(t, "", heavy(1, 1, 1), func(_ *testing.T, c *cluster) {
+		for range 8 {
+			result, thaw := c.openUnread(), freeze(c, "root-0")
+			time.Sleep(900 * time.Millisecond)
+			c.requireIdle("root-0")
+			thaw()
+			result.Close()
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func (c *cluster) pauseRoot(pause time.Duration) {
+	defer freeze(c, "root-0")()
+	time.Sleep(pause)
+}
+
+// readWithoutASpare kills a replica, and requires the whole answer although disturb runs after several of its frames.
+func (c *cluster) readWithoutASpare(shardWait time.Duration, disturb func()) {
+	c.kill(c.topology.Replicas(0)[2].Name)
+	got, frames := &reading{gaps: map[int]series.Cursor{}}, 0
+	req := everything()
+	req.ShardWait = shardWait
+	err := c.readFrom(c.t.Context(), c.process("root-0").node, req, got, func() {
+		if frames++; frames%3 == 0 && frames < 30 {
+			disturb()
+		}
+	})
+	if err == nil {
+		err = got.check(c.data.expect(everything()), true)
+	}
+	if err != nil || frames < 3 {
+		c.t.Errorf("after %d frames: %v", frames, err)
+	}
 }
 
 // heavy returns a cluster with more data than its windows hold.

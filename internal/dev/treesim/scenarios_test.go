@@ -302,7 +302,7 @@ func TestACancelledTaskIsFreedPastItsFrozenWorker(t *testing.T) {
 			for i := range 1000 {
 				s.data.add(heavySeries(r, i, 8, 16<<10), nil)
 			}
-			s.children = children
+			s.children, s.unwatched = children, true
 			scenario(t, fmt.Sprint(children, victims), s, func(t *testing.T, c *cluster) {
 				worker := c.process(victims[0])
 				result, err := worker.engine.Open(t.Context(), everything(), query.Client{Task: true, TaskID: "a task"})
@@ -320,10 +320,7 @@ func TestACancelledTaskIsFreedPastItsFrozenWorker(t *testing.T) {
 					t.Cleanup(freeze(c, victim))
 				}
 				go root.AbandonTask(worker.node, "a task")
-				time.Sleep(400 * time.Millisecond) // before any node notices the silence by itself
-				if victims[0] != "root-1" {
-					time.Sleep(500 * time.Millisecond) // the order has to pass it
-				}
+				time.Sleep(900 * time.Millisecond)
 				c.requireIdle(victims...)
 			})
 		}

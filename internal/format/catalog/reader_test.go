@@ -114,7 +114,7 @@ func FuzzReader(f *testing.F) {
 		}
 		list, _ := r.ListNamed(ctx, 0, NewListName(0, 1))
 		list.Day("")
-		for _, p := range list.PartsOf(series.Residue{Modulus: 4}, "") {
+		for _, p := range append(list.PartsOf(series.Residue{Modulus: 4}, ""), list.PartsOf(series.Residue{Remainder: 1, Modulus: 4}, "")...) {
 			if !p.IsValid() || p.ReaderBytes() <= 0 {
 				t.Fatalf("a list has the part %+v", p)
 			}

@@ -47,8 +47,8 @@ func newServer(config Config) *server {
 	}
 	s.calls = map[string]transport.CallHandler{
 		offerCall:   inJSON(s.Ledger, offerCall, s.offer),
-		runCall:     transport.WhileCallerAnswers(inJSON(s.Ledger, runCall, s.runReading)),
-		restoreCall: transport.WhileCallerAnswers(inJSON(s.Ledger, restoreCall, s.run)),
+		runCall:     inJSON(s.Ledger, runCall, s.runReading),
+		restoreCall: inJSON(s.Ledger, restoreCall, s.run),
 		pollCall:    inJSON(s.Ledger, pollCall, s.poll),
 	}
 	factory := promauto.With(config.Metrics)
@@ -114,7 +114,7 @@ func (s *server) runReading(ctx context.Context, root *topology.Node, t task.Tas
 
 func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
 	began := time.Now()
-	written, err := s.write(ctx, root, t)
+	written, err := s.writeWatched(ctx, root, t)
 	samples, bytes := written.File.Rows+written.Day.Tally.Samples+written.Day.Restored.Saved, written.File.Bytes+written.Day.File.Bytes
 	outcome, detail := "written", []any{"samples", samples, "bytes", bytes}
 	if err != nil {
@@ -127,6 +127,14 @@ func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (tas
 		"token", fmt.Sprintf("%.64s", t.Token), "seconds", time.Since(began).Seconds(),
 	}, detail...)...)
 	return written, err
+}
+
+// writeWatched is write, which the root's silence ends if the task allows that.
+func (s *server) writeWatched(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+	if !t.Watched {
+		return s.write(ctx, root, t)
+	}
+	return transport.WhileCallerAnswers(ctx, func(ctx context.Context) (task.Outcome, error) { return s.write(ctx, root, t) })
 }
 
 func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {

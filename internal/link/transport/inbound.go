@@ -58,9 +58,19 @@ type Inbound struct {
 }
 
 // Open asks a node for a stream. The request carries the first credit, and waits with that if it is large.
+// The node ends the stream, with the reason fault.CallerPaused, if this one falls silent.
 func (n *Network) Open(to *topology.Node, request []byte, first flow.Grant) *Inbound {
+	return n.openStream(to, request, first, watchedBit)
+}
+
+// OpenUnwatched is Open for a stream that outlasts this node's pauses, for as long as its link does.
+func (n *Network) OpenUnwatched(to *topology.Node, request []byte, first flow.Grant) *Inbound {
+	return n.openStream(to, request, first, 0)
+}
+
+func (n *Network) openStream(to *topology.Node, request []byte, first flow.Grant, idBits uint64) *Inbound {
 	l := n.linkTo(to, false)
-	in := &Inbound{link: l, id: l.newID(), request: request}
+	in := &Inbound{link: l, id: l.newID() | idBits, request: request}
 	in.ready, in.ended = make(chan struct{}, 1), make(chan struct{})
 	l.add(in.id, in)
 	in.Grant(first)

@@ -35,7 +35,9 @@ type Config struct {
 	Operator *operator.Token
 	// Dial, if set, replaces TCP and HTTP. The other end goes to the peer's Accept.
 	Dial func(ctx context.Context, to *topology.Node) (net.Conn, error)
-	Log  *slog.Logger
+	// Unwatched keeps the streams of silent peers, so that a test can tell what a cancellation frees by itself.
+	Unwatched bool
+	Log       *slog.Logger
 }
 
 // A Network is one node's links to all others, which it dials when first needed.

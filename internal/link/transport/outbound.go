@@ -146,9 +146,12 @@ func (l *link) acceptStream(h header, r *reader) error {
 	l.add(h.id, out)
 	go func() {
 		stack.Grow()
-		stopWatching := l.onSilence(func() { cancel(l.paused(fault.Cancelled)) }) // for which no release blames the sender
-		err := fault.Contain(func() error { return handler(ctx, out, request) })
-		stopWatching()
+		err := fault.Contain(func() error {
+			if h.id&watchedBit != 0 && !n.cfg.Unwatched {
+				defer l.onSilence(func() { cancel(l.paused(fault.Cancelled)) })()
+			}
+			return handler(ctx, out, request)
+		})
 		l.remove(h.id)
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A frozen peer passes on no cancellation, and the keepalive takes too long for the second within which memory must be free.
@@ -15,21 +14,18 @@ import (
 const (
 	watchTick  = 100 * time.Millisecond
 	watchTicks = 6
-	// A peer that falls silent more than maxPauses times, each within pauseMemory of the last, is slow or far away, and not frozen.
-	// It is left to the keepalive, or long work for it would never finish.
-	maxPauses   = 5
-	pauseMemory = time.Minute
 )
+
+// watchedBit, in a stream's id, says that its receiver lets silence end it. Release cbf88cf3 neither sets nor reads it.
+const watchedBit = 1 << 63
 
 // A watch ends the work that a link's peer has asked for, if that peer falls silent.
 type watch struct {
-	mu        sync.Mutex
-	work      map[*func()]struct{} // each function ends some
-	timer     *time.Timer          // nil without work
-	heard     uint64
-	silent    int
-	pauses    int
-	lastPause time.Time
+	mu     sync.Mutex
+	work   map[*func()]struct{} // each function ends some
+	timer  *time.Timer          // nil without work
+	heard  uint64
+	silent int
 }
 
 // onSilence calls end if the peer falls silent before stop is called.
@@ -65,20 +61,11 @@ func (l *link) checkWatch() {
 	if w.silent == 1 {
 		l.send(kindPing, 0, 0, 0)
 	}
-	if w.silent == watchTicks && w.countPause() <= maxPauses {
+	if w.silent == watchTicks {
 		for end := range w.work {
 			(*end)()
 		}
 	}
-}
-
-// countPause returns how many pauses have now come in a row.
-func (w *watch) countPause() int {
-	if time.Since(w.lastPause) > pauseMemory {
-		w.pauses = 0
-	}
-	w.pauses, w.lastPause = w.pauses+1, time.Now()
-	return w.pauses
 }
 
 // paused returns the error of work that was ended for the peer's silence.
@@ -88,20 +75,18 @@ func (l *link) paused(code fault.Code) error {
 
 type linkKey struct{}
 
-// WhileCallerAnswers wraps a handler that holds much memory for long. Its context then ends when the caller falls silent, as a stream's does.
-func WhileCallerAnswers(handle CallHandler) CallHandler {
-	return func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
-		l, isRemote := ctx.Value(linkKey{}).(*link)
-		if !isRemote {
-			return handle(ctx, from, request)
-		}
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		defer l.onSilence(func() { cancel(l.paused(fault.Unavailable)) })()
-		answer, err := handle(ctx, from, request)
-		if cause := context.Cause(ctx); err != nil && fault.ReasonOf(cause) == fault.CallerPaused {
-			return nil, cause
-		}
-		return answer, err
+// WhileCallerAnswers runs a part of a call's handler that holds much memory for long, and ends it if the caller falls silent.
+func WhileCallerAnswers[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
+	l, isRemote := ctx.Value(linkKey{}).(*link)
+	if !isRemote {
+		return work(ctx)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer l.onSilence(func() { cancel(l.paused(fault.Unavailable)) })()
+	answer, err := work(ctx)
+	if cause := context.Cause(ctx); err != nil && fault.ReasonOf(cause) == fault.CallerPaused {
+		err = cause
+	}
+	return answer, err
 }

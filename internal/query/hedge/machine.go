@@ -56,6 +56,8 @@ const (
 	ownPause = time.Second
 	// maxBreaks is how often work that ends in a failure renews the patience, since the query may be the cause.
 	maxBreaks = 8
+	// maxRedials is how often in one wait a node that hangs up keeps its turn, since its links may all break.
+	maxRedials = 4
 )
 
 // Config describes one input.
@@ -105,8 +107,9 @@ type wait struct {
 	failures map[string]*fault.Error
 	// failed lists the nodes that have ended a stream, in any round. The others have at most lost a turn.
 	failed []*topology.Node
-	// failedBefore is a node whose failure is about to be reported, but lies before this wait.
-	failedBefore *topology.Node
+	// keepsTurn is a node whose failure is about to be reported, but does not show that it is down now.
+	keepsTurn *topology.Node
+	redials   int
 }
 
 // note ends a node's turn in this round.
@@ -194,8 +197,8 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if m.wait.worked {
 		m.wait.worked, m.wait.breaks = false, m.wait.breaks+1
 	}
-	if node.Is(m.wait.failedBefore) {
-		m.wait.failedBefore = nil
+	if node.Is(m.wait.keepsTurn) {
+		m.wait.keepsTurn = nil
 	} else {
 		m.wait.note(node, err)
 		if !slices.ContainsFunc(m.wait.failed, node.Is) {
@@ -226,7 +229,15 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 // It comes before Failed. The node may have come back since, so it keeps its turn.
 func (m *Machine) Backdate(node *topology.Node, began time.Time) {
 	if began.Before(m.wait.began) {
-		m.wait.began, m.wait.failedBefore = began, node
+		m.wait.began, m.wait.keepsTurn = began, node
+	}
+}
+
+// HungUp reports that node's link has worked, and is closed. It comes before Failed.
+// This server's own pause may be the cause, so the node keeps its turn: only a new dial can tell.
+func (m *Machine) HungUp(node *topology.Node) {
+	if m.wait.redials++; m.wait.redials <= maxRedials {
+		m.wait.keepsTurn = node
 	}
 }
 

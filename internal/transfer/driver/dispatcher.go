@@ -88,6 +88,7 @@ type call struct {
 
 // run returns the task's outcome, and its list of series.
 func (d *dispatcher) run(ctx context.Context, c call) (_ task.Outcome, list []byte, _ error) {
+	c.task.Watched = c.attempt.watched
 	pollCtx, stopPolling := context.WithCancel(ctx)
 	var polling sync.WaitGroup
 	polling.Go(func() { list = d.poll(pollCtx, c) })

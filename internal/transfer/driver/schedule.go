@@ -78,6 +78,8 @@ type laneSchedule struct {
 	doubted *workerState
 	// patient says that the next file needs the whole wait for shards.
 	patient bool
+	// lostWork says that a pause of the root has ended an attempt at the next file. Later ones must outlast pauses.
+	lostWork bool
 }
 
 // An attempt is one worker's try at a lane's next file.
@@ -93,6 +95,7 @@ type attempt struct {
 	predecessor      *attempt
 	// givenUp, if not nil, lists the shards for whose sake its wait is short.
 	givenUp []int
+	watched bool // as in task.Task
 }
 
 func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
@@ -226,7 +229,7 @@ func (s *schedule) assign(now time.Time, suits func(*workerState) bool) *attempt
 }
 
 func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time) *attempt {
-	a := &attempt{lane: lane, worker: worker, began: now, heard: now}
+	a := &attempt{lane: lane, worker: worker, began: now, heard: now, watched: !lane.lostWork}
 	if !lane.patient {
 		a.givenUp = s.givenUp()
 	}
@@ -355,6 +358,10 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 		w.tooSmall++
 	}
 	switch {
+	case failure.Reason == fault.CallerPaused: // neither the worker nor the file is at fault
+		a.lane.lostWork = true
+		s.excuse(a)
+		return nil
 	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes, w.tooSmall >= maxTooSmall:
 		patience = 0
 	case failure.Code == fault.MemoryBudget:

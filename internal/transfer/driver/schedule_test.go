@@ -68,6 +68,23 @@ func TestAJobGivesUpOnlyWhenNoWorkerHasAnsweredForItsPatience(t *testing.T) {
 	}
 }
 
+func TestTheRootsPausesCostEachFileOneAttempt(t *testing.T) {
+	paused := fault.New(fault.Unavailable, "the root was silent").Because(fault.CallerPaused)
+	s, now := newSchedule(fleet(2, 8, 1, 8), []int{0}, 1, 0), time.Unix(1, 0)
+	for file := range 2 * maxBreaks {
+		first := s.next(now)
+		first.written.Samples = 1
+		if err := s.failed(first, paused, now); err != nil || first.lane.breaks > 0 {
+			t.Fatalf("file %d is blamed for the pause: %v", file, err)
+		}
+		second := s.next(now)
+		if !first.watched || second.watched || second.worker != first.worker {
+			t.Fatalf("file %d has the attempts %+v and %+v", file, first, second)
+		}
+		s.won(second, nil, false, now)
+	}
+}
+
 func TestAJobEndsSoonIfEveryWorkerIsTooSmall(t *testing.T) {
 	refusal := &fault.Error{Code: fault.MemoryBudget, Reason: fault.TooSmall}
 	s, began := newSchedule(fleet(2, 8, 1, 8), inTurn(make([]Range, 16)), 4, 30*time.Second), time.Unix(1, 0)
