@@ -35,9 +35,9 @@ type input struct {
 	hedge          *hedge.Machine
 	primary, spare *attempt               // on the nodes that hedge names
 	pings          map[string]func() bool // whether each spare has answered, in this wait
-	// lostWork says that since the last frame, this server's pause may have ended a stream that had delivered nothing.
-	// The next must outlast pauses, or work that takes longer than the time between two would never finish.
-	lostWork bool
+	// sawPause says that since the last frame, this server's pause may have ended a stream, and lostWork that it had delivered nothing.
+	// Then the next must outlast pauses, or work that takes longer than the time between two would never finish.
+	sawPause, lostWork bool
 
 	node     *topology.Node   // sent the records at hand, or the end of the stream
 	streamID uint64           // on which they came

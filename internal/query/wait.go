@@ -134,7 +134,6 @@ func (in *input) poll(a *attempt) error {
 	}
 	if fault.ReasonOf(err) == fault.CallerPaused { // the node is sound, so it keeps its turn
 		in.reopen(a)
-		in.run.reopenUnheard()
 		return nil
 	}
 	if fault.ReasonOf(err) == fault.Split {
@@ -147,7 +146,6 @@ func (in *input) poll(a *attempt) error {
 		if seen.Heard > 0 { // a node also hangs up if this server pauses in the midst of a frame
 			in.noteLoss(a)
 			in.hedge.HungUp(a.node)
-			in.run.reopenUnheard()
 		}
 		in.run.moveBroken(time.Now())
 	}
@@ -168,7 +166,9 @@ func (r *streamRun) reopenUnheard() {
 }
 
 // noteLoss records that this server's pause may have ended a.
-func (in *input) noteLoss(a *attempt) { in.lostWork = in.lostWork || a.id != in.streamID }
+func (in *input) noteLoss(a *attempt) {
+	in.sawPause, in.lostWork = true, in.lostWork || a.id != in.streamID
+}
 
 // reopen gives a's place and window to a new stream from the same node.
 func (in *input) reopen(a *attempt) {
@@ -233,6 +233,9 @@ func (in *input) tick() error {
 	}
 	if in.primary != nil {
 		m.Excuse(time.Now(), in.primary.stream.HeldUp())
+	}
+	if in.sawPause { // the other streams' ends may come later than this one's
+		r.reopenUnheard()
 	}
 	r.tickRollCall(time.Now())
 	if m.Route.Self != nil && m.Route.Self.Is(m.Primary()) {

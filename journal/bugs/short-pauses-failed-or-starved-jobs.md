@@ -14,7 +14,7 @@
 In the third case, the replica closed its link to free a half-written frame, and the root took that for its last turn.
 
 **Fix.** The count is gone. The parent knows what it repeats, so it marks the work that silence may end, and leaves the mark off the repeat of work that had delivered nothing. The driver blames neither file nor worker for a pause. A node whose working link closes is dialled again before its shard is given up.
-Reading showed a fourth fault: a merge noticed each ended input only when it needed that one, so leaves redid their work in turn. Now all are reopened together.
+Reading showed a fourth fault: a merge noticed each ended input only when it needed that one, so leaves redid their work in turn. Now all are reopened together. A first try did that only when the first end came, and often missed the others, which were still on their way. So it is done on each tick of that wait.
 
 **Not taken.** A longer memory for pauses would still be one for each worker, and would keep other queries' memory behind a frozen root. Leaving the link open would keep the frame's memory.
 
