@@ -65,8 +65,8 @@ func TestWorkThatOutlastsTheTimeBetweenPausesIsLostOnlyOnce(t *testing.T) {
 	scenario(t, "", s, func(t *testing.T, c *cluster) {
 		ctx, cancel := context.WithTimeout(t.Context(), every+work+10*time.Second)
 		defer cancel()
-		for i := range time.Duration(2) {
-			time.AfterFunc((i+1)*every, func() { c.pauseRoot(900 * time.Millisecond) })
+		for _, at := range []time.Duration{every, 2 * every} {
+			time.AfterFunc(at, func() { c.pauseRoot(900 * time.Millisecond) })
 		}
 		got, err := c.read(ctx, everything(), nil)
 		if err == nil {
