@@ -50,7 +50,7 @@ type tenancy struct {
 func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy, error) {
 	spreader := heal.Spreader{Placers: placers, Self: n.Self}
 	if r != nil {
-		spreader.IsFull = r.IsFull
+		spreader.IsFull, spreader.RetentionVotes = r.IsFull, r.RetentionVotes
 	}
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}

@@ -15,13 +15,21 @@ A damaged `settings` note had the same effect.
 **Cause.** A node asked for its shard's settings at one moment only, as a spare that takes a seat. Wherever it had no answer afterwards, it took its own file for right.
 
 **Fix.** The note can now say that the question is open. It does so on an empty disk, if it was damaged, and until both peers have answered, since one alone may have the same stale file. The node asks each second until then, and starts anew in its process if its settings change.
-The seat and the settings are written by one function, also when they are restored. cbf88cf3 cannot tell its settings, but its status has its cutoff, and that shows the retention.
+The seat and the settings are written by one function, also when they are restored.
+
+An independent tester (a model) broke the first version of this in three ways.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One new disk ended a shard's retention. | Of two answers it took the longer, so one outvoted setting became two. | A replica says whether the shard's cutoff has passed its own, and then does not count. A vote for the node's own file would have let two stale files win again. |
+| A node overruled a shorter retention in its file while a peer was away. | The question stayed open when the file changed. | The note records the change, for each setting. |
+| Beside cbf88cf3, a retention that had been turned off came back. | That release cannot tell its settings, so the node read them from its cutoff. But a final cutoff stays for ever. | That is now only a guess, which leaves the question open. Once the node has caught up, it goes by the cutoff that each peer finds due, which their messages have always carried. |
 
 Keeping the settings in the map was not needed. Running without a retention until the peers answer was rejected: every refill would need a restart. A node's own file thus holds until the first answer, but a new cutoff only hides samples, and is taken back.
 
 A query server does nothing with `retention`. With a stale `archive` it refuses to attach days or to list held files, so nothing is removed.
 
-**Test.** `TestSparesThatLoseTheirNotesExpireNothing`, `TestNewMachinesWithAStaleRetentionExpireNothing`, and `TestAnOldReplicasCutoffShowsItsRetention`.
+**Test.** `TestSparesThatLoseTheirNotesExpireNothing`, `TestNewMachinesWithAStaleRetentionExpireNothing`, `TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer`, `TestAChangedFileEndsAnOpenTakeoverInThatSettingAlone`, `TestAnOldReplicasCutoffShowsItsRetention`, and `TestTheVotesOfOldReplicasCorrectAGuessFromTheirCutoff`.
 
 **Cost.** A disk that is replaced while a shorter retention is being rolled out keeps the longer one, until its `settings` are deleted. The status names the difference.
 A spare without `archive` that joins only replicas of cbf88cf3 does not learn of theirs. It loses nothing, and says why it is not ready.

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -23,7 +24,7 @@ import (
 // So does a replica that starts on an empty disk, since each new machine may come with the same stale file.
 
 const (
-	// settingsCall takes nothing, and returns the settings with which a node runs.
+	// settingsCall takes nothing, and returns peerSettings.
 	settingsCall = "node.settings"
 	// settingsNote holds a takeover. An operator may delete it.
 	settingsNote = "settings"
@@ -39,20 +40,48 @@ type settings struct {
 
 func settingsOf(t *topology.Topology) settings { return settings{t.Retention, t.Archive} }
 
+// peerSettings are those with which a replica runs.
+type peerSettings struct {
+	settings
+	// IsOutvoted says that its shard goes by a shorter retention.
+	IsOutvoted bool `json:",omitzero"`
+	// isGuess says that the replica has to be asked again.
+	isGuess bool
+}
+
+func (s Spreader) tellSettings() peerSettings {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout/2)
+	defer cancel()
+	own, votes := settingsOf(s.Placers.Topology.Snapshot()), s.votes(ctx)
+	return peerSettings{settings: own, IsOutvoted: votes != nil && retention.Due(time.Now(), own.Retention) < votes.Agreed}
+}
+
+func (s Spreader) votes(ctx context.Context) *retention.Votes {
+	if s.RetentionVotes == nil {
+		return nil
+	}
+	return s.RetentionVotes(ctx)
+}
+
 // byRetention puts the settings that keep the least first.
 func byRetention(a, b settings) int {
 	return cmp.Compare(cmp.Or(a.Retention, math.MaxInt64), cmp.Or(b.Retention, math.MaxInt64))
 }
 
 // joining returns the settings with which a node loses nothing that some replicas keep.
-func (s settings) joining(replicas []settings) settings {
+func (s settings) joining(replicas []peerSettings) settings {
 	if len(replicas) == 0 {
 		return s
 	}
-	// A shard's cutoff moves as far as two replicas allow.
-	ofShard := slices.SortedFunc(slices.Values(replicas), byRetention)[min(1, len(replicas)-1)]
-	if byRetention(s, ofShard) < 0 {
-		s.Retention = ofShard.Retention
+	// A shard's cutoff moves as far as two replicas allow. If one is missing, only that cutoff tells whose side it was on.
+	sorted := slices.SortedFunc(slices.Values(replicas), func(a, b peerSettings) int { return byRetention(a.settings, b.settings) })
+	if slices.IndexFunc(sorted, func(r peerSettings) bool { return r.IsOutvoted }) == len(sorted)-1 { // two would take the cutoff back
+		sorted = sorted[:len(sorted)-1]
+	}
+	for _, r := range sorted[:min(2, len(sorted))] {
+		if byRetention(s, r.settings) < 0 {
+			s.Retention = r.Retention
+		}
 	}
 	s.Archive = s.joiningArchive(replicas)
 	return s
@@ -60,7 +89,7 @@ func (s settings) joining(replicas []settings) settings {
 
 // joiningArchive returns an archive from which a node can read the stubs that it may copy,
 // and to which it leaves no day that the shard keeps on its disks.
-func (s settings) joiningArchive(replicas []settings) topology.Archive {
+func (s settings) joiningArchive(replicas []peerSettings) topology.Archive {
 	archive, readers := s.Archive, map[string]int{}
 	for _, r := range replicas {
 		if r.Archive.IsOn() {
@@ -96,15 +125,17 @@ type takeover struct {
 	Filed, Kept settings
 	// IsOpen says that the node has yet to hear both its peers' settings.
 	IsOpen bool `json:",omitzero"`
+	// These say that the operator has changed a setting since, so that no peer's counts any more.
+	HasNewRetention, HasNewArchive bool `json:",omitzero"`
 }
 
 // after returns what is left of it once the file has other settings.
 func (t takeover) after(filed settings) takeover {
 	if filed.Retention != t.Filed.Retention {
-		t.Kept.Retention = filed.Retention
+		t.Kept.Retention, t.HasNewRetention = filed.Retention, true
 	}
 	if filed.Archive != t.Filed.Archive {
-		t.Kept.Archive = filed.Archive
+		t.Kept.Archive, t.HasNewArchive = filed.Archive, true
 	}
 	t.Filed = filed
 	return t
@@ -147,7 +178,7 @@ func recallSettings(dir datadir.Dir, file *topology.Topology, self *topology.Nod
 }
 
 // askSettings asks the other replicas whose data a node is to get in a seat. Those of release cbf88cf3 may answer without telling.
-func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat topology.Seat) (told []settings, hasAnswer bool) {
+func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat topology.Seat) (told []peerSettings, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	source := seat.Shard
@@ -156,14 +187,14 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat to
 	}
 	var (
 		calls   sync.WaitGroup
-		answers [topology.Replicas]*settings
+		answers [topology.Replicas]*peerSettings
 		isOld   [topology.Replicas]bool
 	)
 	for i, node := range t.Replicas(source) {
 		if !node.Is(s.Self) {
 			calls.Go(func() {
 				var err error
-				answers[i], err = wire.CallJSON[*settings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
+				answers[i], err = wire.CallJSON[*peerSettings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
 				if isOld[i] = fault.ReasonOf(err) == fault.Unserved; isOld[i] {
 					answers[i] = s.askOld(ctx, node, settingsOf(t))
 				}
@@ -189,11 +220,18 @@ func (t *Tenant) takeOverSettings(ctx context.Context, now *topology.Topology, s
 }
 
 // hearing returns the takeover once some replicas have told their settings. One alone may have the same stale file.
-func (t takeover) hearing(told []settings) takeover {
-	if t.IsOpen = len(told) < topology.Replicas-1; !t.IsOpen {
+func (t takeover) hearing(told []peerSettings) takeover {
+	t.IsOpen = len(told) < topology.Replicas-1 || slices.ContainsFunc(told, func(r peerSettings) bool { return r.isGuess })
+	if !t.IsOpen {
 		t.Kept = t.Filed
 	}
 	t.Kept = t.Kept.joining(told)
+	if t.HasNewRetention {
+		t.Kept.Retention = t.Filed.Retention
+	}
+	if t.HasNewArchive {
+		t.Kept.Archive = t.Filed.Archive
+	}
 	return t
 }
 

@@ -1,9 +1,14 @@
 package heal
 
 import (
+	"context"
 	"encoding/json"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
 
 func TestAnOldReplicasCutoffShowsItsRetention(t *testing.T) {
@@ -22,5 +27,20 @@ func TestAnOldReplicasCutoffShowsItsRetention(t *testing.T) {
 		if got := report.amend(settings{Retention: 7*day + time.Hour}, now); (got == nil) != (want == untold) || got != nil && got.Retention != want {
 			t.Errorf("%s shows %+v, and not %v", node, got, want)
 		}
+	}
+}
+
+func TestTheVotesOfOldReplicasCorrectAGuessFromTheirCutoff(t *testing.T) {
+	stale := settings{Retention: 48 * time.Hour}
+	guess := peerSettings{settings: stale, isGuess: true}
+	guessed := takeover{Filed: stale, Kept: stale}.hearing([]peerSettings{guess, guess})
+	s := Spreader{Self: &topology.Node{Replica: 1}, RetentionVotes: func(context.Context) *retention.Votes {
+		votes := &retention.Votes{Agreed: series.MinTime}
+		votes.Due[0] = new(int64(series.MinTime))
+		return votes
+	}}
+	told := *s.askOld(t.Context(), &topology.Node{}, stale)
+	if got := guessed.hearing([]peerSettings{told, told}); !guessed.IsOpen || got.IsOpen || got.Kept.Retention != 0 {
+		t.Errorf("the guess leaves %+v, and the votes %+v", guessed, got)
 	}
 }

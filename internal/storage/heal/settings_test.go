@@ -37,8 +37,24 @@ func TestANewcomerKeepsWhatItsShardKeeps(t *testing.T) {
 		"one wrong archive":              {lake, []settings{vault, lake}, lake},
 		"its own time to keep days":      {leaving, []settings{lake, lake}, leaving},
 	} {
-		if got := c.own.joining(c.replicas); got != c.want {
+		var told []peerSettings
+		for _, r := range c.replicas {
+			told = append(told, peerSettings{settings: r})
+		}
+		if got := c.own.joining(told); got != c.want {
 			t.Errorf("%s: it runs with %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAChangedFileEndsAnOpenTakeoverInThatSettingAlone(t *testing.T) {
+	peer := []peerSettings{{settings: settings{Archive: topology.Archive{URL: "s3://lake"}}}}
+	open := takeover{}.hearing(peer)
+	if got := open.after(settings{Retention: time.Hour}).hearing(peer).Kept; got != (settings{time.Hour, open.Kept.Archive}) {
+		t.Errorf("with a new retention it runs with %v", got)
+	}
+	moved := settings{Archive: topology.Archive{URL: "s3://vault"}}
+	if got := open.after(moved).hearing(peer).Kept; got != moved {
+		t.Errorf("with a new archive it runs with %v", got)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
 
 // A layout reaches the nodes that need it in three ways. The scheduler gives it to the roots, and to the storage nodes
@@ -52,6 +53,8 @@ type Spreader struct {
 	Self    *topology.Node
 	// IsFull reports whether a storage node's replica lacks room. Any other node has none.
 	IsFull func() bool
+	// RetentionVotes is that replica's too. It returns nil if the replica cannot tell.
+	RetentionVotes func(context.Context) *retention.Votes
 }
 
 // holds returns the seat whose data a storage node has, or nil if the node could not fill one.
@@ -70,8 +73,8 @@ func (s Spreader) Register() {
 		reply.Concerns = concerns(s.Placers.Topology.Snapshot(), s.Self.Name)
 		return reply, nil
 	})
-	wire.HandleJSON(s.Placers.Network, settingsCall, func(*topology.Node, struct{}) (settings, error) {
-		return settingsOf(s.Placers.Topology.Snapshot()), nil
+	wire.HandleJSON(s.Placers.Network, settingsCall, func(*topology.Node, struct{}) (peerSettings, error) {
+		return s.tellSettings(), nil
 	})
 }
 

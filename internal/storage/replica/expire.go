@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
@@ -10,6 +11,29 @@ import (
 // dueCutoff returns the cutoff by this replica's own clock and setting.
 func (r *Replica) dueCutoff() int64 {
 	return retention.Due(r.cfg.now(), r.cfg.Nodes.Snapshot().Retention)
+}
+
+// RetentionVotes returns nil unless the replica has caught up.
+func (r *Replica) RetentionVotes(ctx context.Context) *retention.Votes {
+	s := r.session.Load()
+	votes, _ := ask(ctx, s.loop, func() func() *retention.Votes { return s.retentionVotes })
+	return votes
+}
+
+func (s *session) retentionVotes() *retention.Votes {
+	if !s.readiness.caughtUp {
+		return nil
+	}
+	votes := &retention.Votes{Agreed: series.MinTime}
+	if source := s.store.Load(); source.Cutoff() > source.Purged() {
+		votes.Agreed = source.Cutoff()
+	}
+	for _, peer := range raft.Peers(s.self) {
+		if _, reachable := s.node.Peer(peer); reachable {
+			votes.Due[peer] = new(s.contacts[peer].notes.due)
+		}
+	}
+	return votes
 }
 
 // expire makes a leader move the cutoff, or make it final. That comes before any further samples.

@@ -75,6 +75,8 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a damaged note counts as none":       {"TestSparesThatLoseTheirNotesExpireNothing", "../heal/settings.go", "dir.MayHave(settingsNote)", "false"},
 		"only the seat is restored": {"TestSparesThatLoseTheirNotesExpireNothing", "../heal/seat.go",
 			"err := t.saveNotes(t.Self.Seat())", "t.takeover = takeover{}; err := t.saveNotes(t.Self.Seat())"},
+		"an outvoted retention spreads": {"TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer", "../heal/settings.go",
+			"return r.IsOutvoted", "return false"},
 		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
 	})
 }

@@ -44,6 +44,27 @@ func TestNewMachinesWithAStaleRetentionExpireNothing(t *testing.T) {
 	})
 }
 
+func TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer(t *testing.T) {
+	t.Parallel()
+	inFamily(t, func(f *family) {
+		start := func(i int) {
+			f.machines[i].retention = 7 * day
+			f.start(i)
+			f.pass(5*time.Second + 3*greetEvery)
+			f.awaitReady(A, B, C)
+		}
+		for _, i := range []int{B, C} {
+			f.stop(i)
+			start(i)
+		}
+		f.wipe(B)
+		start(B)
+		if cutoff := f.status(C).Cutoff; cutoff != daysAgo(7) {
+			f.t.Errorf("the cutoff is %v", time.UnixMilli(cutoff))
+		}
+	})
+}
+
 func TestSparesThatLoseTheirNotesExpireNothing(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(f *family, machine int){

@@ -37,7 +37,7 @@ type tenancy struct {
 func (s *shard) openTenancy(m *machine, self *topology.Node, dir datadir.Dir) {
 	spreader := heal.Spreader{Placers: m.placer.Client, Self: self}
 	if m.replica != nil {
-		spreader.IsFull = m.replica.IsFull
+		spreader.IsFull, spreader.RetentionVotes = m.replica.IsFull, m.replica.RetentionVotes
 	}
 	spreader.Register()
 	ctx, stop := context.WithCancel(context.Background())

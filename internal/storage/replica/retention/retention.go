@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -25,6 +26,15 @@ func Due(now time.Time, keep time.Duration) int64 {
 		return series.MinTime
 	}
 	return max(series.MinTime, now.Add(-keep).Truncate(day).UnixMilli())
+}
+
+// Votes are what a replica that has caught up knows of its shard's retention.
+type Votes struct {
+	// Due holds the cutoff that each peer finds due, or nil for one that is away.
+	Due [raft.Size]*int64
+	// Agreed is the cutoff that two replicas have reached, or series.MinTime.
+	// One that is final stays without any retention, so it does not count.
+	Agreed int64
 }
 
 // A Keeper times the steps of the cutoff. It belongs to the log's goroutine.
