@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
@@ -159,8 +160,8 @@ func describeBackup(b catalog.Backup) string {
 func byteSize(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
 
 func holdForCopy(cmd *cobra.Command, in *repository.Repository, name string) error {
-	if name == "" || len(name) > result.MaxJobName {
-		return usagef("--hold needs a name of 1 to %d bytes", result.MaxJobName)
+	if name == "" || len(name) > result.MaxJobName || !utf8.ValidString(name) {
+		return usagef("--hold needs a name of 1 to %d bytes of UTF-8", result.MaxJobName)
 	}
 	if _, err := in.Backups(cmd.Context()); err != nil { // a place without any would keep nothing
 		return err

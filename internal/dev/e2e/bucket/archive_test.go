@@ -339,6 +339,7 @@ func TestAClusterIsReleasedOnlyFromAPlaceThatItsNodesDoNotRead(t *testing.T) {
 func TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased(t *testing.T) {
 	r, copied, saved := newCopy(t)
 	r.run("backup", "--to", t.TempDir(), "--hold", "shelf").Exited(1, "no finished backup")
+	r.backUp("--hold", "\xff").Exited(2, "UTF-8")
 	r.backUp("--hold", "shelf").Succeeded()
 	r.abandonFiles().Exited(0, "--release copy:shelf")
 	copied.Up()
