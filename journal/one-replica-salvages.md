@@ -24,8 +24,8 @@ A crash before the end of step 3 finds the damage still in place, so the same sa
 | All samples that a write has for a series whose comparison failed | Wrong. Of two values for a free time, the first goes with its damaged neighbour, and the second, which came alone and was refused, is saved. A mutant shows it. |
 | **Each time by itself, reading only what that time needs** | Chosen. Whether a sample is dropped then depends on its series and time alone. Only an entry that has met damage is applied this way. |
 
-That loses confirmed samples between lost ones, so it is now only for entries from before version 4, and those before an entry that the log has lost.
-Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, and takes them out. It keeps all else, but for the times that a lost chunk had if it was evenly spaced.
+That loses confirmed samples between lost ones, so it is now only for entries that may be from before version 4, and those before an entry that the log has lost.
+Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, and takes them out. That record has gaps, so it keeps only what falls between the times of an evenly spaced chunk.
 
 ## When keys are lost
 
@@ -33,8 +33,9 @@ Lost keys stop both applying and sealing. The seed gives them up, which ends the
 
 An item names its series by a key or by a number. A key is always safe, and so is a number from before the loss. A later number is safe only if each key since was new for the leader too: a lost series' key seems new here, and shifts all later numbers.
 
-- A leader of version 5 logs only new keys. An `Accepted` entry shows that its term, and each later one, is of that version.
+- A leader of version 5 logs only new keys. An `Accepted` entry, or a roster that names its nodes, shows that its term, and each later one, is of that version.
 - After any other entry with keys, the seed doubts the numbers from there on, and drops their items. The first doubted number is sealed with the store's state.
+- A dropped replacement must not leave the old value. So if a later `Replace` may name a series by a doubted number, the items with keys go too.
 - It can only have given more numbers than the leader. So an item with its highest number shows that the two agree, and ends the doubt.
 
 An entry that the log has lost may have added series, so that doubt never ends. It may also have been a deletion, so later accepted samples replace what they meet.

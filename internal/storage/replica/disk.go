@@ -100,9 +100,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		}
 		return r.mountWithout(ctx, err)
 	}
-	if contents.State.Version < version4 && contents.Log.Last().Index > 0 {
-		s.noteUpgrade(contents.Log.Last().Index)
-	}
+	s.noteUpgrade(contents)
 	contents.State.Version = max(contents.State.Version, version4)
 	s.begin(log, contents)
 	r.session.Store(s)

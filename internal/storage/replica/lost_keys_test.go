@@ -6,11 +6,45 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce(t *testing.T) {
 	t.Parallel()
+	overrideLostKeys(t, values{x: 1, y: 2}, func(s *shard) { s.save(y.with(2)) })
+}
+
+func TestAnOverrideOfLostKeysKeepsALogOfReplacements(t *testing.T) {
+	t.Parallel()
+	last := point{"last", y.time}
+	overrideLostKeys(t, values{x: 1, y: 2, last: 3}, func(s *shard) {
+		for _, sample := range []write.Series{y.with(666), last.with(3), y.with(2)} {
+			_, err := s.writers[0].Replace(s.t.Context(), []write.Series{sample})
+			s.must(err)
+		}
+	})
+}
+
+func TestOnlyALogThatWasLeftAtVersion4CountsAsHavingItsRefusals(t *testing.T) {
+	t.Parallel()
+	inShard(t, options{}, func(s *shard) {
+		for i, found := range []wal.Contents{
+			A: {State: raft.State{Version: version4}, IsMarked: true},
+			B: {State: raft.State{Version: version4}},
+			C: {State: raft.State{Version: version4 - 1}, IsMarked: true},
+		} {
+			s.live(i).session.Load().noteUpgrade(found)
+			if got := datadir.ReadNote[bool](s.live(i).dir, refusalsNote); got != (i == A) {
+				s.t.Errorf("the note of replica %d says %v", i, got)
+			}
+		}
+	})
+}
+
+func overrideLostKeys(t *testing.T, want values, logTail func(*shard)) {
 	inShard(t, options{}, func(s *shard) {
 		s.sealDay(newMeterDay(daysAgo(10), 20, 5), A, B, C)
 		for _, p := range []point{{"meter0000", daysAgo(10)}, x} { // only the first is sealed at once, and x's key takes the table to apply
@@ -18,7 +52,7 @@ func TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce(t *testing.T
 			_, err := s.writers[0].Replace(s.t.Context(), []write.Series{p.with(1)})
 			s.must(err)
 		}
-		s.save(y.with(2))
+		logTail(s)
 		s.crash(A, B, C)
 		for i := range s.machines {
 			table := s.files(i, "store/*.table")[0]
@@ -34,6 +68,6 @@ func TestAnOverrideOfLostKeysKeepsTheLogsNewSeriesAndIsCopiedAtOnce(t *testing.T
 		if took := s.awaitReady(A, B, C); took > apply.MendTimeout/2 {
 			s.t.Errorf("the replicas are ready after %v", took)
 		}
-		s.awaitWhole(values{x: 1, y: 2}, A, B, C)
+		s.awaitWhole(want, A, B, C)
 	})
 }

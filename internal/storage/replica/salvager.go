@@ -60,7 +60,14 @@ func (s *salvager) try(v *view) error {
 	cfg := salvage.Config{
 		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
 		Ledger: s.ledger, Log: s.loop.logger, PageBytes: s.entries.batchBytes,
-		SilentThrough: datadir.ReadNote[uint64](s.dir, upgradedNote),
+		LogsRefusals: datadir.ReadNote[bool](s.dir, refusalsNote),
+	}
+	state, err := ask(s.loop.ctx, s.loop, func() func() raft.State { return s.node.State })
+	if err != nil {
+		return err
+	}
+	if trimmed := state.Base.Roster; trimmed.Nodes != [raft.Size]raft.NodeID{} {
+		cfg.JudgedFrom = trimmed.Term
 	}
 	if !v.reseed.After.IsAdopted() {
 		cfg.Committed = v.reseed.Through

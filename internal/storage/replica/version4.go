@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -22,14 +21,18 @@ const (
 	newestVersion = wal.NewestVersion
 )
 
-// upgradedNote has the last index of a log from before version 4, whose leaders logged no refusals.
-const upgradedNote = "upgraded"
+// refusalsNote says that release fd531f7c left the log at version 4, whose leaders logged what they refused.
+// The version alone does not tell: later releases give it to any older log.
+const refusalsNote = "logs-refusals"
 
-// noteUpgrade follows the opening of such a log.
-func (s *session) noteUpgrade(last uint64) {
-	err := s.dir.SaveNote(upgradedNote, last)
-	if s.cfg.OnUpgrade != nil {
-		err = errors.Join(err, s.cfg.OnUpgrade())
+// noteUpgrade follows the opening of a log.
+func (s *session) noteUpgrade(found wal.Contents) {
+	var err error
+	switch version := found.State.Version; {
+	case version == version4 && found.IsMarked:
+		err = s.dir.SaveNote(refusalsNote, true)
+	case version < version4 && found.Log.Last().Index > 0 && s.cfg.OnUpgrade != nil:
+		err = s.cfg.OnUpgrade()
 	}
 	if err != nil {
 		s.cfg.Log.Error("the upgrade is not recorded for backups and overrides", "error", err)

@@ -17,6 +17,13 @@ type Hindsight struct {
 	IsComplete bool
 	// HasNewKeys says that none of the command's keys had a number.
 	HasNewKeys bool
+	// ReplacedBelow is above every number that a later Replace names.
+	ReplacedBelow uint64
+}
+
+// mayMissReplacement reports whether a later Replace may name the series of a key by a number that does not reach it here.
+func (h Hindsight) mayMissReplacement(s *state, mayBeLostKey bool) bool {
+	return s.FirstDoubted > 0 && (h.ReplacedBelow > s.FirstDoubted || h.ReplacedBelow > 0 && mayBeLostKey)
 }
 
 // ApplyAlone is Apply for a store that may have given up keys or samples since the command was logged.
@@ -77,6 +84,10 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 		if v.KeyBreaks > 0 {
 			state.doubtNextNumbers()
 		}
+		if h.mayMissReplacement(state, v.KeyBreaks > 0) {
+			s.warnOfDoubt(index)
+			return nil, nil
+		}
 		return cmd, nil
 	}
 	write, err := command.ReadDraft(cmd)
@@ -93,13 +104,21 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 		return nil, err
 	}
 	if first := state.FirstDoubted; first > 0 && write.LeaveOutNumbersFrom(first) {
-		s.opts.Log.Warn("samples of a write are given up for good, since a lost key or entry leaves their series in doubt", "index", index)
+		s.warnOfDoubt(index)
 	}
-	if write.Generation != v.generation() && len(write.Keys) > 0 && !h.HasNewKeys {
+	mayBeLostKey := write.Generation != v.generation() && len(write.Keys) > 0 && !h.HasNewKeys
+	if mayBeLostKey {
 		state.doubtNextNumbers()
+	}
+	if h.mayMissReplacement(state, mayBeLostKey) && write.LeaveOutKeyed() {
+		s.warnOfDoubt(index)
 	}
 	write.Generation = v.generation()
 	return write.Encode(), nil
+}
+
+func (s *Store) warnOfDoubt(index uint64) {
+	s.opts.Log.Warn("samples of a write are given up for good, since a lost key or entry leaves their series in doubt", "index", index)
 }
 
 func (s *state) doubtNextNumbers() { s.FirstDoubted = cmp.Or(s.FirstDoubted, s.NextNumber) }

@@ -50,9 +50,9 @@ func (w *writer) judge(kind command.Kind) error {
 	return w.commands.Reset(v.Command(false))
 }
 
-// seemsTaken reports whether a series has a sample at t, if those in each fragment are evenly spaced. It reads no chunk.
+// mayBeTaken is false only if t lies outside a series' fragments, or between the samples of evenly spaced ones. It reads no chunk.
 // A leader of fd531f7c that was deposed at the wrong moment left no record of a refusal, and this is the only other sign.
-func (c *fileComparison) seemsTaken(number uint64, t int64, segments []*segmentFile) bool {
+func (c *fileComparison) mayBeTaken(number uint64, t int64, segments []*segmentFile) bool {
 	return slices.ContainsFunc(segments, func(f *segmentFile) bool {
 		var known chunk.Summary
 		cursor, err := c.focusCursor(f, number)
@@ -60,12 +60,13 @@ func (c *fileComparison) seemsTaken(number uint64, t int64, segments []*segmentF
 			known, err = cursor.At(t)
 		}
 		first, last, count := known.MinTime, known.MaxTime, int64(known.Count)
-		if err != nil && f.FirstNumber == f.LastNumber {
+		if err != nil {
 			first, last, count = f.Times.Start, f.Times.End, f.Samples
 		}
 		if count == 0 || t < first || t > last {
 			return false
 		}
-		return t == first || t == last || (last-first)%(count-1) == 0 && (t-first)%((last-first)/(count-1)) == 0
+		isUnknown := err != nil && f.FirstNumber != f.LastNumber
+		return isUnknown || count == 1 || t == first || (last-first)%(count-1) != 0 || (t-first)%((last-first)/(count-1)) == 0
 	})
 }

@@ -31,8 +31,10 @@ type Config struct {
 	// Committed is the last entry that was known to be committed, or 0 if all before Through were. The later ones are
 	// applied too. But the shard may have saved others at their indexes, of which a mend must not bring anything.
 	Committed uint64
-	// SilentThrough is the last entry that a leader may have refused without logging that, as those before version 4 did.
-	SilentThrough uint64
+	// LogsRefusals says that no entry is from before version 4, when leaders refused samples without logging that.
+	LogsRefusals bool
+	// JudgedFrom is a term of version 5 among the entries that were trimmed, or 0.
+	JudgedFrom uint64
 
 	Ledger *flow.Ledger
 	Log    *slog.Logger
@@ -48,7 +50,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer memory.Release()
-	s := &seed{Config: cfg, last: cfg.Through - 1, tail: tail{silentThrough: cfg.SilentThrough}}
+	s := &seed{Config: cfg, last: cfg.Through - 1, tail: tail{judgedFrom: cfg.JudgedFrom}}
+	if !cfg.LogsRefusals {
+		s.tail.silentThrough = s.last
+	}
 	s.Committed = cmp.Or(s.Committed, s.last)
 	if s.Store.Applied() < s.Through {
 		if err := s.finishLog(ctx); err != nil {

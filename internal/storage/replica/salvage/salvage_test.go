@@ -123,8 +123,8 @@ type shard struct {
 	t      *testing.T
 	leader *replica
 	log    []raft.Entry
-	// silentThrough is the last write whose refusals are not logged.
-	silentThrough uint64
+	// logsRefusals says that the test logs them.
+	logsRefusals bool
 }
 
 func inShard(t *testing.T, test func(*shard)) {
@@ -143,7 +143,6 @@ func (s *shard) last() uint64 { return uint64(len(s.log)) }
 // write logs as a leader did before version 4.
 func (s *shard) write(samples values, replace bool) {
 	s.append(s.prepare(samples, replace))
-	s.silentThrough = s.last()
 }
 
 func (s *shard) prepare(samples values, replace bool) []byte {
@@ -205,7 +204,7 @@ func (s *shard) withoutFirstChunk() *replica {
 
 func (s *shard) config(seed *replica, peers ...store.Peer) Config {
 	return Config{
-		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234, SilentThrough: s.silentThrough,
+		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234, LogsRefusals: s.logsRefusals,
 		Ledger: flow.NewStorageLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
 		Read: func(_ context.Context, first, last uint64) ([]raft.Entry, error) {
 			return s.log[first-1 : min(last, first+2)], nil

@@ -82,6 +82,7 @@ func TestADoubtAboutNumbersEndsWhenTheLogNamesTheLast(t *testing.T) {
 func TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused(t *testing.T) {
 	inShard(t, func(s *shard) {
 		s.writeDay()
+		s.logsRefusals = true
 		s.append(s.prepare(values{at(0, 1): 7, at(0, 2): 1, at(0, minute+1): 8, at(1, 1): 9}, false))
 		s.append(s.prepare(values{at(0, 3): 1}, false))
 		s.append(must(command.WithNumbers(command.Refused, 0, roaring64.BitmapOf(2<<32+1, 3<<32))))
@@ -90,6 +91,42 @@ func TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused(t *testing.T) {
 		s.expect(s.salvage(seed, s.config(seed, s.withoutFirstChunk())), func(p point) bool {
 			return isInFirstChunk(p) && p.time%minute == 0 || p == at(0, 2) || p == at(0, 3) // which the record names
 		})
+	})
+}
+
+func TestASalvageSavesNoUnrecordedRefusalInAnUnevenChunk(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.logsRefusals = true
+		uneven := values{}
+		for i := range int64(100) {
+			uneven[at(0, i*minute+i*i%7)] = math.Sqrt(float64(i))
+		}
+		s.write(uneven, false)
+		s.write(values{at(0, minute+1): 666}, false)
+		seed := s.restart(s.replicaAt(1, 1))
+		seed.damage(seed.files(".samples")[0], 0.3, 1)
+		s.expect(s.salvage(seed, s.config(seed)), func(point) bool { return true })
+	})
+}
+
+func TestADoubtedReplacementLeavesNoReplacedValue(t *testing.T) {
+	withAndWithoutCrashes(t, func(s *shard) {
+		s.writeDay()
+		s.write(values{at(meters, 0): 666, at(meters+1, 0): 2}, true)
+		s.write(values{at(meters, 0): 1}, true)
+	}, func(point) bool { return true })
+}
+
+func TestAReplacementAfterALostEntryLeavesNoReplacedValue(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		s.append(nil)
+		s.accept(values{at(0, 1): 2, at(meters, 0): 666})
+		s.write(values{at(0, 0): 3, at(meters, 0): 1}, true)
+		seed := s.replicaAt(1, 1)
+		cfg := s.config(seed)
+		cfg.Read = s.readWithout(2)
+		s.expect(s.salvage(seed, cfg), func(p point) bool { return p == at(meters, 0) })
 	})
 }
 

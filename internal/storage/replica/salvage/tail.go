@@ -18,6 +18,8 @@ type tail struct {
 	lastWrite, lastUncertain uint64
 	// judgedFrom is the first term that is known to be of version 5, or 0. Its leaders compare before they log.
 	judgedFrom uint64
+	// lastReplace is the last Replace that names a series by its number. All such numbers are below replacedBelow.
+	lastReplace, replacedBelow uint64
 }
 
 func (t *tail) note(e raft.Entry, isLost bool) error {
@@ -26,8 +28,16 @@ func (t *tail) note(e raft.Entry, isLost bool) error {
 		t.silentThrough, t.lastUncertain = max(t.silentThrough, e.Index), t.lastWrite
 	case kind == command.Refused:
 		return t.refused.Add(e.Data)
-	case kind == command.Accepted:
+	case kind == command.Accepted || e.Kind == raft.Seats:
 		t.judgedFrom = cmp.Or(t.judgedFrom, e.Term)
+	case kind == command.Replace:
+		replace, err := command.ReadDraft(e.Data)
+		if err != nil {
+			return err
+		}
+		if end := replace.NumbersEnd(); end > 0 {
+			t.lastReplace, t.replacedBelow = e.Index, max(t.replacedBelow, end)
+		}
 	case kind == command.Write:
 		if t.lastWrite = e.Index; e.Index <= t.silentThrough {
 			t.lastUncertain = e.Index
@@ -37,8 +47,12 @@ func (t *tail) note(e raft.Entry, isLost bool) error {
 }
 
 func (t *tail) hindsight(e raft.Entry) store.Hindsight {
-	return store.Hindsight{
-		Refused: &t.refused, IsComplete: e.Index > t.silentThrough,
+	h := store.Hindsight{
+		Refused: &t.refused, IsComplete: e.Index > t.silentThrough || command.KindOf(e.Data) != command.Write,
 		HasNewKeys: t.judgedFrom > 0 && e.Term >= t.judgedFrom,
 	}
+	if e.Index < t.lastReplace {
+		h.ReplacedBelow = t.replacedBelow
+	}
+	return h
 }

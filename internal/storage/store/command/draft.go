@@ -42,10 +42,29 @@ func (d *Draft) Names(number uint64) bool {
 	return slices.ContainsFunc(d.items, func(item Item) bool { return item.Number == number })
 }
 
+// NumbersEnd returns one more than the highest number by which an item names its series, or 0.
+func (d *Draft) NumbersEnd() (end uint64) {
+	for _, item := range d.items {
+		if item.Number < FirstKey {
+			end = max(end, item.Number+1)
+		}
+	}
+	return end
+}
+
+// LeaveOutKeyed removes the items that name their series by a key, and reports whether any did. The keys stay.
+func (d *Draft) LeaveOutKeyed() bool {
+	return d.leaveOut(func(item Item) bool { return item.Number >= FirstKey })
+}
+
 // LeaveOutNumbersFrom removes the items that name their series by a number from first on, and reports whether any did.
 func (d *Draft) LeaveOutNumbersFrom(first uint64) bool {
+	return d.leaveOut(func(item Item) bool { return first <= item.Number && item.Number < FirstKey })
+}
+
+func (d *Draft) leaveOut(matches func(Item) bool) bool {
 	before := len(d.items)
-	d.items = slices.DeleteFunc(d.items, func(item Item) bool { return first <= item.Number && item.Number < FirstKey })
+	d.items = slices.DeleteFunc(d.items, matches)
 	return len(d.items) < before
 }
 
