@@ -4,10 +4,16 @@
 
 **Found by** the model that fixed the rest.
 
-**How it showed.** By reading, after [the fix](an-override-of-damage-drops-sound-samples.md). With a log of fd531f7c, a value that was refused as its leader was deposed can replace a lost sample, and a sound late sample on a lost chunk's even grid is dropped. Samples whose series stays in doubt are dropped. A mend that cbf88cf3 made is undone whole.
+**How it showed.** By reading, after [the fix](an-override-of-damage-drops-sound-samples.md).
 
-**Cause.** Those releases did not record what the salvage would need.
+- Samples whose series stays in doubt are dropped: after a lost entry, or after lost keys with a log from before version 5. If a replacement follows, the log's new series go too.
+- A late sample within a lost chunk is dropped if it was logged before version 5. It stays only if the chunk was evenly spaced, and the disk came straight from fd531f7c.
+- On such a disk, a refused value can take a lost one's place if the chunk only seems even by its ends and its count, and the refusal has no record. That takes a leader that was deposed just then, or an entry that fd531f7c inherited.
+- If the seed has to give up the rest of its log, as at a doubted `Drop`, a replacement goes with it, and the old value stays. So it does if a dropped item names an older series by its key.
+- A mend that cbf88cf3 made is undone whole.
+
+**Cause.** What the salvage would need is lost, or those releases did not record it.
 
 **Fix.** None. That file has what was tried.
 
-**Test.** None yet.
+**Test.** `TestASalvageKeepsTheSamplesOfADoubtedSeries`, for the first.

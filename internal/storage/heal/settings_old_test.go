@@ -36,7 +36,7 @@ func TestTheVotesOfOldReplicasCorrectAGuessFromTheirCutoff(t *testing.T) {
 	guessed := takeover{Filed: stale, Kept: stale}.hearing([]peerSettings{guess, guess})
 	s := Spreader{Self: &topology.Node{Replica: 1}, RetentionVotes: func(context.Context) *retention.Votes {
 		votes := &retention.Votes{Agreed: series.MinTime}
-		votes.Due[0] = new(int64(series.MinTime))
+		votes.Due[0] = new(series.MinTime)
 		return votes
 	}}
 	told := *s.askOld(t.Context(), &topology.Node{}, stale)

@@ -58,6 +58,14 @@ func TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog(t *testing.T) {
 	}, isOfTheFirstTable)
 }
 
+func TestASalvageOfLostKeysKeepsTheNewSeriesOfAnOlderLog(t *testing.T) {
+	withAndWithoutCrashes(t, func(s *shard) {
+		s.writeDay()
+		s.write(values{at(0, minute): 3}, true)
+		s.write(values{at(meters, 0): 1}, false)
+	}, isOfTheFirstTable)
+}
+
 func TestALostKeyThatSeemsNewPutsNoSampleInAnotherSeries(t *testing.T) {
 	raced, doubted := at(0, 1), at(meters, 2)
 	withAndWithoutCrashes(t, func(s *shard) {
