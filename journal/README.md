@@ -82,6 +82,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Proving that a cluster continues a copy](proving-continuity.md): one test for backups, nights, tables and refills, with "unknown" as an answer.
 - [Keeping a server's floors](keeping-a-servers-floors.md): what a query server has confirmed, in memory and on its disk.
 - [Tickets for late requests](tickets-for-late-requests.md): plain edits and admin commands name the state that they were decided on.
+- [Silence gives up nobody](silence-gives-up-nobody.md): who must answer before the map goes on, and a rule for overrides that was withdrawn.
 - [One proof before a disk is erased](proof-before-erasing.md): what is kept if that proof fails.
 - [Dangling stubs](dangling-stubs.md): replicas that point at removed files of the archive.
 - [Spares and learners](spares-and-learners.md): a scheduler that can only waste a copy, and a disk that is emptied only on the voters' word.

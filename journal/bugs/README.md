@@ -1,11 +1,12 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 46 are open in whole or in part, and 794 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 48 are open in whole or in part, and 795 are fixed or closed.
 
 ## Open
 
 - [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
@@ -43,6 +44,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
 - [A lost block at an election stops the shard](a-lost-block-at-an-election-stops-the-shard.md) (promise)
+- [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
@@ -568,6 +570,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Other rounds starved a rebuild of the map](other-rounds-starved-a-rebuild-of-the-map.md)
 - [Printed commands failed, or went in circles](printed-commands-failed-or-went-in-circles.md)
 - [Restarted heirs gave up their stores](restarted-heirs-gave-up-their-stores.md)
+- [Short pauses of a root failed or starved jobs](short-pauses-failed-or-starved-jobs.md)
 - [Silent spares stopped a cold start](silent-spares-stopped-a-cold-start.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)

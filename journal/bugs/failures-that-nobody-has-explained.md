@@ -11,6 +11,7 @@
 - One schedule of healing lost a write after the map had gone back. A change to the simulation that forbade that order of faults was never reviewed, and is left out.
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. One benchmark of backups hung. One replica's excerpts were still due after 90 s.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
+- In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
 - A tester's record had three alarms that it could not repeat. A root that had been cut off for 30 s answered a count with 499, not 503. `backup --keep` failed for a missing list while a replica returned on an old disk. And `sluice backup` printed net/http's "Unsolicited response".
 
 **Cause.** Unknown, but for the first: `--keep` needs each replica's word on what it reads.

@@ -193,7 +193,7 @@ func (o Outcome) DespiteLoss() Outcome {
 func (o Outcome) Exited(status int, phrases ...string) Outcome {
 	o.t.Helper()
 	if o.Status != status {
-		o.t.Fatalf("sluice %q exited with %d, want %d:\n%s", o.args, o.Status, status, o.Stderr)
+		o.t.Fatalf("sluice %q exited with %d, want %d:\n%.2000s%s", o.args, o.Status, status, o.Stdout, o.Stderr)
 	}
 	for _, phrase := range phrases {
 		if !strings.Contains(o.Stderr, phrase) {
