@@ -35,7 +35,7 @@ At first only the leader was asked. In an upgrade of 3 shards on one machine, be
 Each of those refusals also left its turn open, which held up the shard's edits for 2 s. The server now gives it up.
 In that test, 35 of 103 edits still got 503 while all replicas were old. Once one of each shard was upgraded, all 281 got 204. A ticket took 2 ms.
 
-Edits of several calls [go one at a time](bugs/ticketed-edits-fail-each-other.md), so that none ends another's ticket halfway.
+Edits of several calls that may meet [go one at a time](bugs/ticketed-edits-fail-each-other.md), so that none ends another's ticket halfway.
 
 This replaces the guesses about short pauses and other servers' edits in [the earlier design](refusing-a-stale-edit.md). Its rule for a pause of a second stays.
 
@@ -49,8 +49,8 @@ A command first fetches a ticket from `/api/v1/admin/ticket`, and sends it as `X
 | It has | Which is checked |
 |---|---|
 | The id of the map's last order | In the round that records a token, drain, hold, machine or growth. Each of those draws a new id, even if it changes nothing else. |
-| The sum of the rows' revisions | Before an override, and after an acknowledgement has gathered the losses. Every override raises it. |
-| A hash of the troubles: the shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only those two routes get it, since a survey takes seconds. |
+| The sum of the revisions of the request's shards | Before an override, and after an acknowledgement has gathered the losses. Every override raises it. |
+| A hash of the troubles: those of its shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only those two routes get it, since a survey takes seconds. |
 | The time | On arrival, against a minute. That stops the copy of a command which failed, and which nothing has followed. |
 
 A refusal is a 428 with a new ticket. A command that still runs takes that and goes on, so commands side by side, and clocks that differ, only cost a round trip. The ticket has its own header, so that no script which repeats edits renews it by accident.

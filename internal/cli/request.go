@@ -21,8 +21,9 @@ func postAdminWith[Reply any](cmd *cobra.Command, servers *serverFlags, path str
 		return reply, err
 	}
 	header.Set("Content-Type", "application/json")
+	post := fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body}
 	return exchangeJSON[Reply](cmd, servers, func(conn *fetch.Client) (*http.Response, error) {
-		return conn.DoWithTicket(cmd.Context(), admin.TicketPath, fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body})
+		return conn.DoWithTicket(cmd.Context(), admin.TicketURL(path, request), post)
 	})
 }
 

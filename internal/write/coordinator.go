@@ -71,7 +71,7 @@ type Coordinator struct {
 	epoch   atomic.Uint64
 	floors  *floor.Keeper
 	tickets ticketBook
-	lease   editLease
+	leases  leaseLine
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -95,7 +95,7 @@ func New(cfg Config) *Coordinator {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.table.Store(new(table)) // most mids and leaves never need another
 	wire.HandleJSON(cfg.Network, wire.RedeemTicket, c.tickets.redeem)
-	wire.HandleJSON(cfg.Network, wire.LeaseEdits, c.lease.answer)
+	wire.HandleJSON(cfg.Network, wire.LeaseEdits, c.leases.answer)
 	wire.HandleJSON(cfg.Network, wire.Undecided, c.answerUndecided)
 	cfg.Network.Handle(wire.Echo, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, nil })
 	return c

@@ -110,7 +110,7 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, method string
 	if handle := f.handlers[method]; handle != nil {
 		return handle(ctx, to, encoded)
 	}
-	if method == wire.EditedSince {
+	if method == wire.EditedSince || method == wire.ConfirmCutoff {
 		return nil, fault.New(fault.Unavailable, "no such call").Because(fault.Unserved)
 	}
 	request, err := wire.ParseWriteRequest(encoded)

@@ -45,9 +45,11 @@ func TestSplitTestsCatchMutants(t *testing.T) {
 
 func TestTicketTestsCatchMutants(t *testing.T) {
 	for test, m := range map[string][]string{
-		"TestAnEditDoesNotBeginAfterItsTicketsTime":          {"permit.go", "time.Now().After(p.expires)", "false"},
-		"TestOfTicketedEditsOfTheSameSamplesOneIsSavedWhole": {"ticket.go", "len(p.scopes) <= 1", "true"},
-		"TestATicketLastsForASlowUpload":                     {"ticket.go", "e.Upload.Truncate(time.Second)", "0"},
+		"TestAnEditDoesNotBeginAfterItsTicketsTime":                  {"permit.go", "time.Now().After(p.expires)", "false"},
+		"TestOfTicketedEditsOfTheSameSamplesOneIsSavedWhole":         {"ticket.go", "len(p.scopes) <= 1", "true"},
+		"TestTicketedEditsOfOtherSeriesRunSideBySide":                {"lease.go", "own.claim.mayMeet(earlier.claim)", "true"},
+		"TestTicketedEditsRunAloneOnReplicasThatCannotTellThemApart": {"lease.go", "cannotTell.Store(true)", ""},
+		"TestATicketLastsForASlowUpload":                             {"ticket.go", "e.Upload.Truncate(time.Second)", "0"},
 	} {
 		t.Run(test, func(t *testing.T) { requireFailure(t, mutant.New(t, m[0], m[1:]...), test) })
 	}

@@ -80,11 +80,11 @@ func (c *Coordinator) WithTicket(ctx context.Context, ticket string, e Edit) err
 		}
 	}
 	t := c.currentTable()
-	lastEdits, cutoff, err := t.lastEdits(ctx, scopesByShard(t.topology, e.Scope))
+	lastEdits, cutoff, err := t.lastEdits(ctx, e)
 	if err != nil {
 		return err
 	}
-	if e.BodyBytes > 0 && len(lastEdits) > 0 && e.Scope.End < cutoff {
+	if len(lastEdits) > 0 && e.Scope.End < cutoff {
 		return e.Run(context.WithValue(ctx, permitKey{}, &permit{expiredAt: cutoff}))
 	}
 	next := wire.Ticket{Name: rand.Text() + "." + c.cfg.Name, Request: e.Hash}
@@ -105,22 +105,41 @@ func (c *Coordinator) runPermitted(ctx context.Context, p *permit, e Edit) error
 	if len(p.scopes) <= 1 && e.BodyBytes <= oneCallBytes {
 		return run()
 	}
-	if hasRun, err := c.underLease(ctx, p.expires, run); hasRun {
+	scope, err := p.scopeToLease(ctx, e.Scope)
+	if err != nil {
+		return err
+	}
+	if hasRun, err := c.underLease(ctx, scope, p.expires, run); hasRun {
 		return err
 	}
 	return p.refuse(errSpentTicket)
 }
 
-// lastEdits asks the leaders of some shards. It also returns the earliest of their retention cutoffs.
-func (t *table) lastEdits(ctx context.Context, shards map[int]wire.Scope) (_ map[int]wire.Edit, cutoff int64, _ error) {
+// lastEdits asks the leaders of an edit's shards. If their retention refuses all of it, it also returns the earliest cutoff.
+func (t *table) lastEdits(ctx context.Context, e Edit) (_ map[int]wire.Edit, cutoff int64, _ error) {
 	var mu sync.Mutex
-	lastEdits, cutoff := make(map[int]wire.Edit, len(shards)), series.MaxTime
-	err := t.visitLeaders(ctx, shards, func(c *call, _ route) {
+	lastEdits, cutoff := map[int]wire.Edit{}, series.MaxTime
+	err := t.visitLeaders(ctx, scopesByShard(t.topology, e.Scope), func(c *call, to route) {
+		confirmed := series.MinTime
+		if e.BodyBytes > 0 && e.Scope.End < c.cutoff {
+			confirmed = c.confirmCutoff(ctx, to)
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		lastEdits[c.shard.number], cutoff = c.lastEdit, min(cutoff, c.cutoff)
+		lastEdits[c.shard.number], cutoff = c.lastEdit, min(cutoff, confirmed)
 	})
 	return lastEdits, cutoff, err
+}
+
+// confirmCutoff returns series.MinTime unless the replica proves that it leads. The edit then gets a ticket, and the log decides.
+func (c *call) confirmCutoff(ctx context.Context, to route) int64 {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	cutoff, err := wire.CallJSON[int64](ctx, c.server.cfg.Network, c.replicas()[to.replica], wire.ConfirmCutoff, c.shard.number)
+	if err != nil {
+		return series.MinTime
+	}
+	return cutoff
 }
 
 // visitLeaders visits some shards at once, each with a call that has its leader's last edit.

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func (f *fakeCluster) replacing(all []Series) Edit {
@@ -97,4 +102,89 @@ func TestAServerNamesTheShardsThatMayStillGetItsCalls(t *testing.T) {
 			t.Errorf("it names %v: %v", shards, err)
 		}
 	})
+}
+
+// One at a time, they would outlast their tickets.
+func TestTicketedEditsOfOtherSeriesRunSideBySide(t *testing.T) {
+	withCluster(t, 4, func(f *fakeCluster) {
+		wire.HandleJSON(f, wire.EditedSince, func(*topology.Node, wire.EditedRequest) (bool, error) { return false, nil })
+		var clients sync.WaitGroup
+		for client := range 20 {
+			e := f.replacing(scrape(20*client, 20, 1, 1))
+			e.Run = func(context.Context) error { time.Sleep(time.Second); return nil }
+			clients.Go(func() {
+				if f.offer(e, f.offer(e, "")) != "" {
+					t.Errorf("client %d is refused twice", client)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestTicketedEditsRunAloneOnReplicasThatCannotTellThemApart(t *testing.T) {
+	withCluster(t, 4, func(f *fakeCluster) {
+		var clients sync.WaitGroup
+		began := time.Now()
+		for client := range 2 {
+			e := f.replacing(scrape(20*client, 20, 1, 1))
+			e.Run = func(context.Context) error { time.Sleep(time.Second); return nil }
+			clients.Go(func() { f.offer(e, f.offer(e, "")) })
+		}
+		if clients.Wait(); time.Since(began) < 2*time.Second {
+			t.Error("they run side by side")
+		}
+	})
+}
+
+func TestLeasesOfTheSameSamplesAreGrantedInOrder(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		var clients sync.WaitGroup
+		var turn atomic.Int64
+		for client := range int64(20) {
+			clients.Go(func() {
+				hasRun, _ := f.underLease(f.t.Context(), f.replacing(scrape(0, 1, 1, 1)).Scope, time.Now().Add(ticketLifetime), func() error {
+					if got := turn.Add(1) - 1; got != client {
+						t.Errorf("client %d has turn %d", client, got)
+					}
+					time.Sleep(300 * time.Millisecond)
+					return nil
+				})
+				if !hasRun {
+					t.Errorf("client %d has no turn", client)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		clients.Wait()
+	})
+}
+
+func TestALeaseWaitsOnlyForThoseThatItMayMeet(t *testing.T) {
+	named := func(name string) []selector.Selector { return []selector.Selector{{{Name: "__name__", Value: name}}} }
+	key, volts, amps := wire.Scope{Keys: []series.Key{keyOf(0)}}, wire.Scope{Selectors: named("volts")}, wire.Scope{Selectors: named("amps")}
+	for i, c := range []struct {
+		first, second wire.Scope
+		waits         bool
+	}{
+		{key, key, true},
+		{key, volts, true},
+		{volts, key, true},
+		{volts, volts, true},
+		{wire.Scope{}, key, true},
+		{key, amps, false},
+		{volts, amps, false},
+		{key, wire.Scope{Keys: key.Keys, Start: 1, End: 1}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var line leaseLine
+			line.join(wire.LeaseRequest{Holder: 1, For: leaseTime / 2, Scope: c.first})
+			second := wire.LeaseRequest{Holder: 2, For: leaseTime, Scope: c.second}
+			atOnce, _ := line.answer(nil, second)
+			time.Sleep(leaseTime / 2)
+			if later, _ := line.answer(nil, second); atOnce == c.waits || !later {
+				t.Errorf("case %d is granted at once: %t, and after the first has expired: %t", i, atOnce, later)
+			}
+		})
+	}
 }

@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 48 are open in whole or in part, and 795 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 49 are open in whole or in part, and 798 are fixed or closed.
 
 ## Open
 
@@ -12,6 +12,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
+- [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
 - [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
@@ -485,6 +486,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A dead founder stopped upgraded shards](a-dead-founder-stopped-upgraded-shards.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
+- [A deposed leader's cutoff refused replacements for good](a-deposed-leaders-cutoff-refused-replacements.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
 - [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
@@ -546,6 +548,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)
 - [An upgrade leaves a quiet root refusing a sound shard](an-upgrade-leaves-a-quiet-root-refusing.md)
+- [Another shard's restarts stopped an override](another-shards-restarts-stopped-an-override.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Certificates missed added machines](certificates-miss-added-machines.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
@@ -563,6 +566,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
+- [One lease starved edits of other series](one-lease-starved-edits-of-other-series.md)
 - [One lost archived file stopped all backups](one-lost-archived-file-stopped-all-backups.md)
 - [One lost or frozen manifest stopped `--keep`](one-bad-manifest-stopped-keep.md)
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)

@@ -14,4 +14,4 @@ Letting an edit go on once a part is saved was rejected: the edit in its way may
 
 **Test.** `TestALargeScopeKeepsEveryKeyIfThereIsMemory`, `TestOfTicketedEditsOfTheSameSamplesOneIsSavedWhole`, `TestATicketOutlastsASplitButNoEditOfTheNewHalf`.
 
-**Cost.** Such edits no longer run side by side. By the timeouts, each waits 1 s while the first root is silent, and up to 3 s behind one that waits for a shard. Commands and the Go client take no lease.
+**Cost.** Such edits no longer ran side by side, until [leases got scopes](one-lease-starved-edits-of-other-series.md). By the timeouts, each waits 1 s while the first root is silent, and up to 3 s behind one that waits for a shard. Commands and the Go client take no lease.

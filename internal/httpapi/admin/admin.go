@@ -43,9 +43,7 @@ type Config struct {
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
-	mux.HandleFunc("GET "+TicketPath, func(w http.ResponseWriter, r *http.Request) {
-		answer(w, cfg.issue(r.Context(), r.URL.Query().Get("for")).String(), nil)
-	})
+	mux.HandleFunc("GET "+TicketPath, cfg.serveTicket)
 	mux.Handle("POST "+OverridePath, handle(cfg, cfg.override))
 	mux.Handle("POST "+AcknowledgePath, handle(cfg, cfg.acknowledge))
 	mux.Handle("POST "+AddMachinePath, handle(cfg, cfg.addMachine))
@@ -77,7 +75,7 @@ func handle[Request, Reply any](cfg Config, do func(context.Context, Request) (R
 			reply, err = do(ctx, request)
 		}
 		if fault.ReasonOf(err) == fault.TicketNeeded {
-			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context(), r.URL.Path).String())
+			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context(), r.URL.Path, shardsListedIn(request)).String())
 		}
 		answer(w, reply, err)
 	}

@@ -62,7 +62,7 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	overriding.LongestPause = timing.StartWatch(ctx, 0).LongestPause
-	if err := cfg.checkShards(ctx); err != nil {
+	if err := cfg.checkShards(ctx, shards); err != nil {
 		return nil, err
 	}
 	verdicts, err := override.Run(ctx, overriding, shards)
@@ -77,7 +77,7 @@ func (cfg Config) acknowledge(ctx context.Context, req OverrideRequest) ([]statu
 		return nil, err
 	}
 	cluster := cfg.Gather(ctx)
-	if err := cfg.checkShards(ctx); err != nil { // afterwards, so that these losses are from before the ticket
+	if err := cfg.checkShards(ctx, shards); err != nil { // afterwards, so that these losses are from before the ticket
 		return nil, err
 	}
 	for _, shard := range cluster.Degraded {

@@ -3,10 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"hash/crc64"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -22,6 +26,7 @@ import (
 // See journal/tickets-for-late-requests.md.
 const (
 	// TicketPath gives a ticket as a string of JSON, for writeproto.AdminTicketHeader. Its parameter "for" names the route.
+	// For an OverrideRequest that lists shards, "shards" has them too, as in 7,12.
 	TicketPath = "/api/v1/admin/ticket"
 	// GivenHeader marks a request that only waits for an order which has been given.
 	GivenHeader = "X-Sluice-Given"
@@ -39,7 +44,7 @@ var (
 
 type ticket struct {
 	lastOrder uint64
-	// revisions is the sum of the rows'. It rises with each override, and when a replica starts to wait for its peers.
+	// revisions is the sum of the rows' that the request names. It rises with each override, and when a replica starts to wait for its peers.
 	revisions uint64
 	// troubles is a hash of what an override might give up, or 0 for nothing. The revisions show only what replicas could tell the map.
 	troubles uint64
@@ -50,28 +55,57 @@ func (t ticket) String() string {
 	return fmt.Sprintf(ticketFormat, t.lastOrder, t.revisions, t.troubles, t.issuedMS)
 }
 
+func (cfg Config) serveTicket(w http.ResponseWriter, r *http.Request) {
+	var listed []int
+	if text := r.URL.Query().Get("shards"); json.Unmarshal([]byte("["+text+"]"), &listed) != nil {
+		answer(w, nil, fault.New(fault.BadRequest, "%q is no list of shards", text))
+		return
+	}
+	answer(w, cfg.issue(r.Context(), r.URL.Query().Get("for"), listed).String(), nil)
+}
+
+// TicketURL returns the path and query that give a ticket for a request.
+func TicketURL(route string, request any) string {
+	var shards []string
+	for _, shard := range shardsListedIn(request) {
+		shards = append(shards, strconv.Itoa(shard))
+	}
+	return TicketPath + "?for=" + url.QueryEscape(route) + "&shards=" + strings.Join(shards, ",")
+}
+
+func shardsListedIn(request any) []int {
+	overriding, _ := request.(OverrideRequest)
+	return overriding.Shards
+}
+
 // issue returns a ticket for a route. It needs no quorum, so that an override can get one too.
-func (cfg Config) issue(ctx context.Context, route string) ticket {
+// The ticket of an OverrideRequest stands only for the shards that it lists, if it lists any.
+func (cfg Config) issue(ctx context.Context, route string, listed []int) ticket {
 	if route != OverridePath && route != AcknowledgePath {
 		view, _ := cfg.Placer.Look(ctx) // a map that has forked counts as empty
-		return ticketFor(view)
+		return ticketFor(view, nil)
+	}
+	overriding := cfg.overriding()
+	shards, err := OverrideRequest{Shards: listed}.shards(overriding.Topology)
+	if err != nil { // the request is for all, or will be refused
+		shards = overriding.Topology.AllShards()
 	}
 	surveyed := make(chan string, 1)
-	go func() { surveyed <- override.Troubles(ctx, cfg.overriding()) }()
+	go func() { surveyed <- override.Troubles(ctx, overriding, shards) }()
 	view, err := cfg.Placer.Look(ctx)
 	troubles := <-surveyed
 	if err != nil || view.Lack != nil {
 		troubles += fmt.Sprint(override.MapNode, view.Revision)
 	}
-	t := ticketFor(view)
+	t := ticketFor(view, shards)
 	t.troubles = crc64.Checksum([]byte(troubles), crc64.MakeTable(crc64.ECMA))
 	return t
 }
 
-func ticketFor(view placer.View) ticket {
+func ticketFor(view placer.View, shards []int) ticket {
 	t := ticket{lastOrder: view.LastOrder, issuedMS: time.Now().UnixMilli()}
-	for _, row := range view.Rows {
-		t.revisions += row.Revision
+	for _, shard := range shards {
+		t.revisions += view.Rows[shard].Revision
 	}
 	return t
 }
@@ -142,13 +176,13 @@ func (cfg Config) round(ctx context.Context, order heal.Order) (*topology.Topolo
 	return cfg.Topology.Snapshot().With(m.Layout), err
 }
 
-// checkShards fails if the map or a shard may have another trouble or loss than at the request's ticket.
-func (cfg Config) checkShards(ctx context.Context) error {
+// checkShards fails if the map or one of the shards may have another trouble or loss than at the request's ticket.
+func (cfg Config) checkShards(ctx context.Context, shards []int) error {
 	t := deliveryOf(ctx).ticket
 	if t == nil {
 		return nil
 	}
-	if now := cfg.issue(ctx, OverridePath); now.revisions != t.revisions || now.troubles != t.troubles {
+	if now := cfg.issue(ctx, OverridePath, shards); now.revisions != t.revisions || now.troubles != t.troubles {
 		return errLate
 	}
 	return nil

@@ -15,7 +15,9 @@ const (
 	RedeemTicket = "write.ticket"
 	// EditedSince goes to a replica: EditedRequest → false only if it knows that none of those edits is in the scope.
 	EditedSince = "shard.edited"
-	// LeaseEdits goes to the first root: LeaseRequest → false if another edit has the lease.
+	// ConfirmCutoff goes to a leader: its shard → its retention cutoff, once a peer has confirmed its term.
+	ConfirmCutoff = "shard.cutoff"
+	// LeaseEdits goes to the first root: LeaseRequest → false if an earlier edit is still in the way after a short wait.
 	LeaseEdits = "write.lease"
 )
 
@@ -31,10 +33,12 @@ type Grant struct {
 	Left      time.Duration
 }
 
-// A LeaseRequest takes or renews the lease. With no time, it gives it back.
+// A LeaseRequest takes or renews a lease, or its place in the line. With no time, it gives that up.
 type LeaseRequest struct {
 	Holder uint64
 	For    time.Duration
+	// Scope is empty for an edit that must run alone.
+	Scope Scope
 }
 
 // A Scope has every sample that an edit may change: those of the selected series and of the keys, from Start through End.

@@ -6,12 +6,12 @@ import (
 	"strings"
 )
 
-// Troubles describes the shards that do not serve, or need an override, as their replicas tell it. It needs no map.
+// Troubles describes those of the shards that do not serve, or need an override, as their replicas tell it. It needs no map.
 // The text is only for comparing with an earlier one, and is empty if all are well.
-func Troubles(ctx context.Context, cfg Config) string {
+func Troubles(ctx context.Context, cfg Config, shards []int) string {
 	cfg.Network = &rollCall{Network: cfg.Network}
-	troubles := make([]string, cfg.Topology.Shards)
-	each(cfg.Topology.AllShards(), func(i, shard int) {
+	troubles := make([]string, len(shards))
+	each(shards, func(i, shard int) {
 		s := cfg.survey(ctx, shard)
 		if s.isWell() {
 			return

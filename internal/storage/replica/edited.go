@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -40,4 +41,18 @@ func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeE
 		after = cut
 	}
 	return s.store.Load().MayHaveEdited(ctx, after, through, scope.Selectors, scope.Keys, scope.Start, scope.End)
+}
+
+// answerCutoff answers wire.ConfirmCutoff. A later leader may have taken the cutoff back.
+func (r *Replica) answerCutoff(_ *topology.Node, shard int) (cutoff int64, _ error) {
+	s := r.session.Load()
+	ctx, cancel := context.WithTimeout(s.ctx, editedTimeout)
+	defer cancel()
+	var v *view
+	err := s.await(ctx, func() bool { v = s.view.Load(); return v.leader != s.self || s.commitsIn(v) })
+	if err != nil || shard != r.cfg.Self.Shard || !s.stillLeads(v) {
+		return 0, fault.New(fault.ShardUnavailable, "it is not known to lead shard %d", shard)
+	}
+	err = s.await(ctx, func() bool { return s.store.Load().Applied() >= v.Commit.Index })
+	return s.store.Load().Cutoff(), err
 }

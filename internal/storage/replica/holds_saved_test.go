@@ -287,3 +287,29 @@ func TestAServerThatRestartsLetsAllDisksGoBack(t *testing.T) {
 		}
 	})
 }
+
+func TestALossOnTwoDisksOfAnEarlierPairIsNoticed(t *testing.T) {
+	knownbug.Expect(t, unnoticedLoss, func(t *testing.T) {
+		inShardWithFile(t, options{preferred: new(A), hasThreeMachines: true}, func(s *shard, file string) {
+			s.crash(C)
+			s.awaitFence(C)
+			time.Sleep(time.Minute)
+			a, b := s.backup(A), s.backup(B)
+			s.start(C)
+			s.awaitReady(C)
+			time.Sleep(time.Minute)
+			s.crash(C)
+			s.awaitFence(C)
+			s.save(x.with(1))
+			time.Sleep(time.Minute)
+			s.restore(A, a)
+			s.restore(B, b)
+			s.restartWriterWith(file)
+			s.start(A, B)
+			time.Sleep(time.Minute)
+			if result, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(2)}); err == nil && result.Saved == 1 {
+				s.t.Error("two replicas", unnoticedLoss)
+			}
+		})
+	})
+}

@@ -305,6 +305,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			", raft.Era(v.Commit.Term) > raft.Era(saved.Term):", ":"},
 		"a replica forgets a loss that it was shown": {"TestALossThatOneServerShowsStopsAllUntilAnOverride", "write.go",
 			"case s.lostEntry.stops(v):", "case false:"},
+		"a deposed leader confirms its cutoff": {"TestOnlyALeaderThatStillLeadsRefusesAReplacementAsExpired", "edited.go",
+			" || !s.stillLeads(v)", ""},
 		"a new shard has no leaps": {"TestANewShardMustHoldWhatItsParentHadConfirmed", "raft/birth.go",
 			"n.state.Leaps = leaps.through(first.Index)", ""},
 		"an attachment raises no floor": {"TestAServerRemembersItsAttachments", "../archive/attach.go",

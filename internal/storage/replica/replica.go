@@ -160,6 +160,7 @@ func Open(cfg Config) (*Replica, error) {
 	wire.HandleJSON(cfg.Network, holdsCall, r.answerHolds)
 	wire.HandleJSON(cfg.Network, wire.HoldsSaved, r.answerHoldsSaved)
 	wire.HandleJSON(cfg.Network, wire.EditedSince, r.answerEdited)
+	wire.HandleJSON(cfg.Network, wire.ConfirmCutoff, r.answerCutoff)
 	r.handlePeer(lacksCall, (*session).answerLacks)
 	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {

@@ -251,3 +251,23 @@ func TestATicketedEditThatANamedOneOvertakesIsSavedWholeOrNotAtAll(t *testing.T)
 		})
 	})
 }
+
+func TestOnlyALeaderThatStillLeadsRefusesAReplacementAsExpired(t *testing.T) {
+	inShard(t, options{retention: 2 * day}, func(s *shard) {
+		old, w := []write.Series{point{"x", daysAgo(9)}.with(1)}, s.writers[1]
+		isExpired := func() bool {
+			var result write.Result
+			run := func(ctx context.Context) (err error) { result, err = w.Replace(ctx, old); return err }
+			return w.WithTicket(s.t.Context(), "", write.Edit{Scope: replacing(old...).scope, BodyBytes: 1, Run: run}) == nil && result.Expired > 0
+		}
+		s.saveDays(1)
+		if time.Sleep(time.Minute); !isExpired() {
+			s.t.Fatal("the refusal does not come before a ticket")
+		}
+		paused, sender := s.machines[s.leading()].node, s.topology.Tier(1)[1]
+		s.impose(true, func(r route) bool { return r.from == paused && r.to != sender || r.to == paused && r.from != sender })
+		if s.saveDays(2); isExpired() {
+			s.t.Error("broken promise: the cutoff of a deposed leader refuses the replacement")
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/url"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
@@ -21,7 +20,7 @@ func (c *Client) DoWithTicket(ctx context.Context, ticketPath string, request Re
 		var ticket string
 		for range maxTickets {
 			if ticket == "" {
-				if ticket, err = c.fetchTicket(ctx, server, ticketPath+"?for="+url.QueryEscape(request.Path)); err != nil {
+				if ticket, err = c.fetchTicket(ctx, server, ticketPath); err != nil {
 					return nil, err
 				}
 			}

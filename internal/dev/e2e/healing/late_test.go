@@ -111,6 +111,31 @@ func TestALateOverrideSparesAMapThatHasLostItsQuorumSince(t *testing.T) {
 	}
 }
 
+func TestTheTicketOfAnOverrideEndsOnlyWithTroubleInItsShards(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "3", "--leaves", "0", "--mids", "0", "--spares", "0")
+	troubles := func(shard int) string {
+		response, err := e2e.AsOperator.Get(c.URL + admin.TicketURL(admin.OverridePath, admin.OverrideRequest{Shards: []int{shard}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		ticket, err := io.ReadAll(response.Body)
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("no ticket: %s: %v", ticket, err)
+		}
+		return strings.Split(string(ticket), ".")[2]
+	}
+	c.Kill("storage-2-b") // these keep no map
+	c.Kill("storage-2-c")
+	e2e.Eventually(t, func() error {
+		if sound, broken := troubles(0), troubles(2); sound != "0" || broken == "0" {
+			return fmt.Errorf("the troubles are %s for the sound shard, and %s for the other", sound, broken)
+		}
+		return nil
+	})
+}
+
 // A map has no last order at first, and again whenever a node of release cbf88cf3 has rewritten it.
 func TestATicketThatNamesNoOrderIsRefused(t *testing.T) {
 	t.Parallel()
