@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 49 are open in whole or in part, and 798 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 799 are fixed or closed.
 
 ## Open
 
@@ -11,6 +11,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
+- [Import's sixth repair has gaps both ways](imports-sixth-repair-has-gaps.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
@@ -288,6 +289,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
 - [A night stayed fresh across a changed engine](a-night-stays-fresh-across-a-changed-engine.md)
 - [A night whose look-back passed the retention was never refreshed](a-long-look-back-froze-every-night.md)
+- [A padded title gave a label with a space](a-padded-title-gave-a-label-with-a-space.md)
 - [A part that met no cutoff vouched for later ones that record none](a-part-that-met-no-cutoff-vouched-for-later-ones.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)

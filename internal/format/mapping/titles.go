@@ -86,7 +86,7 @@ func fullName(name string, fields []string, beganLine bool) string {
 			}
 		}
 	}
-	return strings.NewReplacer(",", "", ";", "").Replace(name)
+	return strings.TrimSpace(strings.NewReplacer(",", "", ";", "").Replace(name))
 }
 
 // titleWords parts a line at its spaces, and between the word for a thing and its id, as in meter=12 or Meter12.

@@ -164,7 +164,7 @@ func (f *feed) outage() {
 func (f *feed) titledThings() {
 	title := oneOf(f, [4]string{"Meter,%s", "meter", "12", "13"}, [4]string{"Load of feeder %s", "feeder", "MAR 1101", "MAR 1102"},
 		[4]string{"Site: %s", "site", "North", "South"}, [4]string{"Readings of meter no. %s in January 2027", "meter", "4711-01", "4711-02"},
-		[4]string{"Feeder %s", "feeder", "12 Phase L1", "12 Phase L2"}, [4]string{"MPAN,%s", "mpan", "12 3456 7890 121", "12 3456 7890 122"})
+		[4]string{"Feeder %s", "feeder", "12 Phase L1", "12 Phase L2"}, [4]string{"MPAN,%s,,", "mpan", "12 3456 7890 121", "12 3456 7890 122"})
 	f.add(fmt.Sprintf(title[0], title[2])+"\ntime,kw", "", "").row(feedClock(6))
 	f.reading(6, "__name__", "kw")
 	hour := oneOf(f, 6, 7, -24*90)
