@@ -35,6 +35,23 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 			})
 		}
 	}
+	for seed := range uint64(20) { // several kills in one frame, so that the witness can follow the data while that still has a frame
+		s := plain(0, 1, 1)
+		s.data, s.seed = d, seed+1
+		for name, req := range longAndShort() {
+			scenario(t, fmt.Sprint("random ", seed, ", ", name), s, func(_ *testing.T, c *cluster) {
+				restart, r := func() {}, rand.New(rand.NewPCG(seed, 2))
+				c.mustRead(req, func(int) {
+					for range 1 + seed%3 {
+						restart()
+						time.Sleep(time.Duration(r.IntN(2)) * []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond}[seed/3%3])
+						restart = kill(c, c.topology.Replicas(0)[r.IntN(3)].Name)
+						time.Sleep(time.Duration(r.IntN(2)) * []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond}[seed/9%3])
+					}
+				})
+			})
+		}
+	}
 }
 
 // While a long series is fetched from a third replica, nothing keeps the data from
