@@ -1,11 +1,12 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 799 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 52 are open in whole or in part, and 799 are fixed or closed.
 
 ## Open
 
 - [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A new disk's vote outvotes the right retention](a-new-disks-vote-outvotes-the-right-retention.md) (loss)
 - [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
@@ -46,6 +47,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
 - [A lost block at an election stops the shard](a-lost-block-at-an-election-stops-the-shard.md) (promise)
+- [A restore's read-back is too broad](a-restores-read-back-is-too-broad.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)

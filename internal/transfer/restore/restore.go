@@ -115,7 +115,7 @@ func (j Job) Run(ctx context.Context) (_ Report, err error) {
 func (r *restoreRun) advice() string {
 	elsewhere := "another copy, or an earlier backup (--as-of), may have those days"
 	if r.hasArchive {
-		elsewhere += "; first delete each one that the cluster cannot read"
+		elsewhere += "; delete one first only if the cluster's own file of it is missing or damaged"
 	}
 	if r.asked.IsDoneExcept(catalog.IsUnusable) && r.report.Refused == 0 {
 		return "nothing else was left out; " + elsewhere
