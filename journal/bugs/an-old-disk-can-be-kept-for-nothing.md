@@ -8,6 +8,7 @@
 
 - In 116 it copied the end of its log aside. Two replicas had recovered at once, so the term leapt, as in a cold start.
 - In 136 it got an old disk again in the midst of its refill, refilled, and 0.3 s later gave the new store up, and refilled once more.
+- In a later run, seed 28 failed much like 136: a replica crashed just as its refill ended, and gave the new store up as it started.
 
 **Cause.** The first is `checkTail` in `raft`, which cannot tell that leap from one that has lost the entries. The second is unknown. One guess is `checkStore`, which goes on judging a store that a refill has already replaced. A copy without its branch is not the cause: `nameCopy` fails the refill then.
 
