@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 52 are open in whole or in part, and 799 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 52 are open in whole or in part, and 800 are fixed or closed.
 
 ## Open
 
@@ -675,6 +675,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
+- [A refilled store lost its branch in a crash](a-refilled-store-lost-its-branch-in-a-crash.md)
 - [A refresh after an upgrade blamed an override that nobody had run](a-refresh-took-an-upgrade-for-an-override.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
 - [A replica that had been frozen said ready while far behind, once its fence was lifted](a-thawed-replica-said-ready-once-its-fence-was-lifted.md)

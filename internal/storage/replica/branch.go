@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // A store names its branch, so that it can be told from one with lost writes when its log is gone. See raft/branch.go.
@@ -46,6 +47,9 @@ func (s *session) nameCopy(ctx context.Context, dir string, source int) error {
 		return err
 	}
 	if err := datadir.NameBranch(s.cfg.fs, dir, branch); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(s.cfg.fs, dir); err != nil { // the copy outruns the log, and so must not lose its branch in a crash
 		return err
 	}
 	return datadir.NameHistory(s.cfg.fs, dir, s.view.Load().History)
