@@ -14,4 +14,4 @@
 
 **Fix.** None was tried. Each case needs its own.
 
-**Test.** `TestADamagedInodeCountsAsDamage`, `TestACutManifestIsReadFromItsFirstCopy`, expected to fail. The other cases have no test yet.
+**Test.** `TestADamagedInodeCountsAsDamage`, `TestACutManifestIsReadFromItsFirstCopy` now pass. The other cases have no test yet.

@@ -17,6 +17,15 @@ func (s *shardSurvey) lostEntry() uint64 {
 	return 0
 }
 
+// lacksStore reports whether each replica that answers waits for a copy of a store which none of them has.
+func (s *shardSurvey) lacksStore() bool {
+	var lendable uint64
+	for _, v := range s.surveys {
+		lendable = max(lendable, v.Lendable)
+	}
+	return s.count(func(v Survey) bool { return v.Needed <= lendable }) == 0
+}
+
 // keptThrough lowers a reseed's Through to before a lost entry, so that the disks which pass it are set aside.
 // The seed gives up every entry that its own log has lost, and an absent replica may have that one, or any a later one.
 func (s *shardSurvey) keptThrough(r raft.Reseed) uint64 {

@@ -34,6 +34,8 @@ type Survey struct {
 	IsUnmendable bool
 	// NeedsRefill says that its store is too old for the log. It takes no damaged copy, so it may never catch up.
 	NeedsRefill bool
+	// Needed is the entry that such a copy must have, and Lendable the last one that its own store has or can apply.
+	Needed, Lendable uint64 `json:",omitzero"`
 	// Unreadable is the entry that its store needs next, if its log has lost that.
 	Unreadable uint64 `json:",omitzero"`
 	// LacksCut says that it has caught up, and is still from before a split.
@@ -229,7 +231,7 @@ func (s *shardSurvey) need() need {
 		return giveUp
 	case alike == raft.Size && unmendable > 0 && mayHaveAll == 0, s.lostEntry() > 0:
 		return salvage
-	case s.count(func(v Survey) bool { return v.LacksCut }) == present, s.count(s.hasLostConfirmed) > 0:
+	case s.count(func(v Survey) bool { return v.LacksCut }) == present, s.count(s.hasLostConfirmed) > 0, s.lacksStore():
 		return giveUp
 	case s.count(func(v Survey) bool { return v.MayStandIn }) > 0:
 		return nothing

@@ -58,6 +58,10 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.LacksCut, survey.LacksConfirmed = s.bequest.lacksCut(), s.lostEntry.stops(v)
 	survey.Unreadable = s.applier.Unreadable()
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed || survey.Unreadable > 0
+	survey.Needed, survey.Lendable = v.needed, s.store.Load().Applied()
+	if survey.Lendable >= v.base {
+		survey.Lendable = max(survey.Lendable, v.Commit.Index)
+	}
 	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
 	if v.blocked {
 		survey.Obstacle = v.obstacle

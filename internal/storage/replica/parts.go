@@ -35,6 +35,7 @@ func newParts(s *session) (p parts) {
 	p.store = newStore(s)
 	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() func() { return s.watchStore(scrubStuckAfter) }, func() {
 		s.checked.Store(new(s.cfg.now()))
+		s.dir.RetryRemovals()
 		if proof, _ := vouchFor(s, inventory{Damaged: remainsIn(s.dir)}); proof == datadir.AllHeld { // or else after a later pass
 			s.dir.Discard(datadir.DamagedDir)
 		}

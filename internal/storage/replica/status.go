@@ -67,7 +67,7 @@ func (r *Replica) Status() Status {
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || s.bequest.lacksCut() || s.lostEntry.stops(v)) && s.ctx.Err() == nil, Halted: s.isHalted(),
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || v.lacksSource || s.bequest.lacksCut() || s.lostEntry.stops(v)) && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
@@ -122,6 +122,8 @@ func (s *session) waiting() string {
 		return errLacksConfirmed.Message
 	case v.awaitedSeed != raft.None:
 		return "waits for " + s.name(v, v.awaitedSeed) + " to give up the samples that no replica can read, and will then copy its store"
+	case v.lacksSource:
+		return "its store is lost or old, and so are those of the peers that answer; restore one, or see `sluice override`"
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
 	case s.mender.Unmendable() != "":

@@ -36,8 +36,10 @@ type view struct {
 	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has caught
 	// up since its start. behind says that the shard may be going on without it.
 	readable, caughtUp, behind bool
-	// needed is the index that a refill must reach, or 0.
-	needed uint64
+	// base is the index after which the log begins, and needed the one that a refill must reach, or 0.
+	base, needed uint64
+	// lacksSource says that the peers which answer wait for refills too, and have no store that far.
+	lacksSource bool
 	// These are those of the Raft node.
 	isGreeting, isSeeding, salvages bool
 	salvaging                       uint64
@@ -84,7 +86,7 @@ func (s *session) publish() {
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.room.isFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
-		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
+		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, base: s.node.Base(), needed: s.node.Needed(),
 		voters: s.node.Voters(), readSet: s.node.ReadSet(),
 		confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
 		salvages: s.node.State().Salvages, reseed: s.liaison.reseed, isGreeting: s.node.IsGreeting(),
@@ -97,7 +99,7 @@ func (s *session) publish() {
 	v.lost[s.self], v.neverUsed = v.Lost, v.Lost && v.Last.Index == 0 && s.store.Load().Applied() == 0
 	sources, answering := v.sources[:0], 0
 	v.blocked, v.alone, v.peersSuffice = v.obstacle != raft.NoObstacle, v.leader == s.self, true
-	v.onBoth = v.Commit
+	v.onBoth, v.lacksSource = v.Commit, v.needed > 0
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.occupants[peer] = s.node.Occupant(peer)
@@ -108,6 +110,7 @@ func (s *session) publish() {
 			v.lacksRoom = peer
 		}
 		v.peersSuffice = v.peersSuffice && reachable && status.Role != raft.Recovering
+		v.lacksSource = v.lacksSource && (!reachable || status.Refills && max(status.Stored, status.Ahead) < v.needed)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		has := status.Commit
@@ -131,6 +134,7 @@ func (s *session) publish() {
 			v.leaderHeard = s.contacts[peer].heard
 		}
 	}
+	v.lacksSource = v.lacksSource && answering > 0
 	if v.awaitedSeed = s.salvager.awaitedSeed(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
 		v.obstacle, v.blocked = raft.NoObstacle, false
 	}

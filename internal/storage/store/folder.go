@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -54,6 +55,9 @@ func (f folder) filePath(number int64, suffix string) string {
 
 func (f folder) lock() (io.Closer, error) {
 	lock, err := f.fs.Lock(f.path(lockName))
+	if disk.IsUnreadable(err) {
+		return nil, disk.ReadError(f.path(lockName), err)
+	}
 	if _, cannotCreate := errors.AsType[*os.PathError](err); err != nil && !cannotCreate {
 		return nil, fmt.Errorf("%w: %s: %w", ErrLocked, f.dir, err)
 	}
@@ -64,7 +68,7 @@ func (f folder) lock() (io.Closer, error) {
 func (f folder) list() (paths []string, formatted bool, err error) {
 	names, err := f.fs.List(f.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, false, err
+		return nil, false, disk.ReadError(f.dir, err)
 	}
 	slices.Sort(names)
 	for _, name := range names {
@@ -79,13 +83,25 @@ func (f folder) list() (paths []string, formatted bool, err error) {
 	return paths, slices.Contains(names, manifestName), nil
 }
 
+// readManifest may return what is left of the file beside ErrCorrupt.
 func (f folder) readManifest() ([]byte, error) {
 	file, err := disk.Open(f.fs, f.path(manifestName))
 	if err != nil {
 		return nil, err
 	}
-	data, err := file.Fetch(nil, 0, int(file.Size))
+	data := make([]byte, file.Size)
+	err = file.FetchRemains(data, 0)
 	return data, errors.Join(err, file.Close())
+}
+
+// loadManifest needs one of the manifest's two copies.
+func (f folder) loadManifest() (*manifest, error) {
+	data, readErr := f.readManifest()
+	m, err := decodeManifest(f.path(manifestName), data)
+	if errors.Is(err, ErrCorrupt) {
+		return nil, cmp.Or(readErr, err)
+	}
+	return m, err
 }
 
 func (f folder) writeManifest(m *manifest) error {
@@ -152,12 +168,7 @@ func Format(fs vfs.FS, dir string, id Identity) error {
 
 // ReadIdentity says whose disk a store is, without opening the store.
 func ReadIdentity(fs vfs.FS, dir string) (Identity, error) {
-	f := folder{fs, dir}
-	data, err := f.readManifest()
-	if err != nil {
-		return Identity{}, err
-	}
-	m, err := decodeManifest(f.path(manifestName), data)
+	m, err := folder{fs, dir}.loadManifest()
 	if err != nil {
 		return Identity{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -130,12 +131,44 @@ func readArray[T any](in *json.Decoder) (all []*T, _ error) {
 	return all, err
 }
 
-func decodeManifest(path string, data []byte) (*manifest, error) {
+// halves returns the two copies in a manifest that has its right size.
+func halves(data []byte) (first, second []byte) {
 	size := max(0, len(data)-disk.ChecksumBytes) / 2
-	for _, sealed := range [][]byte{data[:size], data[size : 2*size], data} { // version 1 has one copy
-		text, intact := disk.Unseal(sealed)
+	return data[:size], data[size : 2*size]
+}
+
+// isWholeManifest reports whether data is as encode has made it.
+func isWholeManifest(data []byte) bool {
+	_, intact := disk.Unseal(data)
+	return intact && bytes.Equal(halves(data))
+}
+
+// intactCopies yields the copies that match their checksums, without those.
+// If the file has been cut or has grown, only the checksum shows where a copy ends.
+func intactCopies(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		first, second := halves(data)
+		for _, sealed := range [][]byte{first, second} {
+			if text, intact := disk.Unseal(sealed); intact && !yield(text) {
+				return
+			}
+		}
+		magic := []byte(manifestMagic)
+		for _, start := range []int{0, max(0, bytes.LastIndex(data, magic))} {
+			for text := range disk.SealedPrefixes(data[start:]) {
+				if !yield(text) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func decodeManifest(path string, data []byte) (*manifest, error) {
+	damage := disk.Corrupt(path, "wrong checksum or header")
+	for text := range intactCopies(data) {
 		text, known := bytes.CutPrefix(text, []byte(manifestMagic))
-		if !intact || !known || len(text) < 4 {
+		if !known || len(text) < 4 {
 			continue
 		}
 		version := binary.LittleEndian.Uint32(text)
@@ -152,11 +185,12 @@ func decodeManifest(path string, data []byte) (*manifest, error) {
 		}
 		m := &manifest{contents: contents{Version: version}}
 		if err := m.readJSON(body); err != nil {
-			return nil, disk.Corrupt(path, "%v", err)
+			damage = disk.Corrupt(path, "%v", err)
+			continue // a part of a copy may match by chance
 		}
 		return m, nil
 	}
-	return nil, disk.Corrupt(path, "wrong checksum or header")
+	return nil, damage
 }
 
 // deflaters spares each manifest a megabyte of garbage.

@@ -146,7 +146,7 @@ func (s *Store) scrubManifest() error {
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if _, intact := disk.Unseal(data); intact {
+	if isWholeManifest(data) {
 		return nil
 	}
 	s.opts.Log.Warn("the store's manifest is damaged, and is written again")

@@ -100,23 +100,16 @@ func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
 
 // readFile gives zeros for the pages that the disk has lost.
 func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
-	const pageBytes = 4 << 10
 	// The kernel may read 8 MiB ahead of a sequential reader, and the log's syncs would wait behind those.
 	const aheadBytes = 256 << 10
 	source := f.disk.EndingAt(f.sequential().Size)
 	if source.File != nil { // or the disk has lost it
 		_ = source.Prefetch(offset, int64(len(p))+aheadBytes) // only advice
 	}
-	_, err := source.Fetch(p, offset, len(p))
-	if !errors.Is(s.store.notice(err), ErrCorrupt) {
+	if err := s.store.notice(source.FetchRemains(p, offset)); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if len(p) <= pageBytes {
-		clear(p)
-		return nil
-	}
-	half := len(p) / 2
-	return errors.Join(s.readFile(f, p[:half], offset), s.readFile(f, p[half:], offset+int64(half)))
+	return nil
 }
 
 // pin keeps the files open for one read, unless the snapshot is closed.

@@ -125,13 +125,10 @@ func ReadArchived(fs vfs.FS, dir string) (Archived, error) {
 		return Archived{}, nil
 	}
 	data, err := f.readManifest()
-	if err != nil {
-		return Archived{}, err
-	}
 	if m, err := decodeManifest(f.path(manifestName), data); err == nil {
 		return archivedOf(m.Segments), nil
 	}
-	return Archived{}, nil
+	return Archived{}, err
 }
 
 func archivedOf(segments []*segmentFile) Archived {

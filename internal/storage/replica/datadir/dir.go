@@ -22,6 +22,8 @@ const (
 	// OverriddenDir keeps the store and the log of a replica that its shard went on without. Only an operator
 	// deletes it.
 	OverriddenDir = "overridden"
+	// UndeletableDir has the folders that were to be deleted, and in which the file system cannot remove a file.
+	UndeletableDir = "undeletable"
 )
 
 // A Dir is a data folder.
@@ -72,7 +74,22 @@ func (d Dir) SetAside(into string, folders ...string) error {
 
 // Discard deletes a folder that was set aside.
 func (d Dir) Discard(folder string) {
-	if err := d.FS.RemoveAll(d.Path(folder)); err != nil {
+	if err := d.remove(folder); err != nil {
 		d.Log.Warn("a folder that was set aside cannot be deleted", "error", err)
 	}
+}
+
+// remove deletes a folder. Only fsck can remove a file with a damaged inode, so a folder with one moves out of the way.
+func (d Dir) remove(folder string) error {
+	err := d.FS.RemoveAll(d.Path(folder))
+	if !disk.IsUnreadable(err) {
+		return err
+	}
+	d.Log.Warn("a damaged file cannot be deleted; check the file system", "moves_to", d.Path(UndeletableDir), "error", err)
+	return d.SetAside(UndeletableDir, folder)
+}
+
+// RetryRemovals deletes what it can of UndeletableDir, since the errors may have passed.
+func (d Dir) RetryRemovals() {
+	_ = d.FS.RemoveAll(d.Path(UndeletableDir)) // the first failure was logged
 }

@@ -35,7 +35,7 @@ func (d Dir) Dispose(folder string, proof Proof) error {
 	case !d.MayHave(folder):
 		return nil
 	case proof.covers(folder):
-		return d.FS.RemoveAll(d.Path(folder))
+		return d.remove(folder)
 	default:
 		d.Log.Warn("a folder is set aside, since it may hold what its shard's voters lack", "folder", folder, "into", d.Path(OverriddenDir))
 		return d.SetAside(OverriddenDir, folder)
@@ -54,8 +54,11 @@ func (d Dir) Vacate(proof Proof) error {
 			return err
 		}
 	}
-	for _, name := range []string{RefillDir, DamageNote, ScrubNote, CompareNote} {
-		if err := d.FS.RemoveAll(d.Path(name)); err != nil {
+	if err := d.remove(RefillDir); err != nil {
+		return err
+	}
+	for _, name := range []string{DamageNote, ScrubNote, CompareNote} {
+		if err := d.FS.RemoveAll(d.Path(name)); err != nil && !disk.IsUnreadable(err) {
 			return err
 		}
 	}

@@ -57,7 +57,7 @@ func (s *Store) Open() error {
 		return err
 	}
 	err := store.Format(s.Dir.FS, path, s.Identity)
-	if errors.Is(err, os.ErrExist) { // files without a manifest that can be read
+	if errors.Is(err, os.ErrExist) || errors.Is(err, store.ErrCorrupt) { // files without a manifest that can be read
 		if err = s.Dir.SetAside(DamagedDir, StoreDir); err == nil {
 			err = store.Format(s.Dir.FS, path, s.Identity)
 		}
@@ -73,10 +73,10 @@ func (s *Store) Open() error {
 func (s *Store) Replace(path string) error {
 	_ = s.Load().Close() // it is about to be deleted
 	fs, dir := s.Dir.FS, s.Dir.Path(StoreDir)
-	if err := store.Wipe(fs, dir); err != nil {
+	if err := store.Wipe(fs, dir); err != nil && !disk.IsUnreadable(err) {
 		return err
 	}
-	if err := fs.RemoveAll(dir); err != nil {
+	if err := s.Dir.remove(StoreDir); err != nil {
 		return err
 	}
 	if path != "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // LastRemaining returns the last entry whose header can still be read in the folder of a damaged log, or zero.
@@ -20,7 +21,9 @@ func LastRemaining(fs vfs.FS, dir string) (last raft.Position, _ error) {
 			continue
 		}
 		s, err := openSegment(Options{FS: fs, Dir: dir}, uint32(number))
-		if err != nil {
+		if disk.IsUnreadable(err) {
+			continue
+		} else if err != nil {
 			return last, err
 		}
 		for _, h := range headersIn(s.readRest(), s.place()) {

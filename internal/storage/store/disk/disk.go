@@ -8,52 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
+	"iter"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-var (
-	// ErrCorrupt means that a file is missing, cut short or not as it was written.
-	ErrCorrupt = errors.New("the store is damaged")
-	// ErrFull means that there is no room for a write. It passes when there is.
-	ErrFull = errors.New("the disk is full")
-	// ErrUnsure means that a crash may leave a replaced file either old or new.
-	ErrUnsure = errors.New("a change may not have reached the disk")
-)
-
-// A CorruptError is an ErrCorrupt that names the file and the damage.
-type CorruptError struct{ Path, Problem string }
-
-func (e *CorruptError) Error() string {
-	return fmt.Sprintf("%v: %s: %s", ErrCorrupt, e.Path, e.Problem)
-}
-func (e *CorruptError) Unwrap() error { return ErrCorrupt }
-
-// Corrupt returns a CorruptError.
-func Corrupt(path, format string, args ...any) error {
-	return &CorruptError{Path: path, Problem: fmt.Sprintf(format, args...)}
-}
-
-// WriteError marks err as ErrFull if that is its cause.
-func WriteError(err error) error {
-	if !errors.Is(err, ErrFull) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	return err
-}
-
-// ReadError marks err as ErrCorrupt if it says that written data is not there.
-func ReadError(path string, err error) error {
-	for _, loss := range [...]error{io.EOF, io.ErrUnexpectedEOF, os.ErrNotExist, syscall.EIO} {
-		if errors.Is(err, loss) {
-			return Corrupt(path, "%v", err)
-		}
-	}
-	return err
-}
 
 // ChecksumBytes is the size of a checksum.
 const ChecksumBytes = 4
@@ -78,6 +37,19 @@ func Unseal(sealed []byte) (data []byte, ok bool) {
 	return sealed[:n], true
 }
 
+// SealedPrefixes yields each beginning of data that its checksum follows.
+func SealedPrefixes(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var sum uint32
+		for end := 1; end+ChecksumBytes <= len(data); end++ {
+			sum = Extend(sum, data[end-1:end])
+			if sum == binary.LittleEndian.Uint32(data[end:]) && !yield(data[:end]) {
+				return
+			}
+		}
+	}
+}
+
 // A File is an open file that is read by position. One with only a Path stands for a
 // file that is missing: every Fetch fails.
 type File struct {
@@ -94,7 +66,7 @@ func Open(fs vfs.FS, path string, opts ...vfs.OpenOption) (*File, error) {
 	}
 	info, err := f.Stat()
 	if err != nil {
-		return nil, errors.Join(err, f.Close())
+		return nil, errors.Join(ReadError(path, err), f.Close())
 	}
 	return &File{f, path, info.Size()}, nil
 }
@@ -109,6 +81,27 @@ func (f *File) Fetch(buf []byte, offset int64, size int) ([]byte, error) {
 		return nil, ReadError(f.Path, err)
 	}
 	return buf, nil
+}
+
+// pageBytes is the least that the kernel fails to read.
+const pageBytes = 4 << 10
+
+// FetchRemains fills p from offset. With ErrCorrupt it has done so too, with zeros for the pages that cannot be read.
+func (f *File) FetchRemains(p []byte, offset int64) (damage error) {
+	if _, err := f.Fetch(p, offset, len(p)); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	for len(p) > 0 {
+		size := min(len(p), int(pageBytes-offset%pageBytes))
+		if _, err := f.Fetch(p, offset, size); errors.Is(err, ErrCorrupt) {
+			clear(p[:size])
+			damage = err
+		} else if err != nil {
+			return err
+		}
+		p, offset = p[size:], offset+int64(size)
+	}
+	return damage
 }
 
 // Resize returns size bytes of any content, in buf if it is large enough.
