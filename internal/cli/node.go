@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/logqueue"
 	"kestrelgrid.example/sluice/internal/launch/logfile"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/node"
@@ -97,12 +98,15 @@ func newLogger(cmd *cobra.Command, level, format string) (*slog.Logger, error) {
 	if path := os.Getenv(logfile.Variable); path != "" {
 		out = logfile.New(path, os.Stderr, os.Stdout)
 	}
+	var log *slog.Logger
+	out = logqueue.New(out, func(lines int) { log.Warn("the log was held up, and has lost lines", "lines", lines) })
 	switch format {
 	case "text":
-		return slog.New(slog.NewTextHandler(out, options)), nil
+		log = slog.New(slog.NewTextHandler(out, options))
 	case "json":
-		return slog.New(slog.NewJSONHandler(out, options)), nil
+		log = slog.New(slog.NewJSONHandler(out, options))
 	default:
 		return nil, usagef("--log-format is text or json, not %q", format)
 	}
+	return log, nil
 }
