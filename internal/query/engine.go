@@ -59,6 +59,7 @@ type Engine struct {
 	turn int
 	// standings maps each shard to its *stream.Standing as of this server's last read of it. A wrong one only costs a frame.
 	standings sync.Map
+	lastRelay atomic.Pointer[relay]
 
 	guests guests
 	// own maps each delivery that runs to the id of its streams' first ancestor.
@@ -90,6 +91,7 @@ func NewEngine(cfg Config) *Engine {
 	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	cfg.Network.Handle(reachMethod, e.answerReach)
+	cfg.Network.Handle(relayMethod, e.answerRelay)
 	cfg.Network.Handle(sweepMethod, e.answerSweep)
 	return e
 }

@@ -15,7 +15,7 @@ import (
 
 // A server that hears nothing from a shard cannot tell whose fault that is. Its parent would believe it, and the
 // client would be told that a sound shard is missing. So it first asks the servers that could stand in for it.
-// A root that reaches none of them has the last word, and leaves that to its client, which alone knows its other roots.
+// A root also asks the other roots: see relay.go. If it reaches none, it leaves the last word to its client, which may reach them.
 const (
 	reachMethod = "query.reach" // a shard and a query; the number of its replicas that answer
 	// pingWait is how long a replica may take to answer, and opinionWait a server that counts them.
@@ -30,6 +30,8 @@ type opinion struct {
 	replicas int
 }
 
+func (o opinion) isBetterThan(own int) bool { return o.replicas > own && o.replicas >= quorumSize }
+
 // doubt returns missing, the error of a shard without a quorum, unless the fault is this server's own.
 // It then returns one that sends the parent to a spare. That goes only to a server which reaches
 // more replicas, so the one that reaches most has the last word.
@@ -37,23 +39,26 @@ func (r *streamRun) doubt(shard int, missing error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, opinionWait)
 	defer cancel()
 	servers := r.standIns(r.req.topology.Placement().ShardOfHash(uint64(shard))) // the query may count it as part of another
-	opinions := make(chan opinion, len(servers))
-	for _, server := range servers {
-		go func() { opinions <- r.ask(ctx, server, shard) }()
-	}
+	relays := r.relays()
+	opinions, offers := r.askAll(ctx, servers, reachMethod, shard), r.askAll(ctx, relays, relayMethod, shard)
 	own, answered := r.countReplicas(ctx, r.cfg.Topology.Snapshot(), shard), false
 	if own == topology.Replicas {
 		return missing
 	}
 	for range servers {
 		other := <-opinions
-		if answered = answered || other.answered; other.replicas > own && other.replicas >= quorumSize {
+		if answered = answered || other.answered; other.isBetterThan(own) {
 			return fault.New(fault.Unavailable, "it reaches %d replicas of shard %d, and %s reaches %d",
 				own, shard, other.server.Name, other.replicas)
 		}
 	}
 	if own == 0 && !answered && r.hasOtherParent() {
 		return fault.New(fault.Unavailable, "it reaches no replica of shard %d, and no other server", shard)
+	}
+	for range relays {
+		if offer := <-offers; offer.isBetterThan(own) {
+			return relayError{missing, offer.server}
+		}
 	}
 	return missing
 }
@@ -79,22 +84,37 @@ func (r *streamRun) standIns(shard int) []*topology.Node {
 	return slices.DeleteFunc(servers, r.cfg.Self.Is)
 }
 
+// askAll returns where each server's opinion will arrive.
+func (r *streamRun) askAll(ctx context.Context, servers []*topology.Node, method string, shard int) <-chan opinion {
+	opinions := make(chan opinion, len(servers))
+	for _, server := range servers {
+		go func() { opinions <- r.ask(ctx, server, method, shard) }()
+	}
+	return opinions
+}
+
 // ask takes a refusal for an answer, with no replicas: the server may be busy.
-func (r *streamRun) ask(ctx context.Context, server *topology.Node, shard int) opinion {
+func (r *streamRun) ask(ctx context.Context, server *topology.Node, method string, shard int) opinion {
 	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Ancestors[0])
-	reply, err := r.cfg.Network.Call(ctx, server, reachMethod, request)
+	reply, err := r.cfg.Network.Call(ctx, server, method, request)
 	replicas, _ := binary.Uvarint(reply)
 	return opinion{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}
 }
 
 func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
+	mayStandIn := func(query uint64) bool { return e.cfg.Self.Role != topology.Root || e.owns(query) } // no route has another root
+	return e.answerCount(ctx, request, mayStandIn)
+}
+
+// answerCount gives an opinion. It has no replicas if this server is of no use to the query.
+func (e *Engine) answerCount(ctx context.Context, request []byte, isOfUse func(query uint64) bool) ([]byte, error) {
 	shard, n := binary.Uvarint(request)
 	query, _ := binary.Uvarint(request[max(n, 0):])
 	t := e.cfg.Topology.Snapshot()
 	if err := checkShards(t, []int{int(shard)}); err != nil {
 		return nil, err
 	}
-	if e.cfg.Self.Role == topology.Root && !e.owns(query) { // a query cannot move to another root
+	if !isOfUse(query) {
 		return binary.AppendUvarint(nil, 0), nil
 	}
 	return binary.AppendUvarint(nil, uint64(e.countReplicas(ctx, t, int(shard)))), nil

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -30,6 +31,8 @@ type streamRun struct {
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
 	rollCall rollCall
+	// relay, if set, is the root through which shards are read.
+	relay *topology.Node
 	// missedShard says that the wait for some input has already failed.
 	missedShard bool
 	// racedReplica says that a replica may have two of the run's streams, for a moment. If it then
@@ -54,7 +57,7 @@ func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, accoun
 	r := &streamRun{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
-	r.began = time.Now()
+	r.began, r.relay = time.Now(), r.recentRelay()
 	if req.plan != nil || req.Stage != nil {
 		return r.evaluate(req.plan)
 	}

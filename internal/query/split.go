@@ -20,22 +20,37 @@ var errSplit = errors.New("the shard has been split")
 // A residueSource reads the series of a residue from its shard, and after a split from the two halves.
 type residueSource struct {
 	stream.Source
-	whole *quorum // the Source, until the split
+	run     *streamRun
+	residue series.Residue
 	// shard is the query's own, of which the residue is a part.
 	shard int
+	// The Source is one of these until the split.
+	whole   *quorum
+	relayed *input
+	// missing is the failure of the quorum that the relay has replaced.
+	missing error
 }
 
 func (r *streamRun) openResidue(residue series.Residue, req stream.Request) stream.Source {
-	s := &residueSource{shard: req.Shards[0]}
+	s := &residueSource{run: r, residue: residue, shard: req.Shards[0]}
+	if r.relay != nil && s.mayRelay(req) {
+		s.openRelay(req)
+	} else {
+		s.openReplicas(req)
+	}
+	return s
+}
+
+func (s *residueSource) openReplicas(req stream.Request) {
+	r, residue := s.run, s.residue
 	if isSplit(r.cfg.Topology.Snapshot(), residue) {
 		s.Source = r.openHalves(residue, req)
-		return s
+		return
 	}
 	s.whole = r.openQuorum(residue, req)
 	if s.Source = s.whole; req.Tally != nil {
 		s.Source = &shardTally{quorum: s.whole}
 	}
-	return s
 }
 
 func isSplit(t *topology.Topology, residue series.Residue) bool {
@@ -50,12 +65,21 @@ func (r *streamRun) openHalves(residue series.Residue, req stream.Request) strea
 // Next implements stream.Source.
 func (s *residueSource) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
+	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable)) {
+		if err = s.leaveRelay(); err == nil {
+			return s.Next()
+		}
+	}
 	switch {
 	case err == nil:
 	case errors.Is(err, errSplit):
 		s.divide()
 		return s.Next()
 	case fault.Is(err, fault.ShardUnavailable):
+		if elsewhere, ok := errors.AsType[relayError](err); ok && s.whole != nil && s.mayRelay(s.whole.req) {
+			s.turnToRelay(elsewhere)
+			return s.Next()
+		}
 		missing := *fault.From(err)
 		missing.Shards = []int{s.shard}
 		err = &missing
@@ -65,12 +89,17 @@ func (s *residueSource) Next() (stream.Record, error) {
 
 // divide goes on with the halves, from where the quorum has got to.
 func (s *residueSource) divide() {
+	s.run.req.readAhead = 0 // the run's floor has no room for twice the large windows
+	s.Source = s.run.openHalves(s.residue, s.leaveQuorum())
+}
+
+// leaveQuorum returns the request for what the quorum has not delivered.
+func (s *residueSource) leaveQuorum() stream.Request {
 	q := s.whole
 	q.Close()
 	rest := q.req
-	rest.After, rest.Shards, rest.MinEdit = q.cursor, []int{s.shard}, 0
-	q.run.req.readAhead = 0 // the run's floor has no room for twice the large windows
-	s.Source, s.whole = q.run.openHalves(q.residue, rest), nil
+	rest.After, rest.Shards, rest.MinEdit, s.whole = q.cursor, []int{s.shard}, 0, nil
+	return rest
 }
 
 // AppendReady implements merge.Burster.

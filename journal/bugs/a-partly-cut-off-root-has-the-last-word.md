@@ -13,6 +13,6 @@ So a shard that really is missing is still waited for once. It turns to each ser
 
 Repeating the export itself with `shard_wait=0` would have needed no question. But the rest of the night would then have waited for no shard.
 
-**Limit.** Prometheus's API and plain HTTP clients get the one root's word.
+**Limit.** Prometheus's API and plain HTTP clients got the one root's word, until it learned to [read through another](a-cut-off-root-told-plain-clients-that-shards-were-missing.md).
 
 **Test.** `TestAShardIsNotMissingWhileASpareRootReachesIt` and the two after it in `internal/transfer/fetch`, and `TestAnExportLeavesARootThatIsCutOffFromAShard` in `internal/dev/e2e/nightly`.

@@ -3,7 +3,9 @@ package treesim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,9 +61,9 @@ func TestARootThatReachesOnlyOtherShardsNamesTheDeadOne(t *testing.T) {
 	})
 }
 
-// A query cannot move to another root, so it is no help that one reaches the shard.
+// A leaf's word stands if the query's root is cut off too. Trying every route first would take a wait for each.
 func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
-	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
+	for _, tiers := range [][]int{{2, 2}, {4, 2, 2}} {
 		for _, wait := range []time.Duration{0, 2 * time.Second, stream.DefaultShardWait} {
 			for _, partial := range []bool{false, true} {
 				scenario(t, fmt.Sprint(tiers, "/", wait, "/partial=", partial), plain(20, 4, tiers...), func(t *testing.T, c *cluster) {
@@ -88,5 +90,68 @@ func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestARootThatReachesOnlyAnotherRootReadsThroughIt(t *testing.T) {
+	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
+		for _, cutAfter := range []int{0, 2} { // frames
+			for _, kind := range []string{"whole", "partial", "keys", "sum"} {
+				scenario(t, fmt.Sprint(tiers, "/", cutAfter, "/", kind), plain(2000, 4, tiers...), func(t *testing.T, c *cluster) {
+					req := everything()
+					switch kind {
+					case "partial":
+						req.AllowPartial = true
+					case "keys":
+						req.Content = stream.Keys
+					case "sum":
+						req = randomAggregate(rand.New(rand.NewPCG(1, 1)), c.data)
+					}
+					req.ShardWait = 2 * time.Second
+					frames, got := 0, &reading{gaps: map[int]series.Cursor{}}
+					each := func() {
+						if frames++; frames == cutAfter+1 {
+							t.Cleanup(cutFrom(topology.Storage, topology.Leaf, topology.Mid)(c, "root-1"))
+						}
+					}
+					each()
+					began := time.Now()
+					if err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, each); err != nil || len(got.gaps) > 0 {
+						t.Fatalf("got %v, with the gaps %v", err, got.gaps)
+					}
+					if took := time.Since(began); took > 20*time.Second { // a wait for each shard in turn takes longer
+						t.Errorf("it took %v on the simulated clock", took)
+					}
+					if err := got.check(c.data.expect(req), true); err != nil {
+						t.Errorf("wrong answer: %v", err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestARootGoesBackToTheReplicasWhenItsRelayFails(t *testing.T) {
+	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze} {
+		scenario(t, name, plain(2000, 2, 2), func(t *testing.T, c *cluster) {
+			req := everything()
+			read := func(each func()) time.Duration {
+				began, got := time.Now(), new(reading)
+				if err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, each); err != nil {
+					t.Fatal(err)
+				}
+				if err := got.check(c.data.expect(req), true); err != nil {
+					t.Errorf("wrong answer: %v", err)
+				}
+				return time.Since(began)
+			}
+			mend := cutFrom(topology.Storage)(c, "root-1")
+			read(func() {})
+			if took := read(func() {}); took >= req.ShardWait {
+				t.Errorf("the second query took %v on the simulated clock", took)
+			}
+			mend()
+			t.Log(read(sync.OnceFunc(func() { t.Cleanup(afflict(c, "root-0")) })))
+		})
 	}
 }
