@@ -14,9 +14,8 @@ import (
 
 // A Search picks the series to list, or whose labels to list.
 //
-// Lists are streamed, sorted and free of repeats. One that fails ends with an
-// error; unlike an export, it does not go on by itself. Breaking out of the loop
-// cancels it.
+// Lists are streamed, sorted and free of repeats. One goes on by itself when its server
+// dies, freezes or restarts, or else ends with an error. Breaking out of the loop cancels it.
 type Search struct {
 	// Match holds PromQL selectors. Label lists may leave it empty, for all series.
 	Match []string
@@ -44,7 +43,7 @@ func (c *Client) LabelValues(ctx context.Context, label string, search Search) i
 	return list[string](ctx, c, "/api/v1/label/"+escaped+"/values", search)
 }
 
-func list[T any](ctx context.Context, c *Client, path string, search Search) iter.Seq2[T, error] {
+func list[T fetch.Item](ctx context.Context, c *Client, path string, search Search) iter.Seq2[T, error] {
 	form := url.Values{"match[]": search.Match}
 	for name, t := range map[string]time.Time{"start": search.Start, "end": search.End} {
 		if !t.IsZero() {

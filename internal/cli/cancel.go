@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -22,11 +23,14 @@ func newCancelCommand() *cobra.Command {
 			request := fetch.Request{
 				Method: http.MethodPost, Path: status.CancelPath + "?id=" + url.QueryEscape(args[0]),
 			}
-			var done status.Cancelled
-			if err := askServer(cmd, &server, request, &done); err != nil {
+			done, err := askServer(cmd, &server, func(ctx context.Context, conn *fetch.Client) (done status.Cancelled, _ error) {
+				err := conn.ReadJSON(ctx, request, &done)
+				return done, err
+			})
+			if err != nil {
 				return err
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Cancelled %s on %s.\n", done.ID, done.Server)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Cancelled %s on %s.\n", done.ID, done.Server)
 			return err
 		},
 	}

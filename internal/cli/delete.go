@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"net/url"
 	"strings"
 	"time"
@@ -107,9 +107,9 @@ const statusPatience = 10 * time.Second
 func warnOfSetAside(cmd *cobra.Command, conn *fetch.Client) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), statusPatience)
 	defer cancel()
-	var cluster status.Cluster
 	warn := warner(cmd)
-	if err := ask(ctx, conn, fetch.Request{Method: http.MethodGet, Path: status.Path}, &cluster); err != nil {
+	cluster, err := askStatus(ctx, conn, false)
+	if err != nil {
 		warn(fmt.Errorf("it is unknown whether a damaged/ or overridden/ folder still holds the samples: %w", err))
 	}
 	var silent []string
@@ -130,22 +130,19 @@ func warnOfSetAside(cmd *cobra.Command, conn *fetch.Client) {
 }
 
 // countSamples reads a count to its last line.
-func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (export.Count, error) {
-	response, err := conn.Do(cmd.Context(), fetch.Form(export.CountPath, form))
-	if err != nil {
-		return export.Count{}, err
-	}
-	defer response.Body.Close()
-	lines := json.NewDecoder(response.Body)
-	for {
-		var count export.Count
-		if err := lines.Decode(&count); err != nil || count.Complete {
-			return count, err
+func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (count export.Count, _ error) {
+	err := conn.Read(cmd.Context(), fetch.Form(export.CountPath, form), func(body io.Reader) error {
+		for lines := json.NewDecoder(body); ; {
+			count = export.Count{}
+			if err := lines.Decode(&count); err != nil || count.Complete {
+				return err
+			}
+			if count.Error != nil {
+				return count.Error
+			}
 		}
-		if count.Error != nil {
-			return count, count.Error
-		}
-	}
+	})
+	return count, err
 }
 
 func rfc3339(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

@@ -12,7 +12,11 @@ import (
 )
 
 // serverFlags are the flags of every command that talks to a cluster.
-type serverFlags struct{ config fetch.Config }
+type serverFlags struct {
+	config fetch.Config
+	// conn serves all of a command's requests, so that each begins with the server that answered the last.
+	conn *fetch.Client
+}
 
 func (f *serverFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -40,12 +44,13 @@ func (f *serverFlags) isSecure(cmd *cobra.Command) bool {
 	return slices.ContainsFunc(f.settings(cmd).Servers, func(url string) bool { return strings.HasPrefix(url, "https:") })
 }
 
-func (f *serverFlags) connect(cmd *cobra.Command) (*fetch.Client, error) {
-	conn, err := fetch.New(f.settings(cmd))
-	if err != nil {
-		return nil, usagef("--server: %v", err)
+func (f *serverFlags) connect(cmd *cobra.Command) (_ *fetch.Client, err error) {
+	if f.conn == nil {
+		if f.conn, err = fetch.New(f.settings(cmd)); err != nil {
+			return nil, usagef("--server: %v", err)
+		}
 	}
-	return conn, nil
+	return f.conn, nil
 }
 
 func (f *serverFlags) client(cmd *cobra.Command) (*client.Client, error) {

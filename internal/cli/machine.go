@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
-	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -106,7 +105,7 @@ func newMachineListCommand() *cobra.Command {
 		Short: "List the machines that run storage nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := getJSON[status.Cluster](cmd, &servers, status.Path)
+			c, err := clusterStatus(cmd, &servers, false)
 			if err != nil {
 				return err
 			}

@@ -47,6 +47,9 @@ before the loss stay protected.`,
 			case !accept:
 				return usagef("an override may lose saved writes; add --accept-data-loss to go ahead")
 			}
+			if len(servers.settings(cmd).Servers) > 1 {
+				_, _ = clusterStatus(cmd, &servers, false) // only to find the server that reaches most
+			}
 			replicas, err := postAdmin[[]admin.Overridden](cmd, &servers, admin.OverridePath, request)
 			if err != nil {
 				return err

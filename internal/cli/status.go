@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -24,15 +25,10 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show nodes, shards without a quorum, and what each query waits for",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster := status.Checked{Cluster: new(status.Cluster)}
-			request := fetch.Request{Method: http.MethodGet, Path: status.Path}
-			if check {
-				request.Path += "?" + status.CheckParameter + "=true"
-			}
-			if err := askServer(cmd, &server, request, &cluster); err != nil {
+			cluster, err := clusterStatus(cmd, &server, check)
+			if err != nil {
 				return err
 			}
-			var err error
 			if asJSON {
 				out := json.NewEncoder(cmd.OutOrStdout())
 				out.SetIndent("", "  ")
@@ -62,28 +58,51 @@ func (f *serverFlags) registerForOperator(cmd *cobra.Command) {
 	cmd.Flag("retry-for").DefValue = f.config.RetryFor.String()
 }
 
-// askServer sends one request, and decodes its JSON answer.
-func askServer(cmd *cobra.Command, server *serverFlags, request fetch.Request, answer any) error {
+// askServer limits the wait for one answer.
+func askServer[Answer any](
+	cmd *cobra.Command, server *serverFlags, ask func(context.Context, *fetch.Client) (Answer, error),
+) (answer Answer, _ error) {
 	conn, err := server.connect(cmd)
 	if err != nil {
-		return err
+		return answer, err
 	}
 	defer conn.Close()
 	limit := server.config.RetryFor + 20*time.Second
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit,
 		fmt.Errorf("no answer within %v; try another query server", limit))
 	defer cancel()
-	return ask(ctx, conn, request, answer)
+	if answer, err = ask(ctx, conn); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return answer, err
 }
 
-func ask(ctx context.Context, conn *fetch.Client, request fetch.Request, answer any) error {
-	response, err := conn.Do(ctx, request)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+func clusterStatus(cmd *cobra.Command, server *serverFlags, checksWrites bool) (status.Checked, error) {
+	return askServer(cmd, server, func(ctx context.Context, conn *fetch.Client) (status.Checked, error) {
+		return askStatus(ctx, conn, checksWrites)
+	})
+}
+
+// askStatus returns the state of the cluster. If a server says that something has stopped, the one that reaches most has the word.
+func askStatus(ctx context.Context, conn *fetch.Client, checksWrites bool) (status.Checked, error) {
+	request := fetch.Request{Method: http.MethodGet, Path: status.Path}
+	if checksWrites {
+		request.Path += "?" + status.CheckParameter + "=true"
 	}
-	defer response.Body.Close()
-	if err := json.NewDecoder(response.Body).Decode(answer); err != nil {
-		return fmt.Errorf("read the server's answer: %w", err)
-	}
-	return nil
+	c, err := fetch.Fullest(ctx, conn, request, func(c status.Checked) (lacks int) {
+		if c.Cluster == nil {
+			return math.MaxInt
+		}
+		if c.Check() == nil && (c.Map == nil || c.Map.Quorum) {
+			return 0
+		}
+		for _, n := range c.Nodes {
+			if n.State == status.Unreachable {
+				lacks++
+			}
+		}
+		return lacks + 1
+	})
+	c.Cluster = cmp.Or(c.Cluster, new(status.Cluster))
+	return c, err
 }

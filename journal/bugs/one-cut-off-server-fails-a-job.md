@@ -1,17 +1,17 @@
-# One cut-off server fails a job
+# One cut-off server failed a job
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed, and why.**
+**How it showed.** Drop all packets between one of two leaves and storage. Each refresh of a stale export failed with "too few storage nodes answer", while plain exports were whole. So it did with the first of two roots cut off, and `sluice delete` then said "counting failed".
 
-- Drop all packets between one of two leaves and storage. Each refresh of a stale export failed: a leaf that answers has the last word on its nodes' lineage (`status/lineage.go`), and the client takes the first root's.
-- Cut one of two roots off from all nodes, but not from the client. `export --in-cluster` sends every second task through it, and blames the workers. A root is avoided only if it is silent (`fetch/task.go`).
-- The same without leaves: the job calls all shards missing. The first root is the only worker, so its own word counts as the second opinion (`driver/reports.go`).
-- Cut the first `--server` off from storage. `sluice delete` says "counting failed". It takes `shard_unavailable` as final, for the count and the deletion, and does not use `fetch/spare.go`. [Plain clients](a-partly-cut-off-root-has-the-last-word.md) get the same answer.
-- Freeze the disk that takes one leaf's standard error. An in-cluster export and a restore never end. The worker logs before it sends a task's outcome (`task/worker.go`). Its links still answer, and the driver gives the task no limit and no rival.
+**Cause.** The status, and with it the lineage, is gathered down the tree, and a server that answered had the last word on its children. The client took the first root's answer. It had five loops of retries, and only those of exports asked a spare about a missing shard.
 
-**Fix.** None was tried. Each should ask another server before it believes one.
+**Fix.** A server that reports two of its children as unreachable, or all, is doubted: its parent asks those itself. One silent child costs no quorum, so the usual dead node adds no wait.
+In the client, the turn to a spare is now [part of what every failure goes through](../going-around-a-server.md). Going through all commands showed the same mistake in `status`, `machine list`, `cancel`, `override`, the lists and the question whether a bucket is the archive.
+A deletion that a cut-off root has failed is withdrawn before it goes to the spare, since that root's calls may yet arrive.
 
-**Test.** No test yet.
+**Test.** `TestAServerThatIsCutOffFromItsChildrenHidesNone` in `internal/httpapi/status`. `TestAPartialLineageIsNotBelievedBesideAWholeOne`, `TestAChangeIsWithdrawnFromACutOffServerAndGoesToASpare` and `TestAServerThatHasNotReachedTheOthersIsNotBelieved` in `internal/transfer/fetch`.
+
+**Cost.** The status takes 1.5 s more if two children of one server are frozen. While a shard really is down, each root gathers it.

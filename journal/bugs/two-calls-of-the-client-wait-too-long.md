@@ -1,15 +1,17 @@
-# Two calls of the client wait too long
+# Two calls of the client waited too long
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it showed, and why.**
+**How it showed.** List a million series, and freeze the root after the first line: `sluice series` waited for ever, beside a sound spare. And behind `caddy reverse-proxy`, a `Write` to a root that restarted within 2 s hung for a minute.
 
-- List a million series, and freeze the root after the first line. `Client.do` (`fetch/client.go`) stops its timer at the status, and `client/find.go` reads the body with no limit.
-- Put `caddy reverse-proxy` before one root. Kill the root, call `Write`, and start it 2 s later. The body waits for `100 Continue` (`fetch/change.go`), while Caddy, whose dial failed, waits for the body. With one server `offerLimit` does not apply, and `answerLimit` uses up `RetryFor`.
-- Freeze one of two roots behind the nginx of the manual. It still accepts connections, so nginx, which has no health check, keeps its clients there.
+**Cause.** A request without heartbeats had a limit of a minute on its status, and none on its body. So `status`, `cancel` and the operators' orders also sat out a frozen root.
+The write's body waited for `100 Continue`, while Caddy, whose dial had failed, waited for the body. With one server, an offer had no limit of its own.
 
-**Fix.** None was tried. A list needs a limit on silence that a slow search does not reach, and a single server needs one on its offer.
+**Fix.** A limit on silence would end slow searches, and heartbeats would need new servers. So the client [pings the server](../going-around-a-server.md) on another connection while it waits. A list that breaks off is asked for again, and the items up to the last are skipped.
+An offer to the last server is made again after 10 s, once a ping has overtaken it. Without the ping, a sender in a herd would lose its place in the root's backlog each time.
 
-**Test.** No test yet.
+**Test.** `TestAListGoesOnWhenItsServerFreezes`, `TestAnOrderLeavesAFrozenServer` and `TestAnOfferThatAProxyHasLostIsMadeAgain` in `internal/transfer/fetch`.
+
+**Cost.** A slow request costs a ping a second if the client has a spare. A list that goes on is read from its start.

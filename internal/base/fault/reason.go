@@ -12,6 +12,8 @@ const (
 	Unserved Reason = "unserved"
 	// NotRunning means that the node's machine answers, and says that nothing listens on its port.
 	NotRunning Reason = "not_running"
+	// Unreached means that the answer might differ if the server had reached all others. Another one may.
+	Unreached Reason = "unreached"
 	// TooSmall means that a server lacks the memory for a task although no other work holds any of it.
 	TooSmall Reason = "too_small"
 	// FormerCutoff means that the time which a request reads had expired, until retention was raised.

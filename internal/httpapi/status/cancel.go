@@ -31,6 +31,7 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	}
 	err := fault.New(fault.BadRequest, "no running query has the id %.100q", id)
 	if silent > 0 {
+		err.Reason = fault.Unreached
 		err.Message += fmt.Sprintf(", unless it is on one of the %d query servers that did not answer", silent)
 	}
 	return "", err

@@ -173,11 +173,36 @@ func (s *Service) gather(ctx context.Context, t *topology.Topology, nodes []*top
 			down := q
 			down.Below = true
 			if below, err := s.ask(ctx, n, down, time.Duration(n.Tier+1)*answerLimit); err == nil {
-				return append(own, below...)
+				return append(own, s.recheck(ctx, t, n, below, q)...)
 			}
 		}
 		return append(own, s.gather(ctx, t, children(t, n), q)...)
 	})
+}
+
+// recheck returns what a server has reported of its descendants. One that misses all of its children, or enough to cost a
+// shard its quorum, may itself be cut off. So this server then asks those too, and has the last word on the nodes that were missed.
+func (s *Service) recheck(ctx context.Context, t *topology.Topology, server *topology.Node, below []Report, q question) []Report {
+	missed := make(map[string]int)
+	for i, r := range below {
+		if r.Node.State == Unreachable {
+			missed[r.Node.Name] = i
+		}
+	}
+	all := children(t, server)
+	doubted := slices.DeleteFunc(slices.Clone(all), func(n *topology.Node) bool {
+		_, isMissed := missed[n.Name]
+		return !isMissed
+	})
+	if server.Is(s.cfg.Self) || len(doubted) < min(2, len(all)) {
+		return below
+	}
+	for _, r := range s.gather(ctx, t, doubted, q) {
+		if i, isMissed := missed[r.Node.Name]; isMissed {
+			below[i] = r
+		}
+	}
+	return below
 }
 
 // askAboutItself returns a node's report, or else one that says why there is none.

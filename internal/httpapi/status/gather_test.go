@@ -23,6 +23,8 @@ type fakeCluster struct {
 	frozen   map[string]bool
 	dead     map[string]bool
 	view     placer.View
+	// cutOff names a server that reaches no node below its tier.
+	cutOff string
 
 	mu      sync.Mutex
 	reports map[string]Report
@@ -42,7 +44,7 @@ func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, requ
 	n.mu.Lock()
 	n.peers[n.self.Name][to.Name] = true
 	n.mu.Unlock()
-	if n.frozen[to.Name] {
+	if n.frozen[to.Name] || n.cutOff == n.self.Name && to.Tier < n.self.Tier {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -143,6 +145,20 @@ func TestFrozenNodesCostOneLimitATier(t *testing.T) {
 			t.Errorf("the root called %d nodes, want only its children and those of frozen servers", got)
 		}
 	})
+}
+
+func TestAServerThatIsCutOffFromItsChildrenHidesNone(t *testing.T) {
+	for _, cutOff := range []string{"leaf-0", "mid-1", "root-1"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newFakeCluster(8, 4, 2, 2)
+			c.cutOff, c.dead["storage-0-a"] = cutOff, true
+			for _, n := range c.services["root-0"].Gather(t.Context()).Nodes {
+				if (n.State == Unreachable) != c.dead[n.Name] {
+					t.Errorf("with %s cut off, %s is %s", cutOff, n.Name, n.Describe())
+				}
+			}
+		})
+	}
 }
 
 func TestCancelFindsTheServer(t *testing.T) {

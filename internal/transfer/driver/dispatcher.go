@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -89,17 +90,20 @@ type call struct {
 // run returns the task's outcome, and its list of series.
 func (d *dispatcher) run(ctx context.Context, c call) (_ task.Outcome, list []byte, _ error) {
 	c.task.Watched = c.attempt.watched
-	pollCtx, stopPolling := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	var polling sync.WaitGroup
-	polling.Go(func() { list = d.poll(pollCtx, c) })
+	polling.Go(func() { list = d.poll(ctx, stop, c) })
 	outcome, err := c.route.Run(ctx, c.task, c.query)
-	stopPolling()
+	stop(nil)
 	polling.Wait()
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, fetch.ErrCutOff) {
+		err = cause
+	}
 	return outcome, list, err
 }
 
-// poll goes on until ctx ends, and returns what it has fetched of the list of series.
-func (d *dispatcher) poll(ctx context.Context, work call) (list []byte) {
+// poll goes on until ctx ends, which it brings about if the route is cut. It returns what it has fetched of the list of series.
+func (d *dispatcher) poll(ctx context.Context, stop context.CancelCauseFunc, work call) (list []byte) {
 	backoff, renewed := timing.Backoff{Min: pollPause, Max: task.PollWait}, time.Now()
 	for poll := (task.Poll{ID: work.task.ID}); ctx.Err() == nil; {
 		asked := time.Now()
@@ -108,6 +112,9 @@ func (d *dispatcher) poll(ctx context.Context, work call) (list []byte) {
 			poll.Sources, _ = work.sources(ctx) // the next poll tries again, until the task says that its URLs have expired
 		}
 		status, err := work.route.Poll(ctx, poll)
+		if errors.Is(err, fetch.ErrCutOff) {
+			stop(err)
+		}
 		if err == nil {
 			if poll.Sources != nil {
 				renewed = asked

@@ -2,12 +2,14 @@ package driver
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 const (
@@ -360,6 +362,9 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	switch {
 	case failure.Reason == fault.CallerPaused: // neither the worker nor the file is at fault
 		a.lane.lostWork = true
+		s.excuse(a)
+		return nil
+	case errors.Is(err, fetch.ErrCutOff):
 		s.excuse(a)
 		return nil
 	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes, w.tooSmall >= maxTooSmall:

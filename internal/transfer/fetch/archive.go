@@ -37,8 +37,8 @@ func (c *Client) ReadsElsewhere(ctx context.Context, place Place) (bool, error) 
 	if err != nil {
 		return false, err
 	}
-	var marks []catalog.Mark
-	err = c.doJSON(ctx, Request{Method: http.MethodGet, Path: catalog.MarksPath}, &marks)
+	lacks := func(marks []catalog.Mark) int { return max(2-len(marks), 0) }
+	marks, err := Fullest(ctx, c, Request{Method: http.MethodGet, Path: catalog.MarksPath}, lacks)
 	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
 		return false, nil
 	}
@@ -57,13 +57,13 @@ func (c *Client) HasArchive(ctx context.Context) (bool, error) {
 
 // Archive describes the cluster's archive. It is zero if there is none.
 func (c *Client) Archive(ctx context.Context) (archive catalog.Archive, _ error) {
-	err := c.doJSON(ctx, Request{Method: http.MethodGet, Path: catalog.ArchivePath}, &archive)
+	err := c.ReadJSON(ctx, Request{Method: http.MethodGet, Path: catalog.ArchivePath}, &archive)
 	return archive, err
 }
 
 // HeldLists returns the names of the lists in the archive whose files the cluster reads.
 func (c *Client) HeldLists(ctx context.Context) (lists []string, _ error) {
-	err := c.doJSON(ctx, Request{Method: http.MethodGet, Path: catalog.HeldPath}, &lists)
+	err := c.ReadJSON(ctx, Request{Method: http.MethodGet, Path: catalog.HeldPath}, &lists)
 	return lists, err
 }
 
@@ -76,8 +76,8 @@ func (c *Client) Attach(ctx context.Context, day catalog.Attachment) (catalog.At
 	header := http.Header{"Content-Type": {"application/json"}, native.HeartbeatHeader: {native.HeartbeatsInBody}}
 	for {
 		var counts catalog.Attached
-		err := c.change(ctx, func(server, name string, hasOthers bool) (bool, error) {
-			return c.offerLong(ctx, server, Request{http.MethodPost, catalog.AttachPath, header, body}, name, hasOthers, &counts)
+		err := c.change(ctx, func(tries *attempts, name string) (bool, error) {
+			return tries.offerLong(ctx, Request{http.MethodPost, catalog.AttachPath, header, body}, name, &counts)
 		})
 		if err != nil || counts.Epoch == 0 {
 			return counts, err
@@ -87,12 +87,12 @@ func (c *Client) Attach(ctx context.Context, day catalog.Attachment) (catalog.At
 }
 
 // offerLong is offer for a request whose answer of JSON follows heartbeats.
-func (c *Client) offerLong(ctx context.Context, server string, request Request, name string, hasOthers bool, answer any) (unanswered bool, _ error) {
+func (a *attempts) offerLong(ctx context.Context, request Request, name string, answer any) (unanswered bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var watchdog watchdog
 	go watchdog.watch(ctx, maxSilence, cancel)
-	response, unanswered, err := c.offer(ctx, server, request, name, hasOthers)
+	response, unanswered, err := a.offer(ctx, request, name)
 	if err != nil {
 		return unanswered, err
 	}
@@ -103,13 +103,4 @@ func (c *Client) offerLong(ctx context.Context, server string, request Request, 
 		return !isAnswered, brokenAnswerError{err}
 	}
 	return false, nil
-}
-
-func (c *Client) doJSON(ctx context.Context, request Request, answer any) error {
-	response, err := c.do(ctx, c.newAttempts(0), answerLimit, request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	return json.NewDecoder(response.Body).Decode(answer)
 }

@@ -42,6 +42,10 @@ type attempts struct {
 	notified       time.Time
 	// opinions is nil until a shard is missed. It then has that of each server which may yet be turned to.
 	opinions []*result.Trailer
+	// cluster and shardCount are the request's, if it states them. They say what the number of a shard means.
+	cluster, shardCount string
+	// isOpinion says that another server has answered already, so this one gets a single attempt.
+	isOpinion bool
 }
 
 // A brokenAnswerError ends an attempt that its server had accepted. Until then it sent heartbeats, however long that was.
@@ -59,6 +63,23 @@ func (a *attempts) server() string {
 	return servers[a.index%len(servers)]
 }
 
+// hasOthers reports whether some server beside the present one has not failed yet.
+func (a *attempts) hasOthers() bool { return a.failures+1 < len(a.client.config.Servers) }
+
+// repeat calls try until it succeeds with the present server, or has failed for good.
+func (a *attempts) repeat(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil {
+			a.succeeded()
+			return nil
+		}
+		if err := a.failed(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
 func (a *attempts) succeeded() {
 	if a.failures > 0 {
 		a.client.preferred.Store(int64(a.index))
@@ -68,8 +89,16 @@ func (a *attempts) succeeded() {
 
 // failed waits until the next attempt is due, or returns the error that ends the request.
 func (a *attempts) failed(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
+	switch {
+	case ctx.Err() != nil:
 		return fault.New(fault.Cancelled, "%v", context.Cause(ctx))
+	case a.isOpinion:
+		return err
+	case fault.Is(err, fault.ShardUnavailable) && a.turnFrom(ctx, fault.From(err).Shards):
+		return nil
+	case fault.ReasonOf(err) == fault.Unreached && a.hasOthers():
+		a.failing, a.heard, a.index, a.failures = time.Now(), time.Now(), a.index+1, a.failures+1
+		return nil
 	}
 	failure, config, from := fault.From(err), a.client.config, a.server()
 	if _, isUntrusted := errors.AsType[untrustedError](err); !isUntrusted {

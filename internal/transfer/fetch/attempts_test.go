@@ -73,6 +73,9 @@ func (s restarter) hold(r *http.Request, beat func()) error {
 }
 
 func (s restarter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == pingPath {
+		s.work = 0
+	}
 	if r.Header.Get(native.HeartbeatHeader) == "" || s.isDown(r.URL.Host) {
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, s.hold(r, func() {})
 	}

@@ -19,6 +19,9 @@ import (
 const (
 	// offerLimit is how long a server has to ask for a body, while there are others that have not been tried.
 	offerLimit = 5 * time.Second
+	// lastOfferLimit replaces it for the last server, and is longer than that lets a request queue. It counts once a ping has
+	// overtaken the offer, which a proxy has then lost. Until then, the offer may just be waiting among many connections.
+	lastOfferLimit = 10 * time.Second
 	// withdrawalLimit is a little longer than a server waits for a shard.
 	withdrawalLimit = 12 * time.Second
 )
@@ -29,19 +32,19 @@ const (
 // An attempt whose body has left, and which no server has answered, is withdrawn before the next one is made.
 // If that cannot be confirmed, Change fails.
 func (c *Client) Change(ctx context.Context, request Request) (response *http.Response, _ error) {
-	err := c.change(ctx, func(server, name string, hasOthers bool) (unanswered bool, err error) {
-		response, unanswered, err = c.offer(ctx, server, request, name, hasOthers) //nolint:bodyclose // the caller closes it
+	err := c.change(ctx, func(tries *attempts, name string) (unanswered bool, err error) {
+		response, unanswered, err = tries.offer(ctx, request, name) //nolint:bodyclose // the caller closes it
 		return unanswered, err
 	})
 	return response, err
 }
 
 // change makes named attempts until one succeeds, and withdraws each that try leaves unanswered.
-func (c *Client) change(ctx context.Context, try func(server, name string, hasOthers bool) (unanswered bool, _ error)) error {
+func (c *Client) change(ctx context.Context, try func(tries *attempts, name string) (unanswered bool, _ error)) error {
 	for tries := c.newAttempts(0); ; {
 		server, epoch := tries.server(), max(c.epoch.Load(), withdrawal.FirstEpoch)
 		name := withdrawal.NewName(epoch)
-		unanswered, err := try(server, name, tries.failures+1 < len(c.config.Servers))
+		unanswered, err := try(tries, name)
 		if err == nil {
 			tries.succeeded()
 			return nil
@@ -50,7 +53,10 @@ func (c *Client) change(ctx context.Context, try func(server, name string, hasOt
 			c.epoch.Store(next)
 			continue
 		}
-		err = tries.failed(ctx, err)
+		missedShard := fault.Is(err, fault.ShardUnavailable)
+		if err = tries.failed(ctx, err); err == nil && missedShard { // the server is cut off, and its calls may yet arrive
+			unanswered = true
+		}
 		if err == nil && unanswered {
 			err = c.withdraw(ctx, &attempts{client: c, index: tries.index}, name)
 		}
@@ -86,33 +92,31 @@ func nextEpoch(err error) (epoch uint64) {
 }
 
 // offer makes one attempt. If that fails, unanswered says that it may still take effect.
-func (c *Client) offer(
-	ctx context.Context, server string, request Request, name string, hasOthers bool,
-) (_ *http.Response, unanswered bool, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	r, err := c.newRequest(ctx, server, request)
-	if err != nil {
-		cancel(nil)
-		return nil, false, err
-	}
-	body := &offeredBody{bytes: request.Body}
-	r.Header.Set(writeproto.AttemptHeader, name)
-	r.Header.Set("Expect", "100-continue")
-	r.Body, r.GetBody = body.open(), func() (io.ReadCloser, error) { return body.open(), nil }
-
-	defer time.AfterFunc(answerLimit, func() { cancel(silence(answerLimit)) }).Stop()
-	defer time.AfterFunc(offerLimit, func() {
-		if hasOthers && body.holdBack() {
-			cancel(silence(offerLimit))
+func (a *attempts) offer(ctx context.Context, request Request, name string) (_ *http.Response, unanswered bool, _ error) {
+	c, server, hasOthers, body := a.client, a.server(), a.hasOthers(), &offeredBody{bytes: request.Body}
+	response, err := a.exchange(ctx, answerLimit, func(ctx context.Context) (*http.Response, error) {
+		ctx, cancel := context.WithCancelCause(ctx) // it also ends with the exchange
+		limit := lastOfferLimit
+		if hasOthers {
+			limit = offerLimit
 		}
-	}).Stop()
-	response, err := c.roundTrip(r)
+		defer time.AfterFunc(limit, func() {
+			if body.state.Load() == bodyOffered && (hasOthers || c.ping(ctx, server)) && body.holdBack() {
+				cancel(silence(limit))
+			}
+		}).Stop()
+		r, err := c.newRequest(ctx, server, request)
+		if err != nil {
+			return nil, err
+		}
+		r.Header.Set(writeproto.AttemptHeader, name)
+		r.Header.Set("Expect", "100-continue")
+		r.Body, r.GetBody = body.open(), func() (io.ReadCloser, error) { return body.open(), nil }
+		return c.roundTrip(r)
+	})
 	if err == nil {
-		response.Body = cancelOnClose{response.Body, cancel}
 		return response, false, nil
 	}
-	defer cancel(nil)
-
 	refusal, hasStatus := errors.AsType[*StatusError](err)
 	isAnswered := hasStatus && (refusal.fromServer || refusal.Status < http.StatusInternalServerError)
 	return nil, !body.holdBack() && !isAnswered, err

@@ -151,38 +151,51 @@ func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error
 	return c.do(ctx, c.newAttempts(0), answerLimit, request)
 }
 
-func (c *Client) do(ctx context.Context, attempts *attempts, limit time.Duration, request Request) (*http.Response, error) {
-	return attempts.repeat(ctx, limit, func(ctx context.Context, server string) (*http.Response, error) { return c.send(ctx, server, request) })
+func (c *Client) do(ctx context.Context, attempts *attempts, limit time.Duration, request Request) (response *http.Response, _ error) {
+	send := func(ctx context.Context) (*http.Response, error) { return c.send(ctx, attempts.server(), request) }
+	err := attempts.repeat(ctx, func() (err error) {
+		response, err = attempts.exchange(ctx, limit, send) //nolint:bodyclose // the caller closes it
+		return err
+	})
+	return response, err
 }
 
-func (a *attempts) repeat(
-	ctx context.Context, limit time.Duration, send func(ctx context.Context, server string) (*http.Response, error),
-) (*http.Response, error) {
-	for {
-		attempt, cancel := context.WithCancelCause(ctx)
-		timer := time.AfterFunc(limit, func() { cancel(silence(limit)) })
-		response, err := send(attempt, a.server())
-		timer.Stop()
-		if err == nil {
-			a.succeeded()
-			response.Body = cancelOnClose{response.Body, cancel}
-			return response, nil
+// Read is Do for a request that is also sent again if its answer breaks off, or ends with a failure that another
+// attempt may be spared. So read may be given several bodies. It passes their errors on.
+func (c *Client) Read(ctx context.Context, request Request, read func(body io.Reader) error) error {
+	attempts := c.newAttempts(0)
+	return attempts.repeat(ctx, func() error { return attempts.read(ctx, request, read) })
+}
+
+// ReadJSON is Read for an answer of JSON.
+func (c *Client) ReadJSON(ctx context.Context, request Request, answer any) error {
+	return c.Read(ctx, request, decodeInto(answer))
+}
+
+func decodeInto(answer any) func(io.Reader) error {
+	return func(body io.Reader) error {
+		if err := json.NewDecoder(body).Decode(answer); err != nil {
+			return fmt.Errorf("read the server's answer: %w", err)
 		}
-		cancel(nil)
-		if err := a.failed(ctx, err); err != nil {
-			return nil, err
-		}
+		return nil
 	}
 }
 
-type cancelOnClose struct {
-	io.ReadCloser
-	cancel context.CancelCauseFunc
+// read makes one attempt of a Read.
+func (a *attempts) read(ctx context.Context, request Request, read func(io.Reader) error) error {
+	return a.readFrom(ctx, func(ctx context.Context) (*http.Response, error) { return a.client.send(ctx, a.server(), request) }, read)
 }
 
-func (c cancelOnClose) Close() error {
-	defer c.cancel(nil)
-	return c.ReadCloser.Close()
+func (a *attempts) readFrom(ctx context.Context, send func(context.Context) (*http.Response, error), read func(io.Reader) error) error {
+	response, err := a.exchange(ctx, answerLimit, send)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := read(response.Body); err != nil {
+		return brokenAnswerError{err}
+	}
+	return nil
 }
 
 // send makes one attempt on one server.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -15,11 +16,15 @@ import (
 const lineagePatience = time.Minute
 
 // Lineage asks since when the cluster has kept all that it saved.
-func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) {
+func (c *Client) Lineage(ctx context.Context) (result.Lineage, error) {
+	return c.lineage(ctx, askLineage)
+}
+
+func (c *Client) lineage(ctx context.Context, ask question[result.Lineage]) (result.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryFor+lineagePatience)
 	defer cancel()
-	err := c.ask(ctx, 0, lineageRequest(), &lineage)
-	return lineage, err
+	isWhole := func(lineage result.Lineage) bool { return !lineage.Partial }
+	return askForBest(ctx, c, ask, isWhole, func(a, than result.Lineage) bool { return isWhole(a) && !isWhole(than) })
 }
 
 // AwaitLineage asks until a lineage is good enough, as it may not be while shards start.
@@ -40,31 +45,23 @@ func (c *Client) AwaitLineage(ctx context.Context, isEnough func(result.Lineage)
 // LineageAtStart is Lineage for an export that is about to begin. It returns zero if the servers answer, but cannot tell.
 // It fails only if none answers, since the export would then wait as long again.
 func (c *Client) LineageAtStart(ctx context.Context) (result.Lineage, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.RetryFor+lineagePatience)
-	defer cancel()
-	useless := 0
-	for attempts := c.newAttempts(0); ; {
-		var lineage result.Lineage
-		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), lineageRequest(), &lineage)
-		if err == nil {
-			attempts.succeeded()
-			return lineage, nil
-		}
+	var useless atomic.Int64
+	lineage, err := c.lineage(ctx, func(ctx context.Context, a *attempts) (result.Lineage, error) {
+		lineage, err := askLineage(ctx, a)
 		_, isRefusal := errors.AsType[*StatusError](err)
-		if _, isBroken := errors.AsType[brokenAnswerError](err); isBroken || isRefusal {
-			useless++
+		_, isBroken := errors.AsType[brokenAnswerError](err)
+		if (isRefusal || isBroken) && int(useless.Add(1)) > len(c.config.Servers) {
+			err = errors.New("no server can tell")
 		}
-		if useless > len(c.config.Servers) {
-			return result.Lineage{}, nil
-		}
-		if err = attempts.failed(ctx, err); useless == 0 && fault.Is(err, fault.Unavailable) {
-			return result.Lineage{}, err
-		} else if err != nil {
-			return result.Lineage{}, nil
-		}
+		return lineage, err
+	})
+	if err == nil || useless.Load() == 0 && fault.Is(err, fault.Unavailable) {
+		return lineage, err
 	}
+	return result.Lineage{}, nil
 }
 
-func lineageRequest() Request {
-	return Request{Method: http.MethodGet, Path: result.LineagePath, Header: http.Header{}}
+func askLineage(ctx context.Context, a *attempts) (lineage result.Lineage, _ error) {
+	err := a.post(ctx, Request{Method: http.MethodGet, Path: result.LineagePath, Header: http.Header{}}, &lineage)
+	return lineage, err
 }

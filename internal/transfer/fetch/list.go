@@ -1,27 +1,54 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // SeriesPath lists label sets.
 const SeriesPath = "/api/v1/series"
 
-// List passes on the items of one of Prometheus's lists, until yield has had enough.
-func List[T any](ctx context.Context, c *Client, request Request, yield func(T) bool) error {
-	response, err := c.Do(ctx, request)
-	if err != nil {
-		return err
+// An Item is a name, a value, or a label set.
+type Item interface{ string | map[string]string }
+
+// List passes on the items of one of Prometheus's lists, until yield has had enough. If an answer breaks off,
+// it asks again, and skips the items up to the last that it has passed on.
+func List[T Item](ctx context.Context, c *Client, request Request, yield func(T) bool) error {
+	var last series.Key
+	return c.Read(ctx, request, func(body io.Reader) error {
+		after := last
+		return readList(body, func(item T) bool {
+			key := keyOf(item)
+			if after != nil && bytes.Compare(key, after) <= 0 {
+				return true
+			}
+			last = key
+			return yield(item)
+		})
+	})
+}
+
+// keyOf returns what a list is sorted by.
+func keyOf[T Item](item T) (key series.Key) {
+	switch item := any(item).(type) {
+	case string:
+		key = series.AppendField(key, item)
+	case map[string]string:
+		for _, name := range slices.Sorted(maps.Keys(item)) {
+			key = series.AppendField(series.AppendField(key, name), item[name])
+		}
 	}
-	defer response.Body.Close()
-	return readList(response.Body, yield)
+	return key
 }
 
 // ListSeries is List for the labels of the series that have a sample in query's range.

@@ -97,7 +97,7 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 		switch {
 		case err == io.EOF: //nolint:errorlint // only advance's own io.EOF means whole
 			s.err = err
-		case errors.Is(err, errTurned), s.attempts.turnFromError(ctx, err, s.query.Cluster, s.query.statedCount(nil)):
+		case errors.Is(err, errTurned):
 		case s.followCutoff(err):
 			s.err = s.checkCutoff(ctx)
 		case accepted:
@@ -183,7 +183,7 @@ func (s *Stream) nextFrame(ctx context.Context) (arrival, error) {
 		return frame, err
 	}
 	for _, gap := range frame.span.Missing() {
-		if s.attempts.turnFrom(ctx, []int{gap.Shard}, s.query.Cluster, s.query.statedCount(nil)) {
+		if s.attempts.turnFrom(ctx, []int{gap.Shard}) {
 			frame.Records.Release()
 			return arrival{}, errTurned
 		}
@@ -223,6 +223,7 @@ func (s *Stream) reopen(ctx context.Context) (err error) {
 	if s.response, err = openResponse(ctx, s.attempts, rest, values); err == nil {
 		s.query.Cluster, s.query.zoneDigest = s.response.cluster, cmp.Or(s.query.zoneDigest, s.response.zoneDigest)
 	}
+	s.attempts.cluster, s.attempts.shardCount = s.query.Cluster, s.query.statedCount(nil)
 	return err
 }
 

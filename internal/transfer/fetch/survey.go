@@ -26,17 +26,12 @@ func (c *Client) SurveyBy(ctx context.Context, query Query, parts int, by result
 
 // ask posts request until a server has answered it in JSON, or has failed it for good. It begins at the lane-th.
 func (c *Client) ask(ctx context.Context, lane int, request Request, answer any) error {
-	for attempts := c.newAttempts(lane); ; {
-		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), request, answer)
-		if err == nil {
-			attempts.succeeded()
-			return nil
-		}
-		if attempts.turnFromError(ctx, err, "", request.Header.Get(result.ShardCountHeader)) {
-			continue
-		}
-		if err := attempts.failed(ctx, err); err != nil {
-			return err
-		}
-	}
+	attempts := c.newAttempts(lane)
+	attempts.shardCount = request.Header.Get(result.ShardCountHeader)
+	return attempts.repeat(ctx, func() error { return attempts.post(ctx, request, answer) })
+}
+
+// post is Client.post for the present server.
+func (a *attempts) post(ctx context.Context, request Request, answer any) error {
+	return a.client.post(ctx, a.server(), a.silenceLimit(), request, answer)
 }

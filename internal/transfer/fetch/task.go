@@ -1,24 +1,22 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/url"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/task"
 )
 
-const (
-	// pollSilence is how long a root may leave a poll without a heartbeat, if there are others to turn to.
-	// A task gets maxSilence, since leaving it costs its work.
-	pollSilence = time.Second
-	// avoidFor is how long new tasks keep away from a root that did not answer.
-	avoidFor = 30 * time.Second
-)
+// pollSilence is how long a root may leave a poll without a heartbeat, if there are others to turn to.
+// A task gets maxSilence, since leaving it costs its work.
+const pollSilence = time.Second
 
 // RetryFor returns how long c keeps trying while no server answers.
 func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
@@ -33,70 +31,40 @@ func (c *Client) RestoreWorkers(ctx context.Context, address string) (task.Worke
 	return c.workers(ctx, task.RestoreWorkersPath, address)
 }
 
+// A search is what one root has found. One that is cut off from its cluster finds only the workers of its own machine,
+// and their word on the shards would count for want of another.
+type search struct {
+	found task.Workers
+	// missed is how many shards the root does not reach. It is asked only if all workers share a machine.
+	missed int
+}
+
+func (s search) isWhole() bool { return len(s.found.Workers) > 1 && s.missed == 0 }
+
+func (s search) isBetter(than search) bool {
+	order := cmp.Or(cmp.Compare(than.missed, s.missed), cmp.Compare(len(s.found.Workers), len(than.found.Workers)))
+	return s.found.Cluster == than.found.Cluster && order > 0
+}
+
 func (c *Client) workers(ctx context.Context, path, address string) (task.Workers, error) {
-	attempts := c.newAttempts(0)
-	ask := func() (workers task.Workers, err error) {
-		route := Route{root: &root{client: c, url: attempts.server()}}
-		err = route.ask(ctx, path, attempts.silenceLimit(), task.Search{Address: address}, &workers)
-		return workers, err
-	}
-	found, err := ask()
-	for ; err != nil; found, err = ask() {
-		if err := attempts.failed(ctx, err); err != nil {
-			return task.Workers{}, err
+	best, err := askForBest(ctx, c, func(ctx context.Context, a *attempts) (s search, _ error) {
+		route := Route{root: &root{client: c, url: a.server()}}
+		err := route.ask(ctx, path, a.silenceLimit(), task.Search{Address: address}, &s.found)
+		isElsewhere := func(w task.Worker) bool { return w.Machine != s.found.Workers[0].Machine }
+		if err == nil && len(c.config.Servers) > 1 && !slices.ContainsFunc(s.found.Workers, isElsewhere) {
+			trailer, _ := missedShards(ctx, a) // without it, the root is as good as another
+			s.missed = len(trailer.Missing)
 		}
-	}
-	attempts.succeeded()
-	// A root that is cut off from its cluster finds only itself.
-	for left := len(c.config.Servers) - 1; left > 0 && len(found.Workers) == 1; left-- {
-		attempts.index++
-		if other, err := ask(); err == nil && other.Cluster == found.Cluster && len(other.Workers) > 1 {
-			c.preferred.Store(int64(attempts.index))
-			found = other
-		}
-	}
-	return found, nil
-}
-
-// A Router spreads tasks over the servers that relay them. One goroutine uses it.
-type Router struct {
-	roots []*root
-	turn  int
-}
-
-type root struct {
-	client *Client
-	url    string
-	// avoidUntil is in Unix nanoseconds.
-	avoidUntil atomic.Int64
-}
-
-// NewRouter returns a Router that begins with the server that answered last.
-func (c *Client) NewRouter() *Router {
-	r := &Router{turn: int(c.preferred.Load())}
-	for _, url := range c.config.Servers {
-		r.roots = append(r.roots, &root{client: c, url: url})
-	}
-	return r
-}
-
-// To returns a route through the next root that answers, or through any if none does.
-func (r *Router) To(worker string) Route {
-	next := func() *root {
-		r.turn++
-		return r.roots[(r.turn-1)%len(r.roots)]
-	}
-	for range r.roots {
-		if root := next(); root.avoidUntil.Load() <= time.Now().UnixNano() {
-			return Route{root, worker}
-		}
-	}
-	return Route{next(), worker}
+		return s, err
+	}, search.isWhole, search.isBetter)
+	return best.found, err
 }
 
 // A Route leads to a worker through one root. It tries nothing twice.
 type Route struct {
-	root   *root
+	root *root
+	// spares are the other roots.
+	spares []*root
 	worker string
 }
 
@@ -112,6 +80,9 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		path = task.RestorePath
 	}
 	err = r.ask(ctx, path, maxSilence, t, &outcome)
+	if mayBeCutOff(err) && r.isCutOff(ctx) {
+		return task.Outcome{}, r.cutOff()
+	}
 	if err == nil && outcome.Layout != t.Layout {
 		return task.Outcome{}, fault.New(fault.Unavailable,
 			"the server runs an older release, which lacks --table and --row-group-rows; upgrade it, or leave out --in-cluster")
@@ -122,11 +93,22 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 
 // Poll returns a task's status once it has a part to be signed, or after task.PollWait.
 func (r Route) Poll(ctx context.Context, poll task.Poll) (status task.Status, err error) {
-	silence := maxSilence
-	if len(r.root.client.config.Servers) > 1 {
-		silence = pollSilence
+	if len(r.spares) == 0 {
+		err = r.ask(ctx, task.PollPath, maxSilence, poll, &status)
+		return status, err
 	}
-	err = r.ask(ctx, task.PollPath, silence, poll, &status)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for timing.Sleep(ctx, pollOverdue) {
+			if r.isCutOff(ctx) {
+				cancel(r.cutOff())
+			}
+		}
+	}()
+	if err = r.ask(ctx, task.PollPath, pollSilence, poll, &status); errors.Is(context.Cause(ctx), ErrCutOff) {
+		return task.Status{}, context.Cause(ctx)
+	}
 	return status, err
 }
 

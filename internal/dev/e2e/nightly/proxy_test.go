@@ -1,6 +1,7 @@
 package nightly_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 )
 
@@ -121,4 +123,21 @@ func TestTheClientWorksBehindProxies(t *testing.T) {
 			e2e.Run(t, export(append(wait, "--split-after=0", "--parallel", "2", "--allow-partial")...)...).Exited(3, `"shard":1`)
 		})
 	}
+}
+
+func TestNginxLeavesAFrozenRoot(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "nginx stays with the frozen root", func(t *testing.T) {
+		c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2")
+		url := proxy{program: "nginx", settings: e2e.Snippets(t, "docs/proxies.md", "nginx")[0].Text}.start(t, c)
+		var answering struct{ Server string }
+		must(t, json.Unmarshal([]byte(e2e.Run(t, "status", "--server", url, "--json").Succeeded().Stdout), &answering))
+		c.Pause(answering.Server)
+		defer c.Resume(answering.Server)
+		curl := exec.CommandContext(t.Context(), e2e.Tool(t, "curl"), "-sS", "--fail", "--noproxy", "*",
+			"--max-time", "2", "--retry", "2", "--retry-delay", "1", url+"/api/v1/labels")
+		if output, err := curl.CombinedOutput(); err != nil {
+			t.Errorf("nginx stays with the frozen root: %s", output)
+		}
+	})
 }

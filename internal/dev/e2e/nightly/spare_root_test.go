@@ -24,6 +24,7 @@ func TestAnExportLeavesARootThatIsCutOffFromAShard(t *testing.T) {
 	for _, node := range wrong.Replicas(1) {
 		node.Address = e2e.FreeAddress(t)
 	}
+	wrong.Node("root-1").Address = e2e.FreeAddress(t) // or it would read through that one
 	must(t, wrong.Save(c.TopologyFile()))
 	c.Restart("root-0")
 	must(t, sound.Save(c.TopologyFile()))
@@ -33,4 +34,9 @@ func TestAnExportLeavesARootThatIsCutOffFromAShard(t *testing.T) {
 			t.Errorf("with %v, the export ends with %s, want %s", flags, got, want)
 		}
 	}
+
+	// So do the other commands.
+	spare := "--server=" + c.Node("root-1").URL
+	c.Sluice("status", spare, "--check").Exited(0, "reaches less of the cluster")
+	c.Sluice("backup", spare, "--to", t.TempDir()).Exited(0, "reaches less of the cluster")
 }
