@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
+	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/learn"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -48,6 +49,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	r, err := replica.Open(replica.Config{
 		Nodes: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
 		Placers: placers, OnUpgrade: record.Begin, Locate: n.locate, Archive: bucket.Chunks,
+		Abstains: heal.MustAbstain(n.dataDir()),
 	})
 	if err != nil {
 		return nil, err

@@ -50,12 +50,11 @@ type tenancy struct {
 func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy, error) {
 	spreader := heal.Spreader{Placers: placers, Self: n.Self}
 	if r != nil {
-		spreader.IsFull, spreader.RetentionVotes = r.IsFull, r.RetentionVotes
+		spreader.Replica = r
 	}
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}
 	if r != nil {
-		t.tenant.AskToLeave = r.AskToLeave
 		// Shard 0's unused disks found the map. Retired ones that were formatted again would found a second,
 		// and on its word take the shard from the nodes that have its data.
 		if n.Self.Shard == 0 && r.IsUnused() {

@@ -1,16 +1,13 @@
 # A new replica can misjudge its shard's retention
 
-**Class:** loss. **State:** open.
+**Class:** hang. **State:** open.
 
 **Found by** the model that fixed the rest.
 
-**How it showed.** By reading, after [the fix](stale-settings-can-still-reach-a-shard.md).
+**How it showed.** By reading, after [the fix](stale-settings-can-still-reach-a-shard.md). A replica on a new disk takes the longer retention of its two peers if the outvoted one cannot tell that it is outvoted: it has not caught up, the cutoff is final just then, or a leader of cbf88cf3 has taken the cutoff back. That loses nothing, but days stop expiring until `data_dir/settings` is deleted.
 
-- Spares with a stale retention keep it if they form a new shard while its parent runs cbf88cf3, and has a final cutoff from a retention that has ended.
-- A replica on a new disk takes the longer retention of its two peers if the outvoted one cannot tell that it is outvoted: it has not caught up, or the cutoff is final just then. That loses nothing, but days stop expiring until `data_dir/settings` is deleted.
+**Cause.** Only a cutoff that is not yet final shows what two replicas agree on.
 
-**Cause.** cbf88cf3 tells only the replicas of its own shard which cutoff it finds due. And only a cutoff that is not yet final shows what two replicas agree on.
+**Fix.** None. Two peers that differ look the same whichever is stale, and the longer retention is the safe choice. The log would have to record the retention itself. The case that lost samples [is fixed](heirs-took-their-settings-from-each-other.md).
 
-**Fix.** None. Running such spares without a retention would end that of every shard which grows during an upgrade.
-
-**Test.** None yet.
+**Test.** `TestANewDiskKeepsARetentionWhoseCutoffIsFinal`, expected to fail.

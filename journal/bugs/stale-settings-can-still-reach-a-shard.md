@@ -25,7 +25,7 @@ An independent tester (a model) broke the first version of this in three ways.
 | A node overruled a shorter retention in its file while a peer was away. | The question stayed open when the file changed. | The note records the change, for each setting. |
 | Beside cbf88cf3, a retention that had been turned off came back. | That release cannot tell its settings, so the node read them from its cutoff. But a final cutoff stays for ever. | That is now only a guess, which leaves the question open. Once the node has caught up, it goes by the cutoff that each peer finds due, which their messages have always carried. |
 
-Keeping the settings in the map was not needed. Running without a retention until the peers answer was rejected: every refill would need a restart. A node's own file thus holds until the first answer, but a new cutoff only hides samples, and is taken back.
+Keeping the settings in the map was not needed. Running without a retention until the peers answer was rejected: every refill would need a restart. A node's own file thus held until the first answer, which [proved wrong](a-new-disks-vote-outvotes-the-right-retention.md).
 
 A query server does nothing with `retention`. With a stale `archive` it refuses to attach days or to list held files, so nothing is removed.
 

@@ -90,9 +90,6 @@ func holdsReplica(dir datadir.Dir) bool {
 type Tenant struct {
 	Spreader
 	Dir datadir.Dir
-	// AskToLeave succeeds if the node's shard can do without its disk. It takes the seat that the map has for
-	// the node now. A spare has none. What the proof does not cover is set aside.
-	AskToLeave func(ctx context.Context, next topology.Seat) (datadir.Proof, error)
 
 	// proof and takeover pass from Await to Move.
 	proof    datadir.Proof
@@ -189,7 +186,7 @@ func (t *Tenant) mayLeave(ctx context.Context, now *topology.Topology, next topo
 		voters := now.Replicas(t.Self.Shard)
 		t.ExchangeAll(ctx, voters[:])
 	}
-	proof, err := t.AskToLeave(ctx, next)
+	proof, err := t.Replica.AskToLeave(ctx, next)
 	t.proof = proof
 	t.refusal.Store(&err)
 	return err == nil

@@ -22,6 +22,7 @@ import (
 // while they are idle, and a growth gives three of them a shard at once. So a spare that takes a seat keeps the shard's
 // retention if that is longer, and uses the archive as the shard does, until its own file changes in that setting.
 // So does a replica that starts on an empty disk, since each new machine may come with the same stale file.
+// Until a node has heard enough for that, it has no vote on the cutoff, or its file would outvote the peer that is right.
 
 const (
 	// settingsCall takes nothing, and returns peerSettings.
@@ -45,6 +46,8 @@ type peerSettings struct {
 	settings
 	// IsOutvoted says that its shard goes by a shorter retention.
 	IsOutvoted bool `json:",omitzero"`
+	// Abstains says that it has yet to take over its shard's retention.
+	Abstains bool `json:",omitzero"`
 	// isGuess says that the replica has to be asked again.
 	isGuess bool
 }
@@ -53,14 +56,17 @@ func (s Spreader) tellSettings() peerSettings {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout/2)
 	defer cancel()
 	own, votes := settingsOf(s.Placers.Topology.Snapshot()), s.votes(ctx)
-	return peerSettings{settings: own, IsOutvoted: votes != nil && retention.Due(time.Now(), own.Retention) < votes.Agreed}
+	return peerSettings{
+		settings: own, IsOutvoted: votes != nil && retention.Due(time.Now(), own.Retention) < votes.Agreed,
+		Abstains: s.Replica != nil && s.Replica.Abstains(),
+	}
 }
 
 func (s Spreader) votes(ctx context.Context) *retention.Votes {
-	if s.RetentionVotes == nil {
+	if s.Replica == nil {
 		return nil
 	}
-	return s.RetentionVotes(ctx)
+	return s.Replica.RetentionVotes(ctx)
 }
 
 // byRetention puts the settings that keep the least first.
@@ -78,7 +84,10 @@ func (s settings) joining(replicas []peerSettings) settings {
 	if slices.IndexFunc(sorted, func(r peerSettings) bool { return r.IsOutvoted }) == len(sorted)-1 { // two would take the cutoff back
 		sorted = sorted[:len(sorted)-1]
 	}
-	for _, r := range sorted[:min(2, len(sorted))] {
+	if !slices.ContainsFunc(sorted, func(r peerSettings) bool { return r.Abstains }) { // that one may yet side with the longest
+		sorted = sorted[:min(2, len(sorted))]
+	}
+	for _, r := range sorted {
 		if byRetention(s, r.settings) < 0 {
 			s.Retention = r.Retention
 		}
@@ -125,9 +134,16 @@ type takeover struct {
 	Filed, Kept settings
 	// IsOpen says that the node has yet to hear both its peers' settings.
 	IsOpen bool `json:",omitzero"`
+	// AsksParent says that it has yet to hear those of its shard's parent. Its peers are as new as it is.
+	AsksParent bool `json:",omitzero"`
 	// These say that the operator has changed a setting since, so that no peer's counts any more.
 	HasNewRetention, HasNewArchive bool `json:",omitzero"`
 }
+
+func (t takeover) abstains() bool { return t.IsOpen && !t.HasNewRetention }
+
+// MustAbstain reports whether a replica starts without a vote on the cutoff. It follows Recall.
+func MustAbstain(dir datadir.Dir) bool { return readTakeover(dir, settings{}).abstains() }
 
 // after returns what is left of it once the file has other settings.
 func (t takeover) after(filed settings) takeover {
@@ -164,6 +180,7 @@ func recallSettings(dir datadir.Dir, file *topology.Topology, self *topology.Nod
 	noted := readTakeover(dir, settingsOf(file))
 	left := noted.after(settingsOf(file))
 	left.IsOpen = !self.IsSpare() && (left.IsOpen || !holdsReplica(dir) && !dir.MayHave(seatNote))
+	left.AsksParent = left.AsksParent && self.Shard >= file.FirstShards()
 	if left != noted {
 		_ = left.save(dir) // a full disk must start too, and the next start comes to the same settings
 	}
@@ -177,11 +194,10 @@ func recallSettings(dir datadir.Dir, file *topology.Topology, self *topology.Nod
 	return &amended
 }
 
-// askSettings asks the other replicas whose data a node is to get in a seat. Those of release cbf88cf3 may answer without telling.
-func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat topology.Seat) (told []peerSettings, hasAnswer bool) {
+// askSettings asks the other replicas that have a shard's data. Those of release cbf88cf3 may answer without telling.
+func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source int) (told []peerSettings, hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	source := seat.Shard
 	for source >= t.Shards {
 		source = t.Parent(source)
 	}
@@ -189,9 +205,11 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat to
 		calls   sync.WaitGroup
 		answers [topology.Replicas]*peerSettings
 		isOld   [topology.Replicas]bool
+		asked   int
 	)
 	for i, node := range t.Replicas(source) {
 		if !node.Is(s.Self) {
+			asked++
 			calls.Go(func() {
 				var err error
 				answers[i], err = wire.CallJSON[*peerSettings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
@@ -207,13 +225,17 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, seat to
 			told = append(told, *answer)
 		}
 	}
+	for i, r := range told {
+		told[i].isGuess = r.isGuess || r.Abstains && len(told) < asked
+	}
 	return told, len(told) > 0 || slices.Contains(isOld[:], true)
 }
 
 // takeOverSettings is for a spare. It fails if no replica answers, and so none could supply the seat's data either.
 func (t *Tenant) takeOverSettings(ctx context.Context, now *topology.Topology, seat topology.Seat) bool {
-	told, hasAnswer := t.askSettings(ctx, now, seat)
+	told, hasAnswer := t.askSettings(ctx, now, seat.Shard)
 	if hasAnswer {
+		t.takeover.AsksParent = seat.Shard >= now.Shards
 		t.takeover = t.takeover.hearing(told)
 	}
 	return hasAnswer
@@ -223,7 +245,7 @@ func (t *Tenant) takeOverSettings(ctx context.Context, now *topology.Topology, s
 func (t takeover) hearing(told []peerSettings) takeover {
 	t.IsOpen = len(told) < topology.Replicas-1 || slices.ContainsFunc(told, func(r peerSettings) bool { return r.isGuess })
 	if !t.IsOpen {
-		t.Kept = t.Filed
+		t.Kept, t.AsksParent = t.Filed, false
 	}
 	t.Kept = t.Kept.joining(told)
 	if t.HasNewRetention {
@@ -237,14 +259,29 @@ func (t takeover) hearing(told []peerSettings) takeover {
 
 // needsOtherSettings goes on with a replica's open takeover, and reports whether the node has to start anew for it.
 func (t *Tenant) needsOtherSettings(ctx context.Context, now *topology.Topology) bool {
-	if !t.takeover.IsOpen || t.Self.IsSpare() {
+	if t.Self.IsSpare() {
 		return false
 	}
-	told, _ := t.askSettings(ctx, now, t.Self.Seat())
+	if t.takeover.IsOpen && t.hearsNews(ctx, now) && t.takeover.Kept != settingsOf(now) {
+		return true
+	}
+	if !t.takeover.abstains() {
+		t.Replica.EndAbstention()
+	}
+	return false
+}
+
+// hearsNews asks for the settings again, and reports whether the takeover has changed.
+func (t *Tenant) hearsNews(ctx context.Context, now *topology.Topology) bool {
+	source := t.Self.Shard
+	if t.takeover.AsksParent {
+		source = now.Parent(source)
+	}
+	told, _ := t.askSettings(ctx, now, source)
 	heard := t.takeover.hearing(told)
 	if heard == t.takeover || heard.save(t.Dir) != nil { // a full disk tries again
 		return false
 	}
 	t.takeover = heard
-	return heard.Kept != settingsOf(now)
+	return true
 }

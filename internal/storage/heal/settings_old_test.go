@@ -30,15 +30,19 @@ func TestAnOldReplicasCutoffShowsItsRetention(t *testing.T) {
 	}
 }
 
+type besideAPeerThatKeepsAll struct{ Replica }
+
+func (besideAPeerThatKeepsAll) RetentionVotes(context.Context) *retention.Votes {
+	votes := &retention.Votes{Agreed: series.MinTime}
+	votes.Due[0] = new(series.MinTime)
+	return votes
+}
+
 func TestTheVotesOfOldReplicasCorrectAGuessFromTheirCutoff(t *testing.T) {
 	stale := settings{Retention: 48 * time.Hour}
 	guess := peerSettings{settings: stale, isGuess: true}
 	guessed := takeover{Filed: stale, Kept: stale}.hearing([]peerSettings{guess, guess})
-	s := Spreader{Self: &topology.Node{Replica: 1}, RetentionVotes: func(context.Context) *retention.Votes {
-		votes := &retention.Votes{Agreed: series.MinTime}
-		votes.Due[0] = new(series.MinTime)
-		return votes
-	}}
+	s := Spreader{Self: &topology.Node{Replica: 1}, Replica: besideAPeerThatKeepsAll{}}
 	told := *s.askOld(t.Context(), &topology.Node{}, stale)
 	if got := guessed.hearing([]peerSettings{told, told}); !guessed.IsOpen || got.IsOpen || got.Kept.Retention != 0 {
 		t.Errorf("the guess leaves %+v, and the votes %+v", guessed, got)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -57,4 +58,20 @@ func TestAChangedFileEndsAnOpenTakeoverInThatSettingAlone(t *testing.T) {
 	if got := open.after(moved).hearing(peer).Kept; got != moved {
 		t.Errorf("with a new archive it runs with %v", got)
 	}
+}
+
+func TestAReplicaThatAbstainsOutvotesNobody(t *testing.T) {
+	short := settings{Retention: time.Hour}
+	if got := short.joining([]peerSettings{{}, {settings: short}, {settings: short, Abstains: true}}); got.Retention != 0 {
+		t.Errorf("it runs with %v", got)
+	}
+}
+
+func TestANewDiskKeepsARetentionWhoseCutoffIsFinal(t *testing.T) {
+	knownbug.Expect(t, "it runs with", func(t *testing.T) {
+		short := settings{Retention: time.Hour}
+		if got := short.joining([]peerSettings{{}, {settings: short}}); got != short {
+			t.Errorf("it runs with %v", got)
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
 
@@ -51,15 +52,27 @@ type exchange struct {
 type Spreader struct {
 	Placers *placer.Client
 	Self    *topology.Node
-	// IsFull reports whether a storage node's replica lacks room. Any other node has none.
-	IsFull func() bool
-	// RetentionVotes is that replica's too. It returns nil if the replica cannot tell.
-	RetentionVotes func(context.Context) *retention.Votes
+	// Replica is nil on a spare, and on a query server.
+	Replica Replica
+}
+
+// A Replica is what runs in a storage node's seat.
+type Replica interface {
+	// IsFull reports whether it lacks room.
+	IsFull() bool
+	// RetentionVotes returns nil if it cannot tell.
+	RetentionVotes(context.Context) *retention.Votes
+	// Abstains reports whether it has no vote on the cutoff, which lasts until EndAbstention.
+	Abstains() bool
+	EndAbstention()
+	// AskToLeave succeeds if its shard can do without its disk. It takes the seat that the map has for
+	// the node now. What the proof does not cover is set aside.
+	AskToLeave(ctx context.Context, next topology.Seat) (datadir.Proof, error)
 }
 
 // holds returns the seat whose data a storage node has, or nil if the node could not fill one.
 func (s Spreader) holds() *topology.Seat {
-	if s.Self.Role != topology.Storage || s.IsFull != nil && s.IsFull() {
+	if s.Self.Role != topology.Storage || s.Replica != nil && s.Replica.IsFull() {
 		return nil
 	}
 	return new(s.Self.Seat())

@@ -8,10 +8,19 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
 
-// dueCutoff returns the cutoff by this replica's own clock and setting.
+// dueCutoff returns the cutoff by this replica's own clock and setting, or retention.NoVote.
 func (r *Replica) dueCutoff() int64 {
+	if r.Abstains() {
+		return retention.NoVote
+	}
 	return retention.Due(r.cfg.now(), r.cfg.Nodes.Snapshot().Retention)
 }
+
+// Abstains reports whether the replica has no vote on the cutoff.
+func (r *Replica) Abstains() bool { return r.abstains.Load() }
+
+// EndAbstention gives it that vote, from its next message on.
+func (r *Replica) EndAbstention() { r.abstains.Store(false) }
 
 // RetentionVotes returns nil unless the replica has caught up.
 func (r *Replica) RetentionVotes(ctx context.Context) *retention.Votes {

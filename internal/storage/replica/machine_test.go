@@ -137,9 +137,10 @@ func (s *shard) boot(m *machine) error {
 		m.replica, err = s.openArchiving(Config{
 			Nodes: placers.Topology, Self: self, Network: e, Placers: placers, Ledger: s.newLedger(flow.NewStorageLedger), Log: log,
 			Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
-			fs:     dir.FS,
-			now:    func() time.Time { return time.Now().Add(clockError) },
-			random: func() uint64 { return series.Mix(draws.Add(1)) },
+			Abstains: s.healAfter > 0 && heal.MustAbstain(m.folder(log)),
+			fs:       dir.FS,
+			now:      func() time.Time { return time.Now().Add(clockError) },
+			random:   func() uint64 { return series.Mix(draws.Add(1)) },
 		})
 		if err != nil {
 			s.plug(m.node, nil)

@@ -77,6 +77,9 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 			"err := t.saveNotes(t.Self.Seat())", "t.takeover = takeover{}; err := t.saveNotes(t.Self.Seat())"},
 		"an outvoted retention spreads": {"TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer", "../heal/settings.go",
 			"return r.IsOutvoted", "return false"},
+		"a new disk votes at once": {"TestANewDiskBesideAStaleFileExpiresNothing", "expire.go", "if r.Abstains() {", "if false {"},
+		"heirs ask only each other": {"TestHeirsGoOnAskingTheirParentForItsRetention", "../heal/settings.go",
+			"if t.takeover.AsksParent {", "if false {"},
 		"a changed file changes nothing": {stale, "../heal/settings.go", "filed.Retention != t.Filed.Retention", "false"},
 	})
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Memory int64
 	// Archive is nil in a cluster without one.
 	Archive *remote.Client
+	// Abstains says that the retention in Nodes may be stale, so that it gives no vote until EndAbstention.
+	Abstains bool
 	// OnUpgrade, if set, is called when the replica opens a log from before version 4.
 	// That log may be an old copy, and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error
@@ -114,6 +116,7 @@ type Replica struct {
 	pairSince time.Time
 	opened    time.Time
 	wasUnused bool
+	abstains  atomic.Bool
 	// lacksArchive is for leadership.Report.
 	lacksArchive atomic.Bool
 	audit        atomic.Pointer[audit]
@@ -146,6 +149,7 @@ func Open(cfg Config) (*Replica, error) {
 		machineNodes: len(cfg.Nodes.Snapshot().StorageOn(cfg.Self.Host())),
 		dir:          datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
+	r.abstains.Store(cfg.Abstains)
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	if err := r.mount(ctx); err != nil {

@@ -109,3 +109,49 @@ func TestSparesWithAStaleRetentionExpireNothingUntilTheirFilesChange(t *testing.
 		}
 	})
 }
+
+func TestANewDiskBesideAStaleFileExpiresNothing(t *testing.T) {
+	t.Parallel()
+	for right := range raft.Size {
+		inFamily(t, func(f *family) {
+			emptied, stale := (right+1)%raft.Size, (right+2)%raft.Size
+			f.saveOldDay()
+			f.stop(stale)
+			f.machines[stale].retention, f.machines[emptied].retention = 7*day, 7*day
+			f.start(stale)
+			f.awaitReady(A, B, C)
+			f.pass(5 * time.Second)
+			letAsk := f.impose(false, func(r route) bool { return r.method == "node.settings" && r.to.Is(f.machines[right].node) })
+			f.wipe(emptied)
+			f.start(emptied)
+			f.pass(5*time.Second + 3*greetEvery)
+			letAsk()
+			f.pass(5*time.Second + 3*greetEvery)
+			f.awaitReady(A, B, C)
+			f.expect(f.saved, A, B, C)
+			if f.live(emptied).Abstains() {
+				f.t.Error("the new disk never gets a vote")
+			}
+		})
+	}
+}
+
+func TestHeirsGoOnAskingTheirParentForItsRetention(t *testing.T) {
+	t.Parallel()
+	inFamily(t, func(f *family) {
+		f.saveOldDay()
+		f.stop(C)
+		f.machines[C].retention = 7 * day
+		f.start(C)
+		f.restartSparesWith(7 * day)
+		letAsk := f.impose(false, func(r route) bool {
+			return r.method == "node.settings" && (r.to.Is(f.machines[A].node) || r.to.Is(f.machines[B].node))
+		})
+		f.arm()()
+		f.awaitMoves("whole", func() bool { return f.areWhole(2) })
+		f.pass(3 * greetEvery)
+		letAsk()
+		f.pass(5*time.Second + 3*greetEvery)
+		f.expectHalves()
+	})
+}

@@ -37,14 +37,12 @@ type tenancy struct {
 func (s *shard) openTenancy(m *machine, self *topology.Node, dir datadir.Dir) {
 	spreader := heal.Spreader{Placers: m.placer.Client, Self: self}
 	if m.replica != nil {
-		spreader.IsFull, spreader.RetentionVotes = m.replica.IsFull, m.replica.RetentionVotes
+		spreader.Replica = m.replica
 	}
 	spreader.Register()
 	ctx, stop := context.WithCancel(context.Background())
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: dir}, stop: stop}
-	if m.tenancy = t; m.replica != nil {
-		t.tenant.AskToLeave = m.replica.AskToLeave
-	}
+	m.tenancy = t
 	scheduler := &heal.Scheduler{Spreader: spreader, Placer: m.placer, Log: dir.Log}
 	s.dying.Go(func() { scheduler.Run(ctx) })
 	s.dying.Go(func() {

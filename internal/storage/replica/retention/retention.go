@@ -20,6 +20,10 @@ import (
 
 const day = 24 * time.Hour
 
+// NoVote stands for the cutoff of a replica that does not know its shard's retention yet.
+// Release cbf88cf3 takes it for a vote to keep everything.
+const NoVote = series.MinTime - 1
+
 // Due returns the cutoff by one replica's clock and setting: a midnight in UTC.
 func Due(now time.Time, keep time.Duration) int64 {
 	if keep <= 0 {
@@ -63,8 +67,9 @@ func (k *Keeper) Count(now time.Time, source *store.Store) error {
 }
 
 // Next returns the command with which a leader moves the cutoff or makes it final, or nil.
-// due holds the cutoff that each replica which answers finds due. Next sorts it.
+// due holds the cutoff that each replica which answers finds due. Next changes it.
 func (k *Keeper) Next(source *store.Store, due []int64) []byte {
+	due = slices.DeleteFunc(due, func(cutoff int64) bool { return cutoff == NoVote })
 	if len(due) < 2 {
 		return nil
 	}
