@@ -17,7 +17,7 @@ func (n *node) openArchive() archive.Bucket {
 		return archive.Bucket{}
 	}
 	bucket := archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
-	bucket.ServeOverridden(n.network, n.dataDir().OverriddenSources)
+	bucket.ServeOverridden(n.network, n.dataDir().OverriddenSources, n.dataDir().Probe)
 	return bucket
 }
 

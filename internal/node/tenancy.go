@@ -52,8 +52,10 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 	if r != nil {
 		spreader.Replica = r
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	spreader.Disk = heal.WatchDisk(ctx, n.dataDir().Probe, spreader.Replica)
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
-	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}}
+	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}, stop: stop}
 	if r != nil {
 		// Shard 0's unused disks found the map. Retired ones that were formatted again would found a second,
 		// and on its word take the shard from the nodes that have its data.
@@ -64,12 +66,11 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 	}
 	var err error
 	if t.placer, err = placer.Open(cfg); err != nil {
+		stop()
 		return nil, err
 	}
 	n.metrics.MustRegister(t.placer)
 	spreader.Register()
-	ctx, stop := context.WithCancel(context.Background())
-	t.stop = stop
 	go n.followTokens(ctx, t.placer)
 	t.workers.Go(func() { (&heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}).Run(ctx) })
 	t.workers.Go(func() {
@@ -114,7 +115,9 @@ func newSpare(n *node) (role, error) {
 }
 
 func (s spare) health() (status.State, string) {
-	switch awaited := s.tenant.Awaits(); {
+	switch awaited, failure := s.tenant.Awaits(), s.tenant.Disk.Check(); {
+	case failure != nil:
+		return status.CatchingUp, failure.Error()
 	case awaited != "":
 		return status.CatchingUp, awaited
 	case s.placer.Topology.Snapshot().Node(s.tenant.Self.Name) == nil:

@@ -117,13 +117,14 @@ func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
 // unusable returns all nodes but the spares that answer. The map may know of a spare that this server does not.
 func (cfg Config) unusable(ctx context.Context) []*topology.Node {
 	t := cfg.Topology.Snapshot()
-	holds := cfg.Spreader.RollCall(ctx, t.Spares())
-	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return holds[n.Name] != nil })
+	answers := cfg.Spreader.RollCall(ctx, t.Spares())
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return answers[n.Name].Holds != nil })
 }
 
-// awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk, unless it is silent.
+// awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk,
+// unless it is silent or that disk fails.
 func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaited) {
-	holds, t := cfg.Spreader.ExchangeAll(ctx, nodes), cfg.Topology.Snapshot()
+	answers, t := cfg.Spreader.ExchangeAll(ctx, nodes), cfg.Topology.Snapshot()
 	reasonOf := cfg.reasons(ctx)
 	view, err := cfg.Placer.Look(ctx)
 	if err != nil || view.Lack != nil {
@@ -131,7 +132,7 @@ func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaite
 	}
 	for _, n := range nodes {
 		var waits string
-		switch held := holds[n.Name]; {
+		switch held := answers[n.Name].Holds; {
 		case !n.IsSpare() && t.Learner(n.Shard) != nil:
 			waits = " waits for " + t.Learner(n.Shard).Name + ", which is " + reasonOf(t.Learner(n.Shard))
 		case !n.IsSpare():

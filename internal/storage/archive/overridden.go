@@ -22,10 +22,14 @@ type overriddenReply struct {
 }
 
 // ServeOverridden has a storage node, with or without a replica, tell Held of the stubs in the stores that it has set aside.
-func (b Bucket) ServeOverridden(network wire.Network, readSources func() (map[string]int64, error)) {
+// One whose whole disk fails counts as silent.
+func (b Bucket) ServeOverridden(network wire.Network, readSources func() (map[string]int64, error), probeDisk func() error) {
 	network.Handle(overriddenCall, func(ctx context.Context, _ *topology.Node, _ []byte) ([]byte, error) {
 		var reply overriddenReply
 		sources, err := readSources()
+		if err != nil && probeDisk() != nil {
+			return nil, fault.New(fault.Unavailable, "its disk fails: %v", err)
+		}
 		if err == nil && len(sources) > 0 {
 			reply.Lists, err = b.remaining(ctx, sources)
 		}

@@ -32,7 +32,7 @@ const (
 
 // A Sighting is what the calls to a node have shown.
 type Sighting struct {
-	// SilentFor is how long it has not answered, or 0 if it has answered the last call.
+	// SilentFor is how long it has not answered, or 0 if it has answered the last call. A disk that fails is no answer.
 	SilentFor time.Duration
 	// Holds is the seat whose data it has, if it has answered and has room.
 	Holds *topology.Seat

@@ -21,7 +21,7 @@ type Scheduler struct {
 	Placer *placer.Placer
 	Log    *slog.Logger
 
-	// silent holds since when each watched node has not answered. A placer that comes to lead counts anew.
+	// silent holds since when each watched node has not answered, or its disk has failed. A placer that comes to lead counts anew.
 	silent map[string]time.Time
 	// full holds when nodes last lacked room. One that has emptied its disk since would only fill it again.
 	full map[string]time.Time
@@ -143,13 +143,14 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	answers := s.RollCall(ctx, nodes)
 	silent := map[string]time.Time{}
 	for _, n := range watched {
-		holds, hasAnswered := answers[n.Name]
-		if hasAnswered && holds == nil {
+		answer, hasAnswered := answers[n.Name]
+		holds, works := answer.Holds, hasAnswered && !answer.DiskFails
+		if works && holds == nil {
 			s.full[n.Name] = began
 		} else if began.Sub(s.full[n.Name]) < cmp.Or(t.HealAfter, DefaultAfter) {
 			holds = nil
 		}
-		if seen[n.Name] = (Sighting{Holds: holds}); hasAnswered {
+		if seen[n.Name] = (Sighting{Holds: holds}); works {
 			continue
 		}
 		since, wasSilent := s.silent[n.Name]

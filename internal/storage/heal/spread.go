@@ -41,11 +41,19 @@ type exchange struct {
 	AddedSum         uint64 `json:",omitzero"`
 	// Layout is set if the other end may lack it.
 	Layout *topology.Layout `json:",omitzero"`
-	// A reply also has the placers that the node knows, and what a storage node holds.
-	Placers []string       `json:",omitempty"`
-	Holds   *topology.Seat `json:",omitzero"`
+	// A reply also has the placers that the node knows, and how a storage node stands.
+	Placers []string `json:",omitempty"`
+	Standing
 	// Concerns is a storage node's concerns, by the layout that it has.
 	Concerns uint64 `json:",omitzero"`
+}
+
+// A Standing is what a storage node says of itself.
+type Standing struct {
+	// Holds is the seat whose data it has, or nil if it could not fill one.
+	Holds *topology.Seat `json:",omitzero"`
+	// DiskFails makes it count as silent.
+	DiskFails bool `json:",omitzero"`
 }
 
 // A Spreader is one node's part in that.
@@ -54,12 +62,16 @@ type Spreader struct {
 	Self    *topology.Node
 	// Replica is nil on a spare, and on a query server.
 	Replica Replica
+	// Disk is nil on a query server.
+	Disk *DiskWatch
 }
 
 // A Replica is what runs in a storage node's seat.
 type Replica interface {
 	// IsFull reports whether it lacks room.
 	IsFull() bool
+	// DiskFailure returns why it cannot use its log or its store, other than for lack of room.
+	DiskFailure() error
 	// RetentionVotes returns nil if it cannot tell.
 	RetentionVotes(context.Context) *retention.Votes
 	// Abstains reports whether it has no vote on the cutoff, which lasts until EndAbstention.
@@ -70,19 +82,24 @@ type Replica interface {
 	AskToLeave(ctx context.Context, next topology.Seat) (datadir.Proof, error)
 }
 
-// holds returns the seat whose data a storage node has, or nil if the node could not fill one.
-func (s Spreader) holds() *topology.Seat {
-	if s.Self.Role != topology.Storage || s.Replica != nil && s.Replica.IsFull() {
-		return nil
+func (s Spreader) standing() Standing {
+	switch {
+	case s.Self.Role != topology.Storage:
+		return Standing{}
+	case s.Disk.Check() != nil:
+		return Standing{DiskFails: true}
+	case s.Replica != nil && s.Replica.IsFull():
+		return Standing{}
+	default:
+		return Standing{Holds: new(s.Self.Seat())}
 	}
-	return new(s.Self.Seat())
 }
 
 // Register starts answering.
 func (s Spreader) Register() {
 	wire.HandleJSON(s.Placers.Network, layoutCall, func(_ *topology.Node, theirs exchange) (exchange, error) {
 		reply := s.take(theirs)
-		reply.Placers, reply.Holds = s.Placers.Placers(), s.holds()
+		reply.Placers, reply.Standing = s.Placers.Placers(), s.standing()
 		reply.Concerns = concerns(s.Placers.Topology.Snapshot(), s.Self.Name)
 		return reply, nil
 	})
@@ -108,19 +125,22 @@ func exchangeOf(own topology.Layout) exchange {
 	return exchange{Origin: own.Origin, Revision: own.Revision, AddedSum: own.AddedSum}
 }
 
-// Exchange leaves this node and another with the later of their layouts, and returns what that one holds.
-func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (*topology.Seat, error) {
+// Exchange leaves this node and another with the later of their layouts, and returns how that one stands.
+func (s Spreader) Exchange(ctx context.Context, node *topology.Node) (Standing, error) {
 	return s.exchange(ctx, node, nil)
 }
 
 // exchange is Exchange. With turns, a storage node gets a layout only in one of those, and if it changes anything for it.
-func (s Spreader) exchange(ctx context.Context, node *topology.Node, turns *semaphore.Weighted) (*topology.Seat, error) {
+func (s Spreader) exchange(ctx context.Context, node *topology.Node, turns *semaphore.Weighted) (Standing, error) {
+	if node.Is(s.Self) {
+		return s.standing(), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	own := s.Placers.Topology.Snapshot().Layout()
 	reply, err := wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, exchangeOf(own))
 	if err != nil {
-		return nil, err
+		return Standing{}, err
 	}
 	if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil) {
 		s.Placers.Remember(reply.Placers)
@@ -134,44 +154,41 @@ func (s Spreader) exchange(ctx context.Context, node *topology.Node, turns *sema
 		_, _ = wire.CallJSON[exchange](ctx, s.Placers.Network, node, layoutCall, update) // it has answered, and may have waited long
 		turns.Release(1)
 	}
-	return reply.Holds, err
+	return reply.Standing, err
 }
 
-// ExchangeAll exchanges with nodes at once, and tells of each that has answered what it holds.
-func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
+// ExchangeAll exchanges with nodes at once, and tells of each that has answered how it stands.
+func (s Spreader) ExchangeAll(ctx context.Context, nodes []*topology.Node) map[string]Standing {
 	return s.exchangeAll(ctx, nodes, nil)
 }
 
 // RollCall is ExchangeAll for any number of nodes. Among many, a storage node gets only a layout that concerns it, and
 // perhaps only at a later call. Thousands at once would miss their timeout, and hold up all else that this node does.
-func (s Spreader) RollCall(ctx context.Context, nodes []*topology.Node) map[string]*topology.Seat {
+func (s Spreader) RollCall(ctx context.Context, nodes []*topology.Node) map[string]Standing {
 	const callsAtOnce, layoutsAtOnce = 256, 4
 	if len(nodes) <= fewNodes {
 		return s.ExchangeAll(ctx, nodes)
 	}
-	answers := map[string]*topology.Seat{}
+	answers := map[string]Standing{}
 	for some := range slices.Chunk(nodes, callsAtOnce) {
 		maps.Copy(answers, s.exchangeAll(ctx, some, semaphore.NewWeighted(layoutsAtOnce)))
 	}
 	return answers
 }
 
-func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, turns *semaphore.Weighted) map[string]*topology.Seat {
+func (s Spreader) exchangeAll(ctx context.Context, nodes []*topology.Node, turns *semaphore.Weighted) map[string]Standing {
 	var (
 		calls   sync.WaitGroup
 		mu      sync.Mutex
-		answers = map[string]*topology.Seat{}
+		answers = map[string]Standing{}
 	)
 	for _, node := range nodes {
 		calls.Go(func() {
-			holds, err := s.holds(), error(nil)
-			if !node.Is(s.Self) {
-				holds, err = s.exchange(ctx, node, turns)
-			}
+			standing, err := s.exchange(ctx, node, turns)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				answers[node.Name] = holds
+				answers[node.Name] = standing
 			}
 		})
 	}

@@ -76,7 +76,7 @@ func (s *shard) openArchiving(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	access.ServeOverridden(cfg.Network, r.dir.OverriddenSources)
+	access.ServeOverridden(cfg.Network, r.dir.OverriddenSources, r.dir.Probe)
 	settings := *s.topology
 	settings.Archive = topology.Archive{URL: "s3://bucket", KeepLocal: "2d"}
 	a := archive.New(archive.Config{Bucket: access, Topology: &settings, Replica: r, Network: cfg.Network, Ledger: cfg.Ledger, Log: cfg.Log})

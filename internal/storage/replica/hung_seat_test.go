@@ -1,22 +1,93 @@
 package replica
 
 import (
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-func TestAHungDiskIsReplacedByASpare(t *testing.T) {
-	knownbug.Expect(t, "the hung replica keeps its seat", func(t *testing.T) {
-		inCluster(t, func(c *cluster) {
-			c.machines[C].hang()
-			defer c.machines[C].faults.hung.end()
-			c.save(point{"a", daysAgo(1)}.with(1))
-			c.await("a pair", func() bool { return c.status(A).Fenced != "" })
-			if c.pass(2*c.healAfter + time.Minute); c.holders(0)[C] == C {
-				c.t.Error("the hung replica keeps its seat")
+var diskFailures = map[string]func(*machine){
+	"hangs": func(m *machine) { m.faults.hung.begin() },
+	"dies":  func(m *machine) { m.intercept(func(errorfs.Op) error { return syscall.EIO }) },
+	"fails under its log": func(m *machine) {
+		m.intercept(func(op errorfs.Op) error {
+			if strings.Contains(op.Path, "/log") {
+				return syscall.EIO
 			}
+			return nil
 		})
+	},
+}
+
+// awaitHealedWithout waits until shard 0 has three ready voters, of which none is one of some machines.
+func (c *cluster) awaitHealedWithout(machines ...int) {
+	c.t.Helper()
+	c.awaitMoves("healed", func() bool {
+		holders := c.holders(0)
+		return !slices.ContainsFunc(holders, func(i int) bool { return slices.Contains(machines, i) }) && c.areReady(holders)
 	})
+	c.expect(c.want, c.holders(0)...)
+}
+
+func TestAHungDiskIsReplacedByASpare(t *testing.T) {
+	for name, fail := range diskFailures {
+		for seat := range raft.Size {
+			t.Run(letter(seat)+" "+name, func(t *testing.T) {
+				inCluster(t, func(c *cluster) {
+					fail(c.machines[seat])
+					defer c.machines[seat].resume()
+					c.awaitHealedWithout(seat)
+					if standing, err := c.spreader(0).Exchange(c.t.Context(), c.machines[seat].node); err != nil || standing.Holds != nil {
+						c.t.Errorf("a drain would wait for it to empty its disk: %+v, %v", standing, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestALearnerWhoseDiskFailsIsReplaced(t *testing.T) {
+	for name, fail := range diskFailures {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				c.kill(C)
+				c.awaitMoves("a learner", func() bool { return c.seatOf(G).Shard == 0 })
+				fail(c.machines[G])
+				defer c.machines[G].resume()
+				c.machines[H].isGone = false
+				c.start(H)
+				c.awaitHealedWithout(C, G)
+			})
+		})
+	}
+}
+
+func TestAFullOrSlowDiskKeepsItsSeat(t *testing.T) {
+	for name, burden := range map[string]func(*machine){
+		"full": func(m *machine) { m.fill(true) },
+		"slow": func(m *machine) { m.faults.slowSync.Store(int64(3 * time.Second)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				burden(c.machines[C])
+				defer c.machines[C].repair()
+				defer c.impose(false, func(r route) bool {
+					return r.method == wire.Raft && (r.to.Is(c.machines[C].node) || r.from.Is(c.machines[C].node))
+				})()
+				c.await("a pair", func() bool { return c.status(A).Fenced != "" })
+				for range 120 {
+					if c.pass(time.Second); c.seatOf(G).Shard == 0 {
+						c.t.Fatal("a spare has begun to replace it")
+					}
+				}
+			})
+		})
+	}
 }

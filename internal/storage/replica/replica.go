@@ -120,6 +120,8 @@ type Replica struct {
 	// lacksArchive is for leadership.Report.
 	lacksArchive atomic.Bool
 	audit        atomic.Pointer[audit]
+	// mountFailure is the outcome of the last attempt to open the disk again.
+	mountFailure atomic.Pointer[error]
 	counters
 
 	stop context.CancelFunc
@@ -241,7 +243,7 @@ func (r *Replica) run(ctx context.Context) error {
 				return nil
 			}
 			err := r.remount(ctx, cause)
-			if err == nil {
+			if r.mountFailure.Store(&err); err == nil {
 				break
 			}
 			r.cfg.Log.Error("the disk cannot be opened", "error", err)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // Status describes a replica for an operator.
@@ -262,6 +263,17 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	}
 	emit("fetched_bytes_total", "Bytes that catch-up and mending have fetched.", counter, r.fetchedBytes.Load())
 	emit("damaged_disks_total", "Times that corruption was found on disk.", counter, r.damages.Load())
+}
+
+// DiskFailure returns why the replica cannot use its log or its store, other than for lack of room.
+func (r *Replica) DiskFailure() error {
+	if err := r.mountFailure.Load(); err != nil && *err != nil && !errors.Is(disk.WriteError(*err), store.ErrFull) {
+		return *err
+	}
+	if s := r.session.Load(); s.isStalled() || s.stuckReads.Load() > 0 {
+		return errors.New("a read or a write has not finished")
+	}
+	return nil
 }
 
 // IsFull reports whether the disk lacks room for the log or the store.

@@ -39,8 +39,9 @@ func (s *shard) openTenancy(m *machine, self *topology.Node, dir datadir.Dir) {
 	if m.replica != nil {
 		spreader.Replica = m.replica
 	}
-	spreader.Register()
 	ctx, stop := context.WithCancel(context.Background())
+	spreader.Disk = heal.WatchDisk(ctx, dir.Probe, spreader.Replica)
+	spreader.Register()
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: dir}, stop: stop}
 	m.tenancy = t
 	scheduler := &heal.Scheduler{Spreader: spreader, Placer: m.placer, Log: dir.Log}
