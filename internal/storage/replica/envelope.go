@@ -111,7 +111,7 @@ func (e *envelope) extension(outer *codec) {
 		c.roster(&e.Roster)
 		c.rosterUnless(&e.LastRoster, e.Roster)
 		c.rosterUnless(&e.Base.Roster, raft.Roster{})
-		c.flags(&e.LacksArchive)
+		c.flags(&e.LacksLink)
 	}
 	switch {
 	case c.decoding && len(c.buf) > 0, !c.decoding && e.Leaps != raft.UnknownLeaps:

@@ -33,7 +33,7 @@ func fullEnvelope(t testing.TB) envelope {
 	e.Entries = []raft.Entry{{Position: position, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}
 	e.notes = notes{due: -1 << 40, full: true, room: 9, spare: true, Report: leadership.Report{
 		Fitness: leadership.Fitness{Unfit: true, Stuck: true},
-		Leaving: true, Absent: 1, Benched: true, Damaged: true, LacksArchive: true,
+		Leaving: true, Absent: 1, Benched: true, Damaged: true, LacksLink: true,
 		Slow: leadership.Slowness{Replica: 2, Cause: leadership.SlowLink},
 		Sync: leadership.Delay{Mean: 1, Peak: 2}, Apply: leadership.Delay{Mean: 3, Peak: 4},
 	}}

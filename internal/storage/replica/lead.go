@@ -20,7 +20,7 @@ func (s *session) lead() {
 	shard := leadership.Shard{
 		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Fitness: s.fitness(),
 		Proposing: s.applier.IsExpecting(), Applying: s.applier.IsBusy(), Unmended: s.mender.LacksRoom(),
-		LacksArchive: s.lacksArchive.Load(),
+		LacksLink: s.lacksLink(),
 	}
 	if learner, seat := learnerOf(s.cfg.Nodes.Snapshot(), s.cfg.Self.Shard); learner != nil {
 		shard.Moving[seat] = raft.NodeID(learner.ID()) != s.view.Load().occupants[seat]
@@ -92,9 +92,11 @@ func (s *session) reportProgress() {
 // notes returns what the replica now tells its peers beside Raft.
 func (s *session) notes() notes {
 	n := notes{Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room()}
-	n.Fitness, n.Damaged, n.LacksArchive = s.fitness(), s.mender.IsBusy(), s.lacksArchive.Load()
+	n.Fitness, n.Damaged, n.LacksLink = s.fitness(), s.mender.IsBusy(), s.lacksLink()
 	return n
 }
+
+func (r *Replica) lacksLink() bool { return r.lacksArchive.Load() || r.newcomers.isCutOff.Load() }
 
 func (s *session) fitness() leadership.Fitness {
 	failing := s.applier.Failure() != nil || s.stuckReads.Load() > 0

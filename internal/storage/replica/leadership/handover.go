@@ -22,8 +22,8 @@ const (
 	shortTenure        = 15 * time.Second
 	// A store may keep up as a follower's and not as a leader's, and take a while to show that.
 	shortTenureOfAStore = 2 * time.Minute
-	// All replicas notice within archiveLag that the bucket has failed or is back.
-	archiveLag = 25 * time.Second
+	// All replicas notice within linkLag that the bucket or a newcomer has failed or is back.
+	linkLag = 25 * time.Second
 )
 
 // A motive is why a leader wants to hand over.
@@ -34,7 +34,7 @@ const (
 	forBalance
 	forMoving
 	forSlowness
-	forArchive
+	forLink
 	forDamage
 	forUnfitness
 	forLeaving
@@ -43,7 +43,8 @@ const (
 func (m motive) String() string {
 	return [...]string{
 		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower",
-		"since it cannot read the archive", "since it has no room to mend its store", "since it cannot take samples", "since it is stopping",
+		"since it cannot reach the archive or a spare that copies the shard", "since it has no room to mend its store",
+		"since it cannot take samples", "since it is stopping",
 	}[m]
 }
 
@@ -118,8 +119,8 @@ func (m *Machine) findMotive() motive {
 		return forUnfitness
 	case m.shard.Unmended && m.successor(forDamage) != raft.None:
 		return forDamage
-	case m.lacksArchiveAlone():
-		return forArchive
+	case m.lacksLinkAlone():
+		return forLink
 	case m.pace.lost > m.pace.bearable:
 		return forSlowness
 	case m.shard.Moving[m.Self]:
@@ -131,10 +132,10 @@ func (m *Machine) findMotive() motive {
 	}
 }
 
-// lacksArchiveAlone reports whether the leader cannot read the archive, and the fault is not the bucket's.
-func (m *Machine) lacksArchiveAlone() bool {
+// lacksLinkAlone reports whether the leader lacks a link, and the fault is not at its other end.
+func (m *Machine) lacksLinkAlone() bool {
 	h := &m.handOver
-	if !m.shard.LacksArchive {
+	if !m.shard.LacksLink {
 		h.aloneSince = time.Time{}
 		return false
 	}
@@ -143,12 +144,12 @@ func (m *Machine) lacksArchiveAlone() bool {
 			m.actions.Greet[peer] = true
 		}
 	}
-	if m.successor(forArchive) == raft.None {
+	if m.successor(forLink) == raft.None {
 		h.aloneSince = time.Time{}
 		return false
 	}
 	h.aloneSince = cmp.Or(h.aloneSince, m.now)
-	return m.due(h.aloneSince.Add(archiveLag))
+	return m.due(h.aloneSince.Add(linkLag))
 }
 
 // isTimeToReturn reports whether the preferred replica has kept up for long enough to lead again.
@@ -175,9 +176,9 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return true
 	case motive == forUnfitness:
 		return p.exceeds(m.shard.Fitness)
-	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness || m.shard.Moving[peer] && motive == forBalance:
+	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness:
 		return false
-	case p.LacksArchive && (motive == forArchive || motive == forBalance):
+	case (p.LacksLink || m.shard.Moving[peer]) && (motive == forLink || motive == forBalance):
 		return false
 	default:
 		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.Preferred)
@@ -203,6 +204,8 @@ func (m *Machine) isBetter(peer, other int) bool {
 		return p.exceeds(o.Fitness)
 	case p.Unfit && p.Last != o.Last: // one that is behind may have no room to catch up
 		return o.Last.Less(p.Last)
+	case p.LacksLink != o.LacksLink:
+		return o.LacksLink
 	case max(cost, otherCost) > 2*min(cost, otherCost)+slowFloor:
 		return cost < otherCost
 	case p.Benched != o.Benched:

@@ -29,8 +29,8 @@ type Shard struct {
 	Proposing, Applying bool
 	// Unmended says that the store has damage, and the disk no room to mend that.
 	Unmended bool
-	// LacksArchive is as in a Report.
-	LacksArchive bool
+	// LacksLink is as in a Report.
+	LacksLink bool
 	// Moving marks the seat that a learner is to take from its voter.
 	Moving [raft.Size]bool
 	Peers  [raft.Size]Peer
@@ -80,8 +80,8 @@ type Report struct {
 	Benched bool
 	// Damaged says that its store has damage, so that as a leader it could not compare some writes with what is saved.
 	Damaged bool
-	// LacksArchive says the same of its archived days, since it cannot read the bucket.
-	LacksArchive bool
+	// LacksLink says that it cannot reach something that a leader needs: the archive, the learner, or an heir.
+	LacksLink bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay
 	// Slow is a leader's finding about its shard, or the complaint of a pair's follower or learner.
@@ -153,7 +153,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	return m.actions
 }
 
-// Report returns what to tell the peers. The caller fills in Fitness, Damaged and LacksArchive.
+// Report returns what to tell the peers. The caller fills in Fitness, Damaged and LacksLink.
 func (m *Machine) Report(now time.Time) Report {
 	report := Report{
 		Leaving: m.isLeaving(), Absent: m.absent(), Benched: now.Before(m.handOver.benchedUntil),

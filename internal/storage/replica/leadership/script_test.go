@@ -138,7 +138,7 @@ func (s *script) set(replica int, name, value string) {
 	case "unmended":
 		s.shard.Unmended = on
 	case "archiveless":
-		p.LacksArchive = on
+		p.LacksLink = on
 	case "ahead":
 		p.Last.Index++
 	case "benched":
@@ -161,7 +161,7 @@ func (s *script) set(replica int, name, value string) {
 		s.times[replica][name] = duration(value)
 		s.hear(replica)
 	}
-	s.shard.Fitness, s.shard.LacksArchive = s.shard.Peers[0].Fitness, s.shard.Peers[0].LacksArchive
+	s.shard.Fitness, s.shard.LacksLink = s.shard.Peers[0].Fitness, s.shard.Peers[0].LacksLink
 }
 
 // hear has a peer answer, unless it is away.
