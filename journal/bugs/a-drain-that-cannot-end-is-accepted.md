@@ -1,13 +1,15 @@
 # A drain that cannot end is accepted
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
 **How it showed.** `sluice grow` has begun with the only three spares. While one restarts, another is drained. The command never returns.
 
-**Cause.** `heal.DrainDespite` counts only voters as needing a successor. The split goes on with the drained heir, which so becomes a voter.
+**Cause.** `heal.DrainDespite` counted only voters as needing a successor. The split went on with the drained heir, which so became a voter.
 
-**Fix.** None was tried. It should count heirs too.
+**Fix.** Each drained heir is given a spare first, by the rule that appoints heirs. The voters must do with the rest.
 
-**Test.** `TestADrainOfAnHeirNeedsASpare`, expected to fail.
+**Test.** `TestADrainOfAnHeirNeedsASpare`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An idle leader whose store hung stopped reads
 
-**Class:** hang. **State:** open, in the case that is named below.
+**Class:** hang. **State:** fixed.
 
 **Found by** the simulation, once in about 50,000 schedules.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Only writes timed the store, and only the leader can take C back.
 
-**Fix.** A step of the scrub that takes 2 minutes also makes a replica unfit to lead. While the scrub rests, it still takes a write.
+**Fix.** A step of the scrub that takes 2 minutes also makes a replica unfit to lead. That left its rest of up to a day, in which it now reads one byte each minute under the same watch.
 
-**Test.** `TestAnIdleLeaderWhoseStoreHangsKeepsNoPeerOut` in `internal/storage/replica`.
+**Test.** `TestAnIdleLeaderWhoseStoreHangsKeepsNoPeerOut` and `TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests` in `internal/storage/replica`.

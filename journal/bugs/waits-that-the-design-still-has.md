@@ -8,8 +8,6 @@
 
 - A peer dies during a refill. The shard stops until the copy ends, since the refilled replica [acknowledges nothing](../acknowledging-during-a-copy.md).
 - An override of damage [freezes its shard for the copy](../one-replica-salvages.md).
-- [An idle leader's hung store](an-idle-leader-whose-store-hung-stopped-reads.md) goes unnoticed until a write comes, if the scrub rests.
-- Shards [split in turn](../splitting-a-shard.md), and a growth cannot be called off. `backup --keep` removes nothing meanwhile.
 - Named tokens get 503 after 30 s without the map, so that a revocation holds.
 - Some ticketed edits [go one at a time](one-lease-starved-edits-of-other-series.md), and a long line outlasts their tickets.
 - The ticket of `override --all` [ends with any shard's new trouble](another-shards-restarts-stopped-an-override.md).

@@ -3,21 +3,22 @@ package heal
 import (
 	"testing"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestADrainOfAnHeirNeedsASpare(t *testing.T) {
-	knownbug.Expect(t, "the drain is accepted", func(t *testing.T) {
-		f := newFleet(1, 3)
+	for spares, isAccepted := range map[int]bool{3: false, 4: true} {
+		f := newFleet(1, spares)
 		f.Map.IsOpen = true
 		if err := f.give(Grow(nil, 2)); err != nil || len(f.appoint()) != 1 {
 			t.Fatalf("the growth does not begin: %v", err)
 		}
-		if f.give(Drain([]string{"spare-0"})) == nil {
-			t.Error("the drain is accepted, though no spare is left")
+		if err := f.give(Drain([]string{"spare-0"})); (err == nil) != isAccepted {
+			t.Errorf("with %d spares, the drain gives %v", spares, err)
 		}
-	})
+		if f.give(Drain([]string{"storage-0-a"})) == nil {
+			t.Errorf("with %d spares, a voter is promised the heir's successor", spares)
+		}
+	}
 }
 
 // replaceTwoHeirs drains one until it is replaced, and then lets another die. It reports whether that is replaced too.
@@ -46,9 +47,7 @@ func TestTwoMoreSparesReplaceTwoHeirs(t *testing.T) {
 }
 
 func TestAReplacedHeirCanTakeAnotherSeat(t *testing.T) {
-	knownbug.Expect(t, "the dead heir keeps its seat", func(t *testing.T) {
-		if !replaceTwoHeirs(t, 4) {
-			t.Error("the dead heir keeps its seat, though three nodes are sound")
-		}
-	})
+	if !replaceTwoHeirs(t, 4) {
+		t.Error("the dead heir keeps its seat, though three nodes are sound")
+	}
 }

@@ -72,17 +72,20 @@ func (s Scene) Appointments() Appointments {
 			spares = slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
 			free, credit = newStock(t, s.holding(topology.NoSeat, spares)), leadership.Credit(t)
 		}
-		// One that has been an heir keeps its copy until the shard has begun, and so can only be that again.
+		// One that has been an heir keeps its copy, and so is the first choice for its seat, and the last for another.
+		var unseated []*topology.Node
 		for seat := range topology.Replicas {
 			seat := topology.Seat{Shard: child, Replica: seat}
 			for _, former := range s.holding(seat, spares) {
 				isInTheWay := func(n *topology.Node) bool { return n.Seat() == seat || n.Host() == former.Host() && !t.IsLocal() }
 				if !slices.ContainsFunc(heirs, isInTheWay) {
 					heirs = append(heirs, former.In(seat))
+				} else if !s.Seen[former.Name].DropsCopy {
+					unseated = append(unseated, former)
 				}
 			}
 		}
-		if heirs = free.complete(heirs); len(heirs) < topology.Replicas {
+		if heirs = newStock(t, unseated).complete(free.complete(heirs)); len(heirs) < topology.Replicas {
 			break // no later shard could be split before this one
 		}
 		due[child] = seatHeirs(child, heirs, credit)
@@ -91,8 +94,7 @@ func (s Scene) Appointments() Appointments {
 }
 
 func (s Scene) isUselessHeir(n *topology.Node) bool {
-	lacksRoom := s.Seen[n.Name] == Sighting{} && s.isSeen(n.Name)
-	return lacksRoom || s.isDrained(n) || s.Seen[n.Name].SilentFor > s.healAfter() && !s.isHeld(n)
+	return s.lacksRoom(n.Name) || s.isDrained(n) || s.Seen[n.Name].SilentFor > s.healAfter() && !s.isHeld(n)
 }
 
 // seatHeirs gives the spares among three nodes the seats that are left. That of the leader goes to the machine with the

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -130,12 +131,31 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 			}
 		}
 		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return isDrained(n) || slices.ContainsFunc(silent, n.Is) })
-		if stuck := Irreplaceable(t, leavers, spares); stuck != nil {
+		spares, stuck := replaceHeirs(t, isDrained, spares)
+		if stuck = cmp.Or(stuck, Irreplaceable(t, leavers, spares)); stuck != nil {
 			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
 				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
 		}
 		return nil
 	}
+}
+
+// replaceHeirs returns the spares that are left once each drained heir has a successor, or an heir that has none.
+func replaceHeirs(t *topology.Topology, isDrained func(*topology.Node) bool, spares []*topology.Node) (left []*topology.Node, stuck *topology.Node) {
+	free := newStock(t, spares)
+	for _, child := range slices.Sorted(maps.Keys(t.Layout().Heirs)) {
+		heirs := t.Heirs(child)
+		drained := slices.IndexFunc(heirs, isDrained)
+		if drained < 0 {
+			continue
+		}
+		next := free.complete(slices.DeleteFunc(slices.Clone(heirs), isDrained))
+		if len(next) < topology.Replicas {
+			return nil, heirs[drained]
+		}
+		spares = slices.DeleteFunc(spares, func(n *topology.Node) bool { return slices.ContainsFunc(next, n.Is) })
+	}
+	return spares, nil
 }
 
 // Undrain lets some nodes hold replicas again.

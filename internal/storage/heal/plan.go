@@ -28,14 +28,21 @@ const (
 	stormShare = 20
 	// learnerPatience is the most that a learner may be silent before another is chosen.
 	learnerPatience = 2 * time.Minute
+	// A learner that is cut off from a peer gets linkPatience more, since it takes a while to notice that one which
+	// has restarted is back. It is replaced unless so many have been already: the fault is then hardly theirs.
+	linkPatience, maxCutOff = 10 * time.Second, 2
 )
 
 // A Sighting is what the calls to a node have shown.
 type Sighting struct {
 	// SilentFor is how long it has not answered, or 0 if it has answered the last call. A disk that fails is no answer.
 	SilentFor time.Duration
+	// CutOffFor is how long a broken link has kept it from the seat that it has copied.
+	CutOffFor time.Duration
 	// Holds is the seat whose data it has, if it has answered and has room.
 	Holds *topology.Seat
+	// DropsCopy says that as an heir it would give up that data for another seat, although a cut may count on it.
+	DropsCopy bool
 }
 
 // A Scene is all that a plan depends on.
@@ -87,6 +94,15 @@ func (s Scene) Plan() Plan {
 			incoming[learner.Host()]++
 		}
 	}
+	for _, shard := range slices.Sorted(maps.Keys(learners)) {
+		if _, isCancelled := plan[shard]; isCancelled {
+			continue
+		}
+		if spare := s.betterLinked(shard, spares, incoming); spare != nil {
+			plan[shard] = topology.Learner{Node: spare.Name, Seat: learners[shard].Seat, Source: learners[shard].Source}
+			spares = slices.DeleteFunc(spares, spare.Is)
+		}
+	}
 	room := max(minCopies, t.Shards/copyShare) - len(learners)
 	for _, leaver := range s.leavers() {
 		if _, isMoving := learners[leaver.Shard]; isMoving || plan[leaver.Shard].Node != "" || room <= 0 {
@@ -110,6 +126,16 @@ func (s Scene) Plan() Plan {
 	return plan
 }
 
+// betterLinked returns a spare in place of a shard's learner, if that has long been cut off from a peer.
+func (s Scene) betterLinked(shard int, spares []*topology.Node, incoming map[string]int) *topology.Node {
+	l := s.Topology.Layout().Learners[shard]
+	leaver := s.Topology.Replicas(shard)[l.Seat]
+	if s.Seen[l.Node].CutOffFor <= min(s.healAfter(), learnerPatience)+linkPatience || len(s.holding(leaver.Seat(), spares)) >= maxCutOff {
+		return nil
+	}
+	return Successor(s.Topology, leaver, s.holding(topology.NoSeat, spares), incoming)
+}
+
 func (s Scene) healAfter() time.Duration { return cmp.Or(s.Topology.HealAfter, DefaultAfter) }
 
 func (s Scene) isDrained(n *topology.Node) bool { return slices.Contains(s.Map.Drained, n.Name) }
@@ -118,7 +144,10 @@ func (s Scene) isHeld(n *topology.Node) bool { return s.Now.UnixMilli() < s.Map.
 
 func (s Scene) mayTake(spare *topology.Node) bool { return !s.isDrained(spare) && !s.isHeld(spare) }
 
-func (s Scene) isSeen(name string) bool { _, ok := s.Seen[name]; return ok }
+func (s Scene) lacksRoom(name string) bool {
+	seen, ok := s.Seen[name]
+	return ok && seen.SilentFor == 0 && seen.Holds == nil
+}
 
 // holding returns those of the nodes that have answered, and have a seat's data.
 func (s Scene) holding(seat topology.Seat, nodes []*topology.Node) []*topology.Node {
@@ -135,7 +164,7 @@ func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
 	switch {
 	case learner == nil || s.isDrained(learner) || s.Seen[l.Node].SilentFor > min(s.healAfter(), learnerPatience):
 		return false
-	case s.Seen[l.Node] == Sighting{} && s.isSeen(l.Node): // it has no room
+	case s.lacksRoom(l.Node):
 		return false
 	case out != raft.None && out != l.Seat:
 		absent := s.Topology.Replicas(shard)[out]

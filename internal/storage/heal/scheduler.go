@@ -25,6 +25,9 @@ type Scheduler struct {
 	silent map[string]time.Time
 	// full holds when nodes last lacked room. One that has emptied its disk since would only fill it again.
 	full map[string]time.Time
+	// cutOff holds since when a broken link has kept each learner from its seat.
+	cutOff map[string]time.Time
+	relay  relay
 	// told is the last layout that the scheduler has sent out.
 	told topology.Layout
 	// seen is what the last of so many looks has found.
@@ -37,7 +40,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for s.Placer.AwaitLead(ctx) {
 		leading, resign := context.WithCancel(ctx)
 		go s.usher(leading)
-		s.silent, s.full, s.seen = map[string]time.Time{}, map[string]time.Time{}, nil
+		s.silent, s.full, s.cutOff, s.seen = map[string]time.Time{}, map[string]time.Time{}, nil, nil
 		for s.Placer.Leads() && ctx.Err() == nil {
 			changed := s.Placers.Topology.Changed()
 			var next <-chan time.Time
@@ -140,7 +143,10 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	}
 	slices.SortFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(a.Name, b.Name) })
 	nodes, began := slices.CompactFunc(nodes, (*topology.Node).Is), time.Now()
+	relayed := s.relay.ask(ctx, s.Placers.Network)
 	answers := s.RollCall(ctx, nodes)
+	s.relay = nextRelay(t, nodes, answers)
+	maps.Copy(answers, <-relayed)
 	silent := map[string]time.Time{}
 	for _, n := range watched {
 		answer, hasAnswered := answers[n.Name]
@@ -150,7 +156,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		} else if began.Sub(s.full[n.Name]) < cmp.Or(t.HealAfter, DefaultAfter) {
 			holds = nil
 		}
-		if seen[n.Name] = (Sighting{Holds: holds}); works {
+		if seen[n.Name] = (Sighting{Holds: holds, DropsCopy: holds != nil && !answer.GuardsCopy}); works {
 			continue
 		}
 		since, wasSilent := s.silent[n.Name]
@@ -159,6 +165,20 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		}
 		silent[n.Name], seen[n.Name] = since, Sighting{SilentFor: max(time.Since(since), 1)}
 	}
+	s.noteCutOffLearners(t, answers, seen)
 	s.silent, s.told, s.seen, s.looks = silent, layout, seen, s.looks+1
 	return seen
+}
+
+func (s *Scheduler) noteCutOffLearners(t *topology.Topology, answers map[string]Standing, seen map[string]Sighting) {
+	cutOff := map[string]time.Time{}
+	for shard, l := range t.Layout().Learners {
+		if voters := t.Replicas(shard); slices.ContainsFunc(voters[:], func(n *topology.Node) bool { return answers[n.Name].HasCutOffLearner }) {
+			cutOff[l.Node] = cmp.Or(s.cutOff[l.Node], time.Now())
+			sighting := seen[l.Node]
+			sighting.CutOffFor = time.Since(cutOff[l.Node])
+			seen[l.Node] = sighting
+		}
+	}
+	s.cutOff = cutOff
 }

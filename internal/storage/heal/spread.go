@@ -54,6 +54,10 @@ type Standing struct {
 	Holds *topology.Seat `json:",omitzero"`
 	// DiskFails makes it count as silent.
 	DiskFails bool `json:",omitzero"`
+	// HasCutOffLearner is as in a Replica.
+	HasCutOffLearner bool `json:",omitzero"`
+	// GuardsCopy says that as an heir it takes another seat only on its parent's word. Release cbf88cf3 does not ask.
+	GuardsCopy bool `json:",omitzero"`
 }
 
 // A Spreader is one node's part in that.
@@ -72,6 +76,8 @@ type Replica interface {
 	IsFull() bool
 	// DiskFailure returns why it cannot use its log or its store, other than for lack of room.
 	DiskFailure() error
+	// HasCutOffLearner reports whether a broken link keeps its shard's learner from the seat.
+	HasCutOffLearner() bool
 	// RetentionVotes returns nil if it cannot tell.
 	RetentionVotes(context.Context) *retention.Votes
 	// Abstains reports whether it has no vote on the cutoff, which lasts until EndAbstention.
@@ -91,7 +97,7 @@ func (s Spreader) standing() Standing {
 	case s.Replica != nil && s.Replica.IsFull():
 		return Standing{}
 	default:
-		return Standing{Holds: new(s.Self.Seat())}
+		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true, HasCutOffLearner: s.Replica != nil && s.Replica.HasCutOffLearner()}
 	}
 }
 
@@ -103,6 +109,7 @@ func (s Spreader) Register() {
 		reply.Concerns = concerns(s.Placers.Topology.Snapshot(), s.Self.Name)
 		return reply, nil
 	})
+	wire.HandleJSON(s.Placers.Network, relayCall, s.answerRelay)
 	wire.HandleJSON(s.Placers.Network, settingsCall, func(*topology.Node, struct{}) (peerSettings, error) {
 		return s.tellSettings(), nil
 	})

@@ -36,8 +36,9 @@ func TestTheSchedulerTellsFewOfManySpares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file := topology.New(topology.Shape{Shards: 40, Spares: 3 * maxIdleCalls, Tiers: []int{1}})
 		board, spreaders := &switchboard{handlers: map[string]transport.CallHandler{}}, map[string]Spreader{}
+		disk := WatchDisk(t.Context(), func() error { return nil }, nil)
 		for _, n := range file.Nodes {
-			spreaders[n.Name] = Spreader{Self: n, Placers: &placer.Client{Topology: topology.Hold(file), Network: line{board, n}}}
+			spreaders[n.Name] = Spreader{Self: n, Disk: disk, Placers: &placer.Client{Topology: topology.Hold(file), Network: line{board, n}}}
 			spreaders[n.Name].Register()
 		}
 		s, m := &Scheduler{Spreader: spreaders["storage-0-a"]}, new(placer.Map)

@@ -18,6 +18,8 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/refill"
 )
 
+var errSourceNotReady = fault.New(fault.Unavailable, "the replica that it copies is not ready")
+
 // A bequest is a replica's service to the heirs of its shard: snapshots, entries, and at last the news of the cut.
 type bequest struct {
 	loop   *loop
@@ -31,6 +33,9 @@ type bequest struct {
 
 	// The rest belongs to the loop.
 	entries *logReader
+	// mayPropose reports whether the replica leads, is to go on leading, and has applied its last edit.
+	mayPropose func() bool
+	propose    func(command []byte)
 	// followers holds how far each heir's store was durable when it last called.
 	followers [raft.Size]struct {
 		durable uint64
@@ -75,7 +80,7 @@ func (b *bequest) admit(from *topology.Node, seat topology.Seat) error {
 	case known == nil || known.Seat() != seat || seat.Shard != t.NextChild(b.shard):
 		return fault.New(fault.Unavailable, "shard %d does not know %s as its heir", b.shard, from.Name)
 	case !b.isCurrent() || b.view.Load().Roster.Founding == 0:
-		return fault.New(fault.Unavailable, "the replica that it copies is not ready")
+		return errSourceNotReady
 	default:
 		return nil
 	}
@@ -94,17 +99,15 @@ func (b *bequest) answerSnapshot(ctx context.Context, from *topology.Node, req h
 // answerFollow hands out only entries that the store has applied, and none once that is cut.
 // So no heir ever applies the cut as its parent does.
 func (b *bequest) answerFollow(ctx context.Context, from *topology.Node, req heir.Request) ([]byte, error) {
-	isCut := func() bool { return !b.store.Load().Residue().Holds(uint64(req.Seat.Shard)) }
-	through := func() uint64 { return min(b.store.Load().Applied(), b.view.Load().Commit.Index) }
 	polling, cancel := context.WithTimeout(ctx, heir.PollTime)
 	defer cancel()
 	refusal := b.admit(from, req.Seat)
 	if refusal == nil {
-		_ = b.loop.await(polling, func() bool { return through() > req.Applied || isCut() }) // no news is news too
+		_ = b.loop.await(polling, func() bool { return b.applied() > req.Applied || b.hasCutOff(req.Seat.Shard) }) // no news is news too
 	}
-	last := through()
+	last := b.applied()
 	switch {
-	case isCut():
+	case b.hasCutOff(req.Seat.Shard):
 		return b.tellCut(polling, req.Seat.Shard)
 	case refusal != nil:
 		return nil, refusal
@@ -115,6 +118,32 @@ func (b *bequest) answerFollow(ctx context.Context, from *topology.Node, req hei
 	}
 	return cbor.Marshal(news)
 }
+
+// answerRelease is the other half of heir.Heir.Resign. The leader of an idle shard appends an empty entry for it.
+func (b *bequest) answerRelease(ctx context.Context, _ *topology.Node, req heir.Request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, heir.PollTime)
+	defer cancel()
+	if b.shard != b.nodes.Snapshot().Parent(req.Seat.Shard) || !b.isCurrent() {
+		return nil, errSourceNotReady
+	}
+	err := b.loop.post(ctx, func() {
+		if b.mayPropose() && b.view.Load().Last.Index <= req.Applied {
+			b.propose(nil)
+		}
+	})
+	if err == nil {
+		err = b.loop.await(ctx, func() bool { return b.applied() > req.Applied })
+	}
+	if err != nil || b.hasCutOff(req.Seat.Shard) {
+		return nil, fault.New(fault.Unavailable, "a cut of shard %d may count on its copy", b.shard)
+	}
+	return nil, nil
+}
+
+// applied returns the last entry that is committed, and in the store.
+func (b *bequest) applied() uint64 { return min(b.store.Load().Applied(), b.view.Load().Commit.Index) }
+
+func (b *bequest) hasCutOff(child int) bool { return !b.store.Load().Residue().Holds(uint64(child)) }
 
 func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
 	var cut *placer.Cut

@@ -37,9 +37,6 @@ type cutter struct {
 	network wire.Network
 	placers Placers
 	random  func() uint64
-	// mayPropose reports whether the replica leads, is to go on leading, and has applied its last edit.
-	mayPropose func() bool
-	propose    func(command []byte)
 
 	cutting, recording backgroundJob
 	// isPausing says that no round may start.

@@ -28,10 +28,13 @@ type guestList struct {
 	node  *raft.Node
 	nodes *topology.Holder
 	shard int
+	self  int
 	// heard is when the learner last called.
 	heard time.Time
 	// isSound says that it then had room, a store that works, and no damage.
 	isSound bool
+	// isCutOff says that it then did not reach the third replica, although this one does. Any goroutine may read it.
+	isCutOff atomic.Bool
 	// visits holds the last request of each guest that still calls.
 	visits []visit
 	// fetched counts the bytes that they supply.
@@ -56,6 +59,7 @@ func (g *guestList) step() {
 	}
 	if isSilent {
 		g.heard = time.Time{}
+		g.isCutOff.Store(false)
 	}
 }
 
@@ -68,10 +72,25 @@ func (g *guestList) isUnseated(seat int) bool {
 
 // hear comes before the node gets a guest's request.
 func (g *guestList) hear(e *envelope) {
-	if learner, _ := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == e.Node {
+	if learner, seat := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == e.Node {
 		g.heard, g.isSound = g.loop.now, !e.Damaged && !e.Unfit && !e.Stuck
+		isCutOff := e.LacksLink && g.reachesPeerOf(seat)
+		g.isCutOff.Store(isCutOff)
+		e.Refills = e.Refills || isCutOff // either keeps it from the seat
 	}
 }
+
+// reachesPeerOf reports whether the replica that is neither this one nor in a seat answers.
+func (g *guestList) reachesPeerOf(seat int) bool {
+	if seat == g.self {
+		return false
+	}
+	_, reachable := g.node.Peer(raft.Third(g.self, seat))
+	return reachable
+}
+
+// HasCutOffLearner reports whether a broken link keeps the shard's learner from its seat.
+func (r *Replica) HasCutOffLearner() bool { return r.session.Load().guests.isCutOff.Load() }
 
 // answer replies to a guest. A voter makes way only for a learner that is sound, since it may hold the one good copy
 // of what the learner has copied damaged, and a retired disk falls behind.
@@ -180,7 +199,12 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 //
 // Leave to go is no leave to erase. The proof says how much of the disk may be erased.
 // After success the replica has stopped, or it could become a voter again before its disk is emptied.
-func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (datadir.Proof, error) {
+func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (_ datadir.Proof, err error) {
+	defer func() {
+		if h := r.session.Load().heir.Load(); h != nil && err != nil {
+			h.Resume()
+		}
+	}()
 	before := r.session.Load().view.Load().LastRoster
 	proof, err := r.obtainRelease(ctx, next)
 	if err != nil {
@@ -199,7 +223,7 @@ func (r *Replica) AskToLeave(ctx context.Context, next topology.Seat) (datadir.P
 func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (datadir.Proof, error) {
 	s := r.session.Load()
 	if s.heir.Load() != nil || r.cfg.Nodes.Snapshot().IsHeir(r.cfg.Self) {
-		if err := mayAbandon(s, next); err != nil {
+		if err := mayAbandon(ctx, s, next); err != nil {
 			return datadir.Unproven, err
 		}
 		return prove(ctx, s)

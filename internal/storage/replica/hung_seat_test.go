@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -90,4 +91,22 @@ func TestAFullOrSlowDiskKeepsItsSeat(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.flush(A, B, C)
+		s.crash(A, B, C)
+		for _, m := range s.machines { // a pass of so many steps earns a day's rest
+			s.must(m.folder(nil).SaveNote(datadir.ScrubNote, map[string]int{"Steps": 10000}))
+		}
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		time.Sleep(20 * time.Second)
+		s.flush(A, B, C)
+		leader, second, _ := s.leader()
+		s.machines[leader].stickStore()
+		s.await("handed over", func() bool { return s.status(second).Leader != s.machines[leader].node.Name })
+	})
 }

@@ -66,10 +66,15 @@ func (r *Replica) answerHold(from *topology.Node, req heir.Hold) (heir.Held, err
 }
 
 // mayAbandon is AskToLeave in a shard that has not begun. The parent's leader may not know that the heir was replaced,
-// and so its copy stays until the map has the cut.
-func mayAbandon(s *session, next topology.Seat) error {
-	if s.store.Load().Applied() == 0 || next != topology.NoSeat && s.heir.Load() != nil {
+// and so its copy stays until the map has the cut. If the shard needs the node in another seat, the parent's word will do.
+func mayAbandon(ctx context.Context, s *session, next topology.Seat) error {
+	h := s.heir.Load()
+	changesSeat := h != nil && next.Shard == s.cfg.Self.Shard && s.cfg.Nodes.Snapshot().IsHeir(s.cfg.Self)
+	if s.store.Load().Applied() == 0 || next != topology.NoSeat && h != nil && !changesSeat {
 		return nil
+	}
+	if changesSeat {
+		return h.Resign(ctx)
 	}
 	return fault.New(fault.Unavailable, "it keeps its copy until shard %d has been split off", s.cfg.Self.Shard)
 }

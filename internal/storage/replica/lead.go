@@ -96,7 +96,10 @@ func (s *session) notes() notes {
 	return n
 }
 
-func (r *Replica) lacksLink() bool { return r.lacksArchive.Load() || r.newcomers.isCutOff.Load() }
+// lacksLink leaves out a learner's archive, since a bucket that is down must not keep it from its seat.
+func (r *Replica) lacksLink() bool {
+	return r.lacksArchive.Load() && !r.links.isLearner() || r.links.isCutOff.Load()
+}
 
 func (s *session) fitness() leadership.Fitness {
 	failing := s.applier.Failure() != nil || s.stuckReads.Load() > 0

@@ -117,9 +117,9 @@ type Replica struct {
 	opened    time.Time
 	wasUnused bool
 	abstains  atomic.Bool
-	// lacksArchive and newcomers are for leadership.Report.
+	// lacksArchive and links are for leadership.Report.
 	lacksArchive atomic.Bool
-	newcomers    *newcomerWatch
+	links        *linkWatch
 	audit        atomic.Pointer[audit]
 	// mountFailure is the outcome of the last attempt to open the disk again.
 	mountFailure atomic.Pointer[error]
@@ -152,7 +152,7 @@ func Open(cfg Config) (*Replica, error) {
 		machineNodes: len(cfg.Nodes.Snapshot().StorageOn(cfg.Self.Host())),
 		dir:          datadir.Dir{FS: cfg.fs, Root: cfg.Self.DataDir, Log: cfg.Log},
 	}
-	r.newcomers = &newcomerWatch{nodes: cfg.Nodes, self: cfg.Self, network: cfg.Network}
+	r.links = newLinkWatch(cfg)
 	r.abstains.Store(cfg.Abstains)
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
@@ -192,14 +192,15 @@ func Open(cfg Config) (*Replica, error) {
 	})
 	r.handleHeirs(heir.FollowCall, (*bequest).answerFollow)
 	r.handleHeirs(heir.SnapshotCall, (*bequest).answerSnapshot)
+	r.handleHeirs(heir.ReleaseCall, (*bequest).answerRelease)
 	wire.HandleJSON(cfg.Network, heir.HoldCall, r.answerHold)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
 	cfg.Network.Handle(wire.OldWrite, r.oldWrite)
 	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
-	cfg.Network.Handle(reachCall, r.newcomers.answer)
-	go r.newcomers.run(ctx, func() { r.session.Load().wakeLoop() })
+	cfg.Network.Handle(reachCall, r.links.answer)
+	go r.links.run(ctx, func() { r.session.Load().wakeLoop() })
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }

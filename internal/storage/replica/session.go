@@ -98,7 +98,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
 	}
-	s.guests = &guestList{loop: s.loop, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
+	s.guests = &guestList{loop: s.loop, self: s.self, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
 	s.standIn = &standIn{
 		loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, peers: s.peers, liaison: s.liaison, random: s.cfg.random,
 	}
@@ -111,12 +111,12 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	}
 	s.heir.Store(newHeir(s))
 	s.bequest = &bequest{
+		mayPropose: func() bool { return s.rounds.current && !s.decided.Pause }, propose: s.proposeFirst,
 		loop: s.loop, shard: s.cfg.Self.Shard, nodes: s.cfg.Nodes, view: &s.view, store: s.store, lender: s.lender,
 		isCurrent: func() bool { return s.isCurrent() && s.stubFailure(s.store.Load()) == nil }, entries: s.entries,
 	}
 	s.cutter = &cutter{
 		bequest: s.bequest, node: s.node, network: s.cfg.Network, placers: s.cfg.Placers, random: s.cfg.random,
-		mayPropose: func() bool { return s.rounds.current && !s.decided.Pause }, propose: s.proposeFirst,
 	}
 	s.trimmer = &trimmer{
 		loop: s.loop, self: s.self, log: log, store: s.store, node: s.node, entries: s.entries, lender: s.lender, room: s.room,

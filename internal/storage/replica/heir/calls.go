@@ -13,10 +13,11 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// An heir makes the first two calls to any replica of its parent, whose leader makes the third. Most are in CBOR.
+// An heir makes the first three calls to any replica of its parent, whose leader makes the last. Most are in CBOR.
 const (
 	FollowCall   = "split.follow"   // Request → News
 	SnapshotCall = "split.snapshot" // Request → the reply of wire.Snapshot
+	ReleaseCall  = "split.release"  // Request → nothing, if the parent has gone past Applied without a cut
 	HoldCall     = "split.hold"     // Hold → Held, in JSON
 )
 

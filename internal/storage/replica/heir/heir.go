@@ -69,6 +69,8 @@ type Heir struct {
 	// noted is the lineNote.
 	noted   atomic.Pointer[descent]
 	failure atomic.Pointer[error]
+	// isResigning makes it refuse every Hold.
+	isResigning atomic.Bool
 	// hasCopied says that the store has come from a parent since New.
 	hasCopied bool
 }
@@ -284,7 +286,7 @@ func (h *Heir) Hold(req Hold) (Held, error) {
 	}
 	applied := own.Applied()
 	line := h.LineAt(applied) // before the flush, which fails if the store has been replaced
-	if req.Seat != h.cfg.Self.Seat() || applied < req.Through || own.Stats().DamagedFiles > 0 {
+	if h.isResigning.Load() || req.Seat != h.cfg.Self.Seat() || applied < req.Through || own.Stats().DamagedFiles > 0 {
 		return Held{}, fault.New(fault.Unavailable, "it %s", h.Explain())
 	}
 	if req.Durably {
@@ -294,6 +296,26 @@ func (h *Heir) Hold(req Hold) (Held, error) {
 	}
 	return Held{line, h.cfg.Incarnation}, nil
 }
+
+// Resign succeeds once no cut can count on this copy. It then holds nothing for the leader any more, until Resume.
+//
+// A cut directly follows an entry that each of its heirs has held. So none that counts on this copy can come
+// once the parent has committed a later entry than this store has, and is still whole.
+func (h *Heir) Resign(ctx context.Context) (err error) {
+	h.isResigning.Store(true)
+	req := Request{Applied: h.cfg.Store.Load().Applied()}
+	for slot := range raft.Size {
+		ctx, cancel := context.WithTimeout(ctx, 2*PollTime)
+		_, err = h.parents.ask(ctx, slot, ReleaseCall, req)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// Resume undoes Resign, whether that has failed or not.
+func (h *Heir) Resume() { h.isResigning.Store(false) }
 
 // Failure returns why the last step has failed, or nil.
 func (h *Heir) Failure() error {

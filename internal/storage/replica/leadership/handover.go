@@ -22,7 +22,7 @@ const (
 	shortTenure        = 15 * time.Second
 	// A store may keep up as a follower's and not as a leader's, and take a while to show that.
 	shortTenureOfAStore = 2 * time.Minute
-	// All replicas notice within linkLag that the bucket or a newcomer has failed or is back.
+	// All replicas notice within linkLag that the bucket or an heir has failed or is back.
 	linkLag = 25 * time.Second
 )
 

@@ -80,7 +80,7 @@ type Report struct {
 	Benched bool
 	// Damaged says that its store has damage, so that as a leader it could not compare some writes with what is saved.
 	Damaged bool
-	// LacksLink says that it cannot reach something that a leader needs: the archive, the learner, or an heir.
+	// LacksLink says that it cannot reach something that a leader needs: the archive, or an heir. A learner says it of its peers.
 	LacksLink bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay

@@ -54,13 +54,7 @@ func (f *Files) Run(ctx context.Context) {
 	pass := datadir.ReadNote[filePass](f.store.Dir, filesNote)
 	source.ResumeScrub(pass.Files)
 	pass.Files.Damaged = nil
-	for pause := Step; ; {
-		select {
-		case <-time.After(pause):
-		case <-f.hurried:
-		case <-ctx.Done():
-			return
-		}
+	for pause := Step; f.rest(ctx, pause); {
 		if current := f.store.Load(); current != source { // after a refill
 			source, pass = current, filePass{}
 		}
@@ -84,5 +78,24 @@ func (f *Files) Run(ctx context.Context) {
 			pass.Files.Position = source.ScrubProgress().Position // package mend records the damage
 			f.store.Dir.JotNote(filesNote, &pass)
 		}
+	}
+}
+
+// rest reports false once ctx has ended. It peeks at the store every MinRest, since nothing else may notice if that hangs.
+func (f *Files) rest(ctx context.Context, pause time.Duration) bool {
+	for {
+		select {
+		case <-time.After(min(pause, MinRest)):
+		case <-f.hurried:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+		if pause -= MinRest; pause <= 0 {
+			return true
+		}
+		done := f.watch()
+		f.store.Load().Peek()
+		done()
 	}
 }

@@ -1,0 +1,23 @@
+package replica
+
+import "testing"
+
+// TestMovesCatchMutants takes out each rule by which a move gets past a bad disk, a broken link or a taken seat.
+func TestMovesCatchMutants(t *testing.T) {
+	const hung, underWay = "TestAHungDiskIsReplacedByASpare", "TestAnHeirKeepsItsSeatForACutThatIsUnderWay"
+	catchMutants(t, map[string][]string{
+		"any answer shows health":     {hung, "../heal/scheduler.go", " && !answer.DiskFails", ""},
+		"only the probe counts":       {hung, "../heal/disk.go", "return r.DiskFailure()", "return nil"},
+		"a full disk is replaced":     {"TestAFullOrSlowDiskKeepsItsSeat", "datadir/probe.go", "disk.WriteError(err)", "nil"},
+		"the scrub only rests":        {"TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests", "scrub/scrub.go", "f.store.Load().Peek()", ""},
+		"a dead spare holds files":    {"../archive/TestOnlyASpareWhoseWholeDiskFailsIsPassedOver", "../archive/overridden.go", "probeDisk() != nil", "false"},
+		"a cut-off leader stays":      {"TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth", "lead.go", " || r.links.isCutOff.Load()", ""},
+		"a cut-off learner is seated": {"TestALearnerThatIsCutOffFromAPeerIsReplaced", "guests.go", "e.Refills || isCutOff", "e.Refills"},
+		"nobody relays a call":        {"TestASpareThatIsCutOffFromTheSchedulerTakesASeat", "../heal/scheduler.go", "maps.Copy(answers, <-relayed)", ""},
+
+		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
+		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},
+		"a parent that is cut releases":   {underWay, "bequest.go", "err != nil || b.hasCutOff(req.Seat.Shard)", "err != nil"},
+		"an heir that has resigned holds": {"TestNoCutCountsOnAnHeirThatHasResigned", "heir/heir.go", "h.isResigning.Load() || ", ""},
+	})
+}
