@@ -52,7 +52,7 @@ a seventh machine was added, and one of the six fell silent. With no file edited
 
 ## What is left
 
-- With under nine machines, the default spares can put two replicas of a shard into one rack. Keeping the racks would take a spare for each replica, and two in a rack are still better than a pair.
+- With under six machines, the default spares can put two replicas of a shard into one rack. A rack of one machine cannot keep its replicas, and two in a rack are still better than a pair.
 - A retired voter that is the only spare needs room for two stores to fill another seat of its shard. On a pair's word it only sets its disk aside, since that may hold the only sound copy of something.
 - A retired node supplies no mends, and an override takes no learner in place of a dead replica.
 - Three first nodes of a shard on disks from before version 5 wait only 2 s for the map, since their cluster may have none.

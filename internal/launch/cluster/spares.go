@@ -11,14 +11,14 @@ import (
 const spareShare = 50
 
 // DefaultSpares returns how many spares can replace any one machine of the fleet, or 0 if it has too few machines.
-// They can do so within its rack, or the shards would then not outlast another rack's loss. A rack of two machines is
-// excepted, since that would take a spare for each replica.
+// They can do so within its rack, or the shards would then not outlast another rack's loss. That takes two machines in
+// each rack, and with only two a spare for each replica.
 func (f Fleet) DefaultSpares(spec Spec) int {
 	replicas := spec.Shards * topology.Replicas
 	if len(f.Hosts) <= topology.Replicas {
 		return 0
 	}
-	keepsRacks := len(f.Hosts) >= 3*racks
+	keepsRacks := len(f.Hosts) >= 2*racks
 	for spec.Spares = (replicas + spareShare - 1) / spareShare; spec.Spares <= 2*replicas+len(f.Hosts); spec.Spares += 1 + spec.Spares/20 {
 		t, err := f.Plan(spec)
 		if err != nil {

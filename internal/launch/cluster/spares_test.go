@@ -11,13 +11,19 @@ import (
 )
 
 func TestTheDefaultSparesReplaceAnyMachine(t *testing.T) {
-	for _, tc := range []sparesCase{{4, 4, 12, false}, {6, 4, 6, false}, {9, 6, 9, true}, {10, 12, 24, true}, {30, 40, 18, true}, {300, 800, 48, true}} {
+	for _, tc := range []sparesCase{{4, 4, 12, false}, {9, 6, 9, true}, {10, 12, 24, true}, {30, 40, 18, true}, {300, 800, 48, true}} {
 		tc.check(t)
 	}
 }
 
 func TestTheDefaultSparesOfSixMachinesKeepTheRacks(t *testing.T) {
-	knownbug.Expect(t, "is replaced by", sparesCase{6, 4, 12, true}.check)
+	for _, tc := range []sparesCase{{6, 4, 12, true}, {6, 40, 126, true}, {7, 6, 21, true}, {8, 8, 33, true}} {
+		tc.check(t)
+	}
+}
+
+func TestTheDefaultSparesOfFiveMachinesKeepTheRacks(t *testing.T) {
+	knownbug.Expect(t, "is replaced by", sparesCase{5, 4, 12, true}.check)
 }
 
 type sparesCase struct {
