@@ -21,6 +21,19 @@ func TestADrainOfAnHeirNeedsASpare(t *testing.T) {
 	}
 }
 
+func TestAGrowthLeavesADrainItsSpare(t *testing.T) {
+	for spares, isAccepted := range map[int]bool{3: false, 4: true} {
+		f := newFleet(1, spares)
+		f.Map.IsOpen = true
+		if err := f.give(Drain([]string{"storage-0-a"})); err != nil {
+			t.Fatal(err)
+		}
+		if err := f.give(Grow(nil, 2)); (err == nil) != isAccepted {
+			t.Errorf("with %d spares, the growth gives %v", spares, err)
+		}
+	}
+}
+
 // replaceTwoHeirs drains one until it is replaced, and then lets another die. It reports whether that is replaced too.
 func replaceTwoHeirs(t *testing.T, spares int) bool {
 	t.Helper()

@@ -42,6 +42,10 @@ func Grow(silent []*topology.Node, shards int) Order {
 					len(spares), possible, needed)
 			}
 		}
+		if stuck := Irreplaceable(t, awaitingSpares(t, m), free.spares()); stuck != nil {
+			return fault.New(fault.BadRequest, "too few spares answer: none would be left for the drain of %s; "+
+				"add some, or let that drain end first", stuck.Name)
+		}
 		m.Relayout(func(l *topology.Layout) { l.Goal = shards })
 		return nil
 	}
@@ -145,6 +149,13 @@ func newStock(t *topology.Topology, spares []*topology.Node) *stock {
 		*byRack[n.Rack]++
 	}
 	return &all
+}
+
+func (s *stock) spares() (left []*topology.Node) {
+	for _, m := range *s {
+		left = append(left, m.spares...)
+	}
+	return left
 }
 
 // complete adds spares to some nodes until there are three, or none is left on another machine. They share no rack if

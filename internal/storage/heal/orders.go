@@ -121,23 +121,28 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 		if !isNew {
 			return err
 		}
-		var leavers []*topology.Node
-		for shard := range t.Shards {
-			for seat, n := range t.Replicas(shard) {
-				learner := t.Learner(shard)
-				if isDrained(n) && (learner == nil || learner.Replica != seat || isDrained(learner)) {
-					leavers = append(leavers, n)
-				}
-			}
-		}
 		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return isDrained(n) || slices.ContainsFunc(silent, n.Is) })
 		spares, stuck := replaceHeirs(t, isDrained, spares)
-		if stuck = cmp.Or(stuck, Irreplaceable(t, leavers, spares)); stuck != nil {
+		if stuck = cmp.Or(stuck, Irreplaceable(t, awaitingSpares(t, m), spares)); stuck != nil {
 			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
 				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
 		}
 		return nil
 	}
+}
+
+// awaitingSpares returns the drained voters that have no successor yet.
+func awaitingSpares(t *topology.Topology, m *placer.Map) (leavers []*topology.Node) {
+	for shard := range t.Shards {
+		learner := t.Learner(shard)
+		for seat, n := range t.Replicas(shard) {
+			hasSuccessor := learner != nil && learner.Replica == seat && !slices.Contains(m.Drained, learner.Name)
+			if slices.Contains(m.Drained, n.Name) && !hasSuccessor {
+				leavers = append(leavers, n)
+			}
+		}
+	}
+	return leavers
 }
 
 // replaceHeirs returns the spares that are left once each drained heir has a successor, or an heir that has none.
@@ -149,13 +154,11 @@ func replaceHeirs(t *topology.Topology, isDrained func(*topology.Node) bool, spa
 		if drained < 0 {
 			continue
 		}
-		next := free.complete(slices.DeleteFunc(slices.Clone(heirs), isDrained))
-		if len(next) < topology.Replicas {
+		if next := free.complete(slices.DeleteFunc(slices.Clone(heirs), isDrained)); len(next) < topology.Replicas {
 			return nil, heirs[drained]
 		}
-		spares = slices.DeleteFunc(spares, func(n *topology.Node) bool { return slices.ContainsFunc(next, n.Is) })
 	}
-	return spares, nil
+	return free.spares(), nil
 }
 
 // Undrain lets some nodes hold replicas again.

@@ -13,7 +13,7 @@ func TestMovesCatchMutants(t *testing.T) {
 		"a dead spare holds files":    {"../archive/TestOnlyASpareWhoseWholeDiskFailsIsPassedOver", "../archive/overridden.go", "probeDisk() != nil", "false"},
 		"a cut-off leader stays":      {"TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth", "lead.go", " || r.links.isCutOff.Load()", ""},
 		"a cut-off learner is seated": {"TestALearnerThatIsCutOffFromAPeerIsReplaced", "guests.go", "e.Refills || isCutOff", "e.Refills"},
-		"nobody relays a call":        {"TestASpareThatIsCutOffFromTheSchedulerTakesASeat", "../heal/scheduler.go", "maps.Copy(answers, <-relayed)", ""},
+		"nobody relays a call":        {"TestASpareThatIsCutOffFromTheSchedulerTakesASeat", "../heal/scheduler.go", "maps.Copy(answers, <-relayed)", "<-relayed"},
 
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
 		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},
