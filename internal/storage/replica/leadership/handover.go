@@ -204,8 +204,6 @@ func (m *Machine) isBetter(peer, other int) bool {
 		return p.exceeds(o.Fitness)
 	case p.Unfit && p.Last != o.Last: // one that is behind may have no room to catch up
 		return o.Last.Less(p.Last)
-	case p.LacksLink != o.LacksLink:
-		return o.LacksLink
 	case max(cost, otherCost) > 2*min(cost, otherCost)+slowFloor:
 		return cost < otherCost
 	case p.Benched != o.Benched:
