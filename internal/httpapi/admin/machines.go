@@ -77,7 +77,7 @@ func (cfg Config) join(ctx context.Context, servers []*topology.Node) (struct{},
 func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
 	var nodes []*topology.Node
 	_, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
-		nodes = t.StorageOn(req.Host)
+		nodes = t.NodesOn(req.Host)
 		return heal.Vacate(req.Host)(t, m)
 	})
 	if err != nil {
@@ -130,16 +130,23 @@ func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaite
 	if err != nil || view.Lack != nil {
 		a.WaitsFor = append(a.WaitsFor, "the map does not answer")
 	}
+	vacated := view.VacatedHosts(t)
+	for _, root := range t.Tier(t.Height()) { // it is switched off with its machine
+		isBeside := func(n *topology.Node) bool { return n.Host() == root.Host() }
+		if vacated[root.Host()] && slices.ContainsFunc(nodes, isBeside) && !slices.ContainsFunc(nodes, root.Is) {
+			nodes = append(nodes, root)
+		}
+	}
 	for _, n := range nodes {
 		var waits string
-		switch held := answers[n.Name].Holds; {
-		case !n.IsSpare() && t.Learner(n.Shard) != nil:
+		switch held, hasSeat := answers[n.Name].Holds, n.Role == topology.Storage && !n.IsSpare(); {
+		case hasSeat && t.Learner(n.Shard) != nil:
 			waits = " waits for " + t.Learner(n.Shard).Name + ", which is " + reasonOf(t.Learner(n.Shard))
-		case !n.IsSpare():
+		case hasSeat:
 			waits = " waits for its turn, and a spare that answers"
 		case held != nil && *held != topology.NoSeat:
 			waits = " is " + reasonOf(n)
-		case slices.Contains(view.Placers, n.Name):
+		case slices.Contains(view.Placers, n.Name), slices.Contains(view.Former, n.Name):
 			waits = " still keeps the map"
 		default:
 			continue

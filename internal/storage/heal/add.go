@@ -98,6 +98,8 @@ func Add(machine Machine) Order {
 		for _, n := range flat.NodesOn(machine.Host) {
 			if t.Node(n.Name) == nil {
 				m.Plan(n)
+			} else if n.Role != topology.Storage { // its removal may have been broken off
+				m.Drained = slices.DeleteFunc(m.Drained, func(name string) bool { return name == n.Name })
 			}
 		}
 		return nil

@@ -38,9 +38,12 @@ func Vacate(host string) Order {
 		if len(t.Flattened().StorageOn(host)) == 0 && !slices.ContainsFunc(m.Layout.Added, func(n *topology.Node) bool { return n.Host() == host }) {
 			return fault.New(fault.BadRequest, "no storage node runs on %q, nor a query server that was added", host)
 		}
-		for _, n := range t.StorageOn(host) {
-			if !n.IsSpare() {
+		for _, n := range removable(t, host) {
+			switch {
+			case n.Role == topology.Storage && !n.IsSpare():
 				return fault.New(fault.BadRequest, "%s still holds a replica of shard %d; run `sluice drain %s` first", n.Name, n.Shard, host)
+			case n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), func(n *topology.Node) bool { return n.Host() != host }):
+				return fault.New(fault.BadRequest, "no other machine runs a %s; add one first", n.Role)
 			}
 			if !slices.Contains(m.Drained, n.Name) {
 				m.Drained = append(m.Drained, n.Name)
@@ -50,19 +53,20 @@ func Vacate(host string) Order {
 	}
 }
 
-// Remove takes a machine that has been vacated out of the cluster, but for the query servers of the first topology file.
+// removable returns a machine's nodes, but for the query servers of the first topology file.
+func removable(t *topology.Topology, host string) []*topology.Node {
+	return slices.DeleteFunc(t.NodesOn(host), func(n *topology.Node) bool {
+		return n.Role != topology.Storage && !slices.ContainsFunc(t.Layout().Added, n.Is)
+	})
+}
+
+// Remove takes a machine that has been vacated out of the cluster.
 func Remove(host string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		if err := Vacate(host)(t, m); err != nil {
 			return err
 		}
-		for _, n := range t.NodesOn(host) {
-			if n.Role != topology.Storage && !slices.ContainsFunc(m.Layout.Added, n.Is) {
-				continue
-			}
-			if n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), func(n *topology.Node) bool { return n.Host() != host }) {
-				return fault.New(fault.BadRequest, "no other machine runs a %s; add one first", n.Role)
-			}
+		for _, n := range removable(t, host) {
 			m.Relayout(func(l *topology.Layout) { l.Removed = append(l.Removed, n.Name) })
 			m.Drained = slices.DeleteFunc(m.Drained, func(name string) bool { return name == n.Name })
 		}

@@ -20,7 +20,7 @@ import (
 
 // A layout reaches the nodes that need it in three ways. The scheduler gives it to the roots, and to the storage nodes
 // that it watches, as far as it concerns them. Each query server passes it down the tree, and asks for it now and then in case it has missed one.
-// Any other storage node gets it with the map's next reply, as at its start.
+// Any other storage node gets it from the first placer in its turn, or with the map's next reply.
 
 // layoutCall takes an exchange, and returns one.
 const layoutCall = "map.layout"
@@ -149,8 +149,9 @@ func (s Spreader) exchange(ctx context.Context, node *topology.Node, turns *sema
 	if err != nil {
 		return Standing{}, err
 	}
-	if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil) {
-		s.Placers.Remember(reply.Placers)
+	isAbove := s.Self.Role != topology.Storage && node.Tier > s.Self.Tier // the first placer informs only the roots
+	if reply.Placers != nil && !own.Disowns(reply.Origin) && (s.Placers.Placers() == nil || reply.Layout != nil || isAbove) {
+		s.Placers.Hint(reply.Placers)
 	}
 	update := s.take(reply)
 	switch {

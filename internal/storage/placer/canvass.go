@@ -31,6 +31,8 @@ const (
 	canvassedAtOnce = 256
 	// canvassedInTurn is how many storage nodes the first placer asks each time, beside the roots.
 	canvassedInTurn = 3
+	// hurry is how much sooner it goes on after nodes that had missed a move, since the next have missed it too.
+	hurry = 10
 )
 
 // A testimony is what a node knows of the map.
@@ -52,7 +54,7 @@ func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) 
 	}
 	v, _ := p.member.Accepted()
 	layout := p.Topology.Snapshot().Layout()
-	t := testimony{Copy: v.Outline(), Placers: p.Placers(), Revision: layout.Revision, AddedSum: layout.AddedSum}
+	t := testimony{Copy: v.Outline(), Placers: p.heardOf(), Revision: layout.Revision, AddedSum: layout.AddedSum}
 	if wantsLayout {
 		t.Layout = &layout
 	}
@@ -71,9 +73,20 @@ func (p *Placer) question(ctx context.Context, name string, wantsLayout bool) (t
 // copies holds outlines of the map, by node.
 type copies map[string]register.Value
 
-// canvass returns the copies of some nodes, and of all to which they lead. It passes over those in except.
-func (p *Placer) canvass(ctx context.Context, names, except []string) copies {
-	found, isAsked := copies{}, map[string]bool{}
+// testimonies are those of the nodes that have answered, by name.
+type testimonies map[string]testimony
+
+func (heard testimonies) copies() copies {
+	found := copies{}
+	for name, t := range heard {
+		found[name] = t.Copy
+	}
+	return found
+}
+
+// canvass asks some nodes, and all to which they lead. It passes over those in except.
+func (p *Placer) canvass(ctx context.Context, names, except []string) testimonies {
+	found, isAsked := testimonies{}, map[string]bool{}
 	isRepeat := func(name string) bool {
 		was := isAsked[name]
 		isAsked[name] = true
@@ -84,17 +97,17 @@ func (p *Placer) canvass(ctx context.Context, names, except []string) copies {
 		p.learnOfAddedNodes(ctx, heard)
 		names = nil
 		for name, t := range heard {
-			found[name], names = t.Copy, append(append(names, t.Placers...), t.Copy.Everyone()...)
+			found[name], names = t, append(append(names, t.Placers...), t.Copy.Everyone()...)
 		}
 	}
 	return found
 }
 
-func (p *Placer) questionAll(ctx context.Context, names []string) map[string]testimony {
+func (p *Placer) questionAll(ctx context.Context, names []string) testimonies {
 	var (
 		calls errgroup.Group
 		mu    sync.Mutex
-		heard = map[string]testimony{}
+		heard = testimonies{}
 	)
 	calls.SetLimit(canvassedAtOnce)
 	for _, name := range names {
@@ -118,7 +131,7 @@ func (p *Placer) unservedBy(name string) *Unserved {
 }
 
 // learnOfAddedNodes fetches the latest layout, if that has other nodes. All of today's placers may be among those.
-func (p *Placer) learnOfAddedNodes(ctx context.Context, heard map[string]testimony) {
+func (p *Placer) learnOfAddedNodes(ctx context.Context, heard testimonies) {
 	own, source := p.Topology.Snapshot().Layout(), ""
 	for name, t := range heard {
 		if t.AddedSum != own.AddedSum && t.Revision > max(own.Revision, heard[source].Revision) {
@@ -187,7 +200,7 @@ func (p *Placer) findsNoMap(ctx context.Context) bool {
 
 func (p *Placer) canvassAll(ctx context.Context) copies {
 	t := p.Topology.Snapshot()
-	return p.canvass(ctx, slices.Concat(namesOf(t, topology.Root), namesOf(t, topology.Storage)), nil)
+	return p.canvass(ctx, slices.Concat(namesOf(t, topology.Root), namesOf(t, topology.Storage)), nil).copies()
 }
 
 func namesOf(t *topology.Topology, role topology.Role) (names []string) {
@@ -199,20 +212,29 @@ func namesOf(t *topology.Topology, role topology.Role) (names []string) {
 	return names
 }
 
-// watchForRivals canvasses a few nodes at a time while this one Leads, until it is closed.
-func (p *Placer) watchForRivals() {
-	for turn := 0; p.tender.awaitLead(p.ctx, p.tender.mayWatch) && timing.Sleep(p.ctx, p.cfg.TendEvery); {
+// patrol canvasses a few nodes at a time while this one Leads, until it is closed. It watches for rivals, and informs
+// the nodes that are behind.
+func (p *Placer) patrol() {
+	for turn, pause := 0, p.cfg.TendEvery; p.tender.awaitLead(p.ctx, p.tender.mayWatch) && timing.Sleep(p.ctx, pause); {
 		t := p.Topology.Snapshot()
 		names, storage := slices.Concat(p.tender.knownRivals(), namesOf(t, topology.Root)), namesOf(t, topology.Storage)
-		for range canvassedInTurn {
+		before, _ := p.member.Accepted()
+		placers := before.Everyone()
+		storage = slices.DeleteFunc(storage, func(name string) bool { return slices.Contains(placers, name) })
+		for range min(canvassedInTurn, len(storage)) {
 			names, turn = append(names, storage[turn%len(storage)]), turn+1
 		}
-		before, _ := p.member.Accepted()
-		found := p.canvass(p.ctx, names, before.Everyone())
-		own, _ := p.member.Accepted()
+		heard := p.canvass(p.ctx, names, placers)
+		found := heard.copies()
+		own, isSure := p.member.Accepted()
 		rivals := found.rivalsOf(own)
 		p.tender.noteRivals(rivals)
-		if len(rivals) > 0 && !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }) {
+		switch pause = p.cfg.TendEvery; {
+		case len(rivals) == 0:
+			if isSure && p.inform(p.ctx, heard, own.Members) {
+				pause /= hurry
+			}
+		case !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }):
 			_, _ = p.change(p.ctx, register.Change{Ask: slices.Concat(rivals, own.Everyone())}, nil) // which retires these, or else the next does
 		}
 	}

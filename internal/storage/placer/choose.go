@@ -26,12 +26,13 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 	case 2, 3:
 		disks := s.chosen
 		// A spare that cannot be used is not awaited: it may have been drained or replaced.
-		isCurrent := func(n *topology.Node) bool { return slices.Contains(current, n.Name) && !n.IsSpare() }
+		// Nor is a root: three disks outlast a fault alone, but not beside an absent fourth.
+		isAwaited := func(n *topology.Node) bool {
+			return slices.Contains(current, n.Name) && n.Role == topology.Storage && !n.IsSpare()
+		}
 		s.add(len(disks)+1, func(n *topology.Node) bool { return n.Role == topology.Root && isUsable(n.Name) })
 		if len(s.chosen) > 2 { // those may as well go on counting the one that is away
-			s.add(4, func(n *topology.Node) bool {
-				return isCurrent(n) && (n.Role == topology.Storage || len(s.chosen) == len(disks))
-			})
+			s.add(4, isAwaited)
 		}
 		if len(s.chosen) < 4 { // the disks alone must suffice after a power cut
 			s.chosen = disks
@@ -53,13 +54,44 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 
 // HasThreeMachines reports whether no fourth could keep the map. That then cannot outlast two faults in turn.
 func HasThreeMachines(t *topology.Topology) bool {
-	s, machines := newSpread(t, nil), map[string]bool{}
+	s, machines, removed := newSpread(t, nil), map[string]bool{}, removedHosts(t, t.Layout())
 	return !slices.ContainsFunc(t.Nodes, func(n *topology.Node) bool {
-		if n.Role == topology.Storage || n.Role == topology.Root {
+		if n.Role == topology.Storage || n.Role == topology.Root && !removed[n.Host()] {
 			machines[s.machine(n)] = true
 		}
 		return len(machines) > topology.Replicas
 	})
+}
+
+// removedHosts returns the machines that an operator has removed. Query servers of the first file are still listed on them.
+func removedHosts(t *topology.Topology, l topology.Layout) map[string]bool {
+	added, hosts := map[string]*topology.Node{}, map[string]bool{}
+	for _, n := range l.Added {
+		added[n.Name] = n
+	}
+	for _, name := range l.Removed {
+		if n := cmp.Or(t.File().Node(name), added[name]); n != nil {
+			hosts[n.Host()] = true
+		}
+	}
+	return hosts
+}
+
+// VacatedHosts returns the machines that an operator may switch off: those that are removed, and those whose storage
+// nodes are all drained. No root on one keeps the map.
+func (m *Map) VacatedHosts(t *topology.Topology) map[string]bool {
+	hosts := removedHosts(t, m.Layout)
+	for _, name := range m.Drained {
+		if n := t.Node(name); n != nil {
+			hosts[n.Host()] = true
+		}
+	}
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage && len(hosts) > 0 && hosts[n.Host()] && !slices.Contains(m.Drained, n.Name) {
+			delete(hosts, n.Host())
+		}
+	}
+	return hosts
 }
 
 // neighbours returns all nodes on the machines of those that are named.

@@ -35,8 +35,9 @@ type Client struct {
 	// Tokens is nil on a node without credentials.
 	Tokens *token.Registry
 
-	mu      sync.Mutex
-	placers []string
+	mu sync.Mutex
+	// placers are those that the map itself has last named, and hints those that another node has named since.
+	placers, hints []string
 	// standIn is the node that last answered, if that was not the first one asked, and since is when.
 	standIn string
 	since   time.Time
@@ -48,13 +49,16 @@ type Client struct {
 func (c *Client) Remember(placers []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.placers = placers
+	c.placers, c.hints = placers, nil
 }
 
-// Placers returns those of the last reply.
+// Placers returns those that the node has last heard of.
 func (c *Client) Placers() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.hints != nil {
+		return c.hints
+	}
 	return c.placers
 }
 
@@ -84,7 +88,7 @@ func (c *Client) order() (names []string) {
 	if c.standIn != "" && time.Since(c.since) < retryAfter {
 		names = append(names, c.standIn)
 	}
-	candidates := slices.Concat(c.placers, founders(t))
+	candidates := slices.Concat(c.placers, c.hints, founders(t))
 	for _, root := range t.Tier(t.Height()) {
 		candidates = append(candidates, root.Name)
 	}
@@ -163,7 +167,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 		case <-ctx.Done():
 		}
 	}
-	if isUnfounded {
+	if c.miss(); isUnfounded {
 		failure = fmt.Errorf("%w; %w", failure, ErrUnfounded)
 	}
 	return Reply{}, failure
@@ -216,7 +220,7 @@ func (c *Client) firstPingAfter(req Request) time.Duration {
 func (c *Client) learn(served string, stoodIn bool, placers []string) {
 	c.mu.Lock()
 	hasMoved := !slices.Equal(placers, c.placers)
-	if c.placers = placers; stoodIn {
+	if c.placers, c.hints = placers, nil; stoodIn {
 		c.standIn, c.since = served, time.Now()
 	}
 	c.mu.Unlock()

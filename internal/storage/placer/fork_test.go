@@ -203,8 +203,11 @@ func TestFormerPlacersFindSuccessorsThatTheirTopologyLacks(t *testing.T) {
 		}
 		f.retire(namesOf(f.cluster, topology.Storage))
 		f.returnFormer()
+		if m, err := f.placers[f.former[0]].Change(f.t.Context(), nil); err == nil && !slices.Contains(m.Drained, "later") {
+			f.t.Fatalf("a former placer gives an old map, with %q", m.Drained)
+		}
 		time.Sleep(moveAfter)
-		f.requireAt("root-0", "later", "") // it asks the founders too, and so would meet a second map
+		f.requireOneMap("later", "")
 	})
 }
 

@@ -19,7 +19,8 @@ type View struct {
 	Map
 	// Revision rises with every round, and so with every change. It is 0 if no node that has answered has a map.
 	Revision uint64
-	Placers  []string
+	// While the map moves, it needs the Former placers too.
+	Placers, Former []string
 	// Lack says what the map waits for, if it has no quorum. The View may then be old.
 	Lack *register.QuorumError
 }
@@ -27,10 +28,13 @@ type View struct {
 // Look asks the placers for the map. Unlike Do it writes nothing, and needs no quorum. It may return a ForkError.
 func (p *Placer) Look(ctx context.Context) (View, error) {
 	v, err := p.look(ctx, lookTimeout)
+	if errors.As(err, new(*register.QuorumError)) && p.hasMovedFrom(v, p.canvassAll(ctx)) {
+		v, err = p.look(ctx, lookTimeout)
+	}
 	if errors.Is(err, register.ErrForked) {
 		return View{}, cmp.Or(p.canvassAll(ctx).fork(), err)
 	}
-	view := View{Revision: v.Ballot.Number, Placers: v.Members}
+	view := View{Revision: v.Ballot.Number, Placers: v.Members, Former: v.Former}
 	view.Lack, _ = errors.AsType[*register.QuorumError](err)
 	if len(v.Data) == 0 {
 		return view, nil
@@ -40,6 +44,11 @@ func (p *Placer) Look(ctx context.Context) (View, error) {
 	}
 	view.Map, err = p.coder.decode(v.Data)
 	return view, err
+}
+
+// hasMovedFrom reports whether some copies lead to a later map than v. The next look then finds that.
+func (p *Placer) hasMovedFrom(v register.Value, found copies) bool {
+	return p.follow(found).Ballot.Compare(v.Ballot) > 0
 }
 
 func (p *Placer) look(ctx context.Context, timeout time.Duration) (register.Value, error) {

@@ -27,7 +27,7 @@ type Map struct {
 	IsOpen bool            `json:",omitzero"`
 	Rows   map[int]Row     `json:",omitempty"`
 	Layout topology.Layout `json:",omitzero"`
-	// Drained names the nodes that are to hold no replica.
+	// Drained names the nodes that are to hold no replica, and the query servers that are being removed. None keeps the map.
 	Drained []string `json:",omitempty"`
 	// Unstarted names the spares that an operator has added, until they introduce themselves. The slice is never changed.
 	Unstarted []string `json:",omitempty"`

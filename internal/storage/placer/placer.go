@@ -71,6 +71,8 @@ type Placer struct {
 	// endAttempt ends the latest attempt at a round.
 	endAttempt atomic.Pointer[context.CancelCauseFunc]
 	tender     tender
+	// missed wakes searchWhenMissed.
+	missed chan struct{}
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -83,7 +85,7 @@ func Open(cfg Config) (*Placer, error) {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
-	p := &Placer{Client: cfg.Client, cfg: cfg, turn: make(chan struct{}, 1)}
+	p := &Placer{Client: cfg.Client, cfg: cfg, turn: make(chan struct{}, 1), missed: make(chan struct{}, 1)}
 	if err := p.openMember(); err != nil {
 		return nil, err
 	}
@@ -108,6 +110,7 @@ func Open(cfg Config) (*Placer, error) {
 	})
 	wire.HandleJSON(cfg.Network, identifyCall, func(*topology.Node, struct{}) (uint64, error) { return p.member.Incarnation(), nil })
 	wire.HandleJSON(cfg.Network, canvassCall, p.testify)
+	wire.HandleJSON(cfg.Network, newsCall, p.takeNews)
 	wire.HandleJSON(cfg.Network, tokensCall, p.answerTokens)
 	wire.HandleJSON(cfg.Network, changesCall, p.answerChanges)
 	wire.HandleJSON(cfg.Network, pingCall, func(*topology.Node, struct{}) (struct{}, error) {
@@ -132,7 +135,8 @@ func Open(cfg Config) (*Placer, error) {
 	p.local = p
 	p.mu.Unlock()
 	p.workers.Go(p.tender.run)
-	p.workers.Go(p.watchForRivals)
+	p.workers.Go(p.patrol)
+	p.workers.Go(p.searchWhenMissed)
 	p.workers.Go(p.scrubFiles)
 	return p, nil
 }
@@ -371,6 +375,8 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 			p.Adopt(o.Layout)
 			p.Tokens.Unite(o.Tokens)
 			o.tokenDigest = o.Tokens.Digest()
+		} else if errors.As(err, new(*register.QuorumError)) {
+			p.miss()
 		}
 		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err

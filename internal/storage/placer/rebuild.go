@@ -29,10 +29,13 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 	canvassed := make(chan copies, 1)
 	go func() { canvassed <- p.canvassAll(ctx) }()
 	latest, err := p.look(ctx, rollCallTimeout)
+	found, force := <-canvassed, register.Change{Force: true}
+	if err != nil && p.hasMovedFrom(latest, found) {
+		latest, err = p.look(ctx, rollCallTimeout)
+	}
 	if err == nil {
 		_, err = p.change(ctx, register.Change{}, nil)
 	}
-	found, force := <-canvassed, register.Change{Force: true}
 	err = cmp.Or(found.fork(), err)
 	switch lack, lacksQuorum := errors.AsType[*register.QuorumError](err); {
 	case errors.Is(err, register.ErrForked):

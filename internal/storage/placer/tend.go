@@ -41,7 +41,7 @@ type tender struct {
 	wake chan struct{}
 	// leads says that the node is the first placer that answers, and has a quorum.
 	leads atomic.Bool
-	// cameToLead wakes AwaitLead, and mayWatch wakes watchForRivals.
+	// cameToLead wakes AwaitLead, and mayWatch wakes patrol.
 	cameToLead, mayWatch chan struct{}
 
 	mu sync.Mutex
@@ -318,9 +318,10 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 func (t *tender) findSuccessors(ctx context.Context, current []string, patience time.Duration) []string {
 	cluster := t.cfg.Topology.Snapshot()
 	accepted, _ := t.Accepted()
+	vacated := accepted.VacatedHosts(cluster)
 	for search := range searches {
 		chosen := choose(cluster, current, func(name string) bool {
-			if slices.Contains(accepted.Drained, name) {
+			if slices.Contains(accepted.Drained, name) || vacated[cluster.Node(name).Host()] {
 				return false
 			}
 			t.mu.Lock()

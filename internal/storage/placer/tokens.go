@@ -139,6 +139,7 @@ func (r *TokenReader) Read(ctx context.Context) error {
 	}
 	if err != nil {
 		r.onlooker = nil // the map that it remembers may be one that is gone
+		p.miss()
 	}
 	return err
 }

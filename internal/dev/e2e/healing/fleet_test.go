@@ -2,7 +2,6 @@ package healing_test
 
 import (
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,11 +15,7 @@ import (
 // Loopback addresses stand for machines.
 func TestAReleasedFleetGetsAMachineWithItsOldCertificates(t *testing.T) {
 	hosts, added := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}, "127.0.0.5"
-	if l, err := net.Listen("tcp", added+":0"); err != nil {
-		t.Skipf("this system has one loopback address: %v", err)
-	} else {
-		l.Close()
-	}
+	requireLoopbacks(t)
 	dir := t.TempDir()
 	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
 	released := func(args ...string) { e2e.Finish(t, exec.Command(e2e.Release(t, "fd531f7c"), args...)).Succeeded() }
@@ -40,12 +35,7 @@ func TestAReleasedFleetGetsAMachineWithItsOldCertificates(t *testing.T) {
 	if err := fleet.Save(file); err != nil {
 		t.Fatal(err)
 	}
-	token, err := os.ReadFile(filepath.Join(credentials, "admin.token"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Setenv("SLUICE_TOKEN", string(token))
-	t.Setenv("SLUICE_CA_FILE", filepath.Join(credentials, "ca.pem"))
+	actAsAdmin(t, credentials)
 	var machines []*e2e.Cluster
 	for _, host := range hosts {
 		m := e2e.New(t)
