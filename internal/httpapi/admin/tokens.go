@@ -96,18 +96,20 @@ func (cfg Config) addToken(ctx context.Context, t token.Token) (none struct{}, e
 	return none, err
 }
 
-// checkUpgraded fails while a query server of release fd531f7c runs, whose 401 would make a sender drop its samples.
+// checkUpgraded fails while a query server may be of release fd531f7c, whose 401 would make a sender drop its samples.
+// A silent one may be that as long as there is a way back.
 func (cfg Config) checkUpgraded(ctx context.Context) error {
 	if view, err := cfg.Placer.Look(ctx); err == nil && view.IsOpen {
 		return nil
 	}
-	servers, _ := byRole(cfg.Topology.Snapshot())
-	for name, err := range cfg.Placer.ShareTokens(ctx, servers) {
+	var silence error
+	for name, err := range cfg.Placer.Holdouts() {
 		if fault.ReasonOf(err) == fault.Unserved {
 			return fault.New(fault.BadRequest, "%s runs an earlier release, and would refuse the token; upgrade it first", name)
 		}
+		silence = fault.New(fault.Unavailable, "%s does not answer, and may run an earlier release that would refuse the token: %v", name, err)
 	}
-	return nil
+	return silence
 }
 
 func (cfg Config) limitToken(ctx context.Context, req TokenLimits) (none struct{}, err error) {

@@ -29,7 +29,7 @@ func Grow(silent []*topology.Node, shards int) Order {
 		case shards <= max(t.Shards, m.Layout.Goal):
 			return nil
 		case !m.IsOpen:
-			return fault.New(fault.BadRequest, "a query server runs an earlier release; upgrade all nodes first")
+			return fault.New(fault.BadRequest, "no shard has reached version 5; start all nodes, and upgrade any that runs an earlier release")
 		}
 		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
 			return slices.Contains(m.Drained, n.Name) || slices.ContainsFunc(silent, n.Is)

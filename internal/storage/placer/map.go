@@ -23,7 +23,7 @@ type Map struct {
 	Version int
 	// Origin is drawn when the map is founded.
 	Origin uint64
-	// IsOpen says that no query server of release fd531f7c was running, so that shards may go on to version 5.
+	// IsOpen says that a shard has reached version 5, so that there is no way back to release fd531f7c.
 	IsOpen bool            `json:",omitzero"`
 	Rows   map[int]Row     `json:",omitempty"`
 	Layout topology.Layout `json:",omitzero"`
@@ -71,6 +71,8 @@ type Request struct {
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
 	Cut    *Cut    `json:",omitzero"`
+	// Upgrades asks whether the shard may go on to version 5 now.
+	Upgrades bool `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
 	// Layout is the revision that the asker has, and AddedSum that layout's. The Client sets them.
@@ -106,8 +108,9 @@ type Record struct {
 type Reply struct {
 	Origin  uint64
 	Row     Row
-	IsOpen  bool
 	Placers []string
+	// MayUpgrade answers Upgrades. It holds only for the moment.
+	MayUpgrade bool `json:",omitzero"`
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`
 	Tokens TokenExchange    `json:",omitzero"`
@@ -133,6 +136,7 @@ func (m *Map) Apply(req Request) {
 	}
 	if req.Report != nil && !row.Founding.Excludes(req.Report.History.Founding) {
 		row.report(*req.Report)
+		m.IsOpen = true // only version 5 reports
 	}
 	if req.Record != nil && row.admits(*req.Record) {
 		row.record(*req.Record)

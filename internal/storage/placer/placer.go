@@ -71,6 +71,7 @@ type Placer struct {
 	// endAttempt ends the latest attempt at a round.
 	endAttempt atomic.Pointer[context.CancelCauseFunc]
 	tender     tender
+	consent    consent
 	// missed wakes searchWhenMissed.
 	missed chan struct{}
 
@@ -90,7 +91,7 @@ func Open(cfg Config) (*Placer, error) {
 		return nil, err
 	}
 	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random, FindRivals: p.findRivals}
-	p.tender = newTender(p)
+	p.tender, p.consent.turn = newTender(p), make(chan struct{}, 1)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
 		return members{p}.prepareHere(req.Ballot, req.Have)
@@ -297,7 +298,8 @@ func (p *Placer) serve(req Request) (Reply, error) {
 	if b.err != nil {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
-	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], IsOpen: b.outcome.IsOpen, Placers: b.outcome.placers}
+	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], Placers: b.outcome.placers}
+	reply.MayUpgrade = req.Upgrades && p.areServersUpgraded(time.Now())
 	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
 	if b.outcome.Layout.Revision > req.Layout {
 		reply.Layout = b.outcome.Layout.Abridged(req.AddedSum)

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -53,8 +52,6 @@ type tender struct {
 	rivals []string
 	// isSettled says that the node has been found to be no placer, or has accepted a value since its start.
 	isSettled bool
-	// isOpen is the map's, once this node has seen that.
-	isOpen bool
 	// keepsMap and lacksQuorum are the outcome of the last round of calls.
 	keepsMap, lacksQuorum bool
 	// waitsForNodes says that its last canvass has reached too few, and that it has accepted no value since.
@@ -231,9 +228,6 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		v.Members = o.placers
 	}
 	t.move(ctx, v.Members, isLeaving)
-	if !isLeaving { // every placer that stops would call every query server, and run a round
-		t.open(ctx)
-	}
 	return true
 }
 
@@ -340,33 +334,4 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 	}
 	flow.Signal(t.wake)
 	return current
-}
-
-// open lets the shards go on to version 5, once no query server of the release before is running.
-// Those do not ask who votes, so replicas refuse them from then on.
-func (t *tender) open(ctx context.Context) {
-	t.mu.Lock()
-	isOpen := t.isOpen
-	t.mu.Unlock()
-	if isOpen {
-		return
-	}
-	var servers []string
-	for _, n := range t.cfg.Topology.Snapshot().Nodes {
-		if n.Role != topology.Storage {
-			servers = append(servers, n.Name)
-		}
-	}
-	hasOld := false
-	t.each(ctx, servers, noValue, func(_ string, _ time.Time, _ register.Promise, err error) {
-		hasOld = hasOld || fault.ReasonOf(err) == fault.Unserved
-	})
-	if hasOld {
-		return
-	}
-	if _, err := t.change(ctx, register.Change{}, func(m *Map) { m.IsOpen = true }); err == nil {
-		t.mu.Lock()
-		t.isOpen = true
-		t.mu.Unlock()
-	}
 }

@@ -19,6 +19,8 @@ const (
 	pollEvery, frozenPollEvery = 2 * time.Second, 200 * time.Millisecond
 	// freezeTimeout is how long a replica stays frozen for a reseed that is not recorded.
 	freezeTimeout = 10 * time.Second
+	// consentLasts bounds the age of a consent to version 5, since a query server may go back while the replica is paused.
+	consentLasts = 10 * time.Second
 )
 
 // A liaison asks the map what the Raft node needs to know, and reports the shard's rosters. It belongs to the loop.
@@ -29,6 +31,8 @@ type liaison struct {
 	shard, seat int
 	// wantsNews reports whether to ask, though the node has no question.
 	wantsNews func() bool
+	// wantsUpgrade reports whether only the query servers' consent keeps the shard from version 5.
+	wantsUpgrade func() bool
 	// stopBorrowing is called before the node hears of another history.
 	stopBorrowing func()
 
@@ -41,6 +45,7 @@ type liaison struct {
 	unserved placer.Unserved
 
 	isAsking bool
+	asked    time.Time
 	// answered is when the last request ended, and failure why it has failed, if it has.
 	answered time.Time
 	failure  error
@@ -72,6 +77,7 @@ func (l *liaison) step() {
 	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
+	req.Upgrades = l.wantsUpgrade()
 	wait := l.pause
 	switch {
 	case req.Voids, req.Report != nil:
@@ -79,7 +85,7 @@ func (l *liaison) step() {
 		wait = max(wait, frozenPollEvery)
 	case l.wantedMark > l.mark:
 		wait = max(wait, pollEvery/4)
-	case hasQuestion, l.wantsNews():
+	case hasQuestion, req.Upgrades, l.wantsNews():
 		wait = pollEvery
 	default:
 		return
@@ -87,7 +93,7 @@ func (l *liaison) step() {
 	if !l.loop.due(l.answered.Add(wait)) {
 		return
 	}
-	l.isAsking = true
+	l.isAsking, l.asked = true, time.Now()
 	l.loop.workers.Go(func() {
 		reply, err := l.placers.Do(l.loop.ctx, req)
 		l.loop.tell(func() { l.hear(q, req, reply, err) })
@@ -114,7 +120,7 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 	} else {
 		l.stopBorrowing()
 	}
-	if reply.IsOpen {
+	if reply.MayUpgrade && time.Since(l.asked) < consentLasts {
 		l.node.MayUpgrade()
 	}
 	l.node.Placed(q, reply.Row.Row)

@@ -94,7 +94,8 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	cleared := make(chan struct{})
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
-		wantsNews:     func() bool { return s.mayUpgrade() || s.guests.isUnseated(s.self) },
+		wantsNews:     func() bool { return s.guests.isUnseated(s.self) },
+		wantsUpgrade:  s.mayUpgrade,
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
 	}

@@ -45,7 +45,6 @@ type Node struct {
 	// standIn is the learner with which a frozen seed is to make a pair.
 	standIn    NodeID
 	fixesPairs bool
-	mayUpgrade bool
 }
 
 // New returns a Node in the role Recovering.

@@ -25,7 +25,7 @@ func (s *shard) ask(r *replica, givesUp bool) *question {
 	if r.node == nil || r.question != nil || r.knows != 0 && r.knows < raft.NamesNodes {
 		return nil
 	}
-	if q, ok := r.node.Question(givesUp); ok || r.is(raft.Leader) && r.disk.state.Version < raft.NamesNodes {
+	if q, ok := r.node.Question(givesUp); ok || r.hasRecovered() && r.disk.state.Version < raft.NamesNodes {
 		r.question = &question{Question: q, from: r}
 	}
 	return r.question
@@ -33,7 +33,7 @@ func (s *shard) ask(r *replica, givesUp bool) *question {
 
 func (s *shard) serve(q *question) {
 	s.placers.Apply(placer.Request{Voids: q.Voids})
-	q.reply, q.answered = placer.Reply{Row: s.row(), IsOpen: s.placers.IsOpen}, true
+	q.reply, q.answered = placer.Reply{Row: s.row(), MayUpgrade: s.placers.IsOpen}, true
 }
 
 // hear delivers the map's reply, if the replica still waits for it.
@@ -43,7 +43,7 @@ func (s *shard) hear(q *question) {
 	}
 	q.from.question = nil
 	s.do(q.from, "hears from the map", func(n *raft.Node) {
-		if q.reply.IsOpen {
+		if q.reply.MayUpgrade {
 			n.MayUpgrade()
 		}
 		n.Placed(q.Question, q.reply.Row.Row)

@@ -72,16 +72,11 @@ func (n *Node) sharesFounding(m Message) bool {
 	return false
 }
 
-// MayUpgrade says that the cluster has a map, and no query server that needs version 4.
+// MayUpgrade raises the shard's version to what all three replicas know. No query server may need version 4 now.
+// The node does not remember that, since one may go back to it.
 func (n *Node) MayUpgrade() {
-	n.mayUpgrade = true
-	n.agreeOnVersion(0)
-}
-
-// agreeOnVersion raises the shard's version to a peer's, or to what all three replicas know.
-func (n *Node) agreeOnVersion(heard uint64) {
 	common := n.knows
-	if !n.mayUpgrade || !n.state.History.ID.isVetted() {
+	if !n.state.History.ID.isVetted() {
 		common = 0
 	}
 	for _, peer := range Peers(n.self) {
@@ -91,7 +86,12 @@ func (n *Node) agreeOnVersion(heard uint64) {
 			common = 0 // it may come back with an older release
 		}
 	}
-	if version := max(common, min(heard, n.knows)); version > n.state.Version {
+	n.agreeOnVersion(common)
+}
+
+// agreeOnVersion raises the replica's version to one that its shard has reached.
+func (n *Node) agreeOnVersion(heard uint64) {
+	if version := min(heard, n.knows); version > n.state.Version {
 		n.state.Version = version
 		for _, peer := range Peers(n.self) {
 			n.peers[peer].hello = n.peers[peer].hello || n.peers[peer].reachable
