@@ -10,13 +10,14 @@
 
 **Fix.** In part. A map is founded, or goes on from disks alone, [only if most storage nodes answer](../silence-gives-up-nobody.md).
 A sound disk from before version 5 waits for the map's answer at a cold start, unless a node shows that the upgrade is still under way: a peer runs fd531f7c, or a founder of the map has for 2 s not known its calls, or [found no map](a-dead-founder-stopped-upgraded-shards.md).
+A second tester started one of the three with the program of fd531f7c, and got a complete export with 10 of 110 samples, and a 204. That release has no spares. So a node whose file lists some now takes an old program for an upgrade only if most storage nodes answer, and none has a map.
 
 **What did not work.** A founding's id in the topology: each machine has its own copy of that file, written before the id is drawn, and a restored image brings the old one. Having `init` refuse beside silent peers: every new cluster has only those.
 The wait at first held empty disks too. They then missed what the roots knew, and an override had to be repeated; `TestOneOverrideSufficesAfterWritersWereSilent` caught that.
 
-**What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do all three if just one runs the program of fd531f7c again: a second tester got a complete export with 10 of 110 samples, and a 204.
-The wait cannot simply hold beside such a node, since every upgrade has them, and has no map yet. Each replica would have to canvass all nodes itself, which was not tried.
+**What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do all three, even among few nodes, if their files list no spare and one runs the program of fd531f7c again.
+That is just what every upgrade looks like. To tell them apart, each replica that is upgraded would have to canvass all nodes twice, which is 11 million calls on the fleet.
 
 **Cost.** A new cluster serves only once most of its storage nodes run. A shard whose first cold start after fd531f7c finds the map without a quorum waits, like any other.
 
-**Test.** `TestOneOldProgramDoesNotShowThatThereIsNoMap` is expected to fail. The part that is fixed has `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.
+**Test.** `TestOneOldProgramShowsNothingWhileMostShardsAreSilent` is expected to fail. The part that is fixed has `TestOneOldProgramDoesNotShowThatThereIsNoMap`, `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.

@@ -191,11 +191,13 @@ func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 func (p *Placer) findsNoMap(ctx context.Context) bool {
 	own, _ := p.member.Accepted()
 	knowsOfMap := own.Ballot != register.Ballot{} || p.Topology.Snapshot().Layout().Origin != 0
-	if knowsOfMap || !slices.Contains(p.proposer.Founders, p.cfg.Self.Name) {
-		return false
-	}
-	found := p.canvassAll(ctx)
-	return len(found.rivalsOf(own)) == 0 && len(p.unheard(found, own)) == 0
+	return !knowsOfMap && slices.Contains(p.proposer.Founders, p.cfg.Self.Name) && p.mostKnowNoMap(ctx)
+}
+
+// mostKnowNoMap reports whether most storage nodes answer, and none has a copy.
+func (p *Placer) mostKnowNoMap(ctx context.Context) bool {
+	found, none := p.canvassAll(ctx), register.Value{}
+	return len(found.rivalsOf(none)) == 0 && len(p.unheard(found, none)) == 0
 }
 
 func (p *Placer) canvassAll(ctx context.Context) copies {

@@ -104,9 +104,27 @@ func TestTwoFoundersTellThatThereIsNoMapOnlyAmongMostNodes(t *testing.T) {
 }
 
 func TestOneOldProgramDoesNotShowThatThereIsNoMap(t *testing.T) {
+	if err := requestOfTwoFounders(t, onOwnMachines(1, 3), true); err == nil || errors.Is(err, ErrUnfounded) {
+		t.Errorf("beside silent spares, old disks would go on: %v", err)
+	}
+	for _, spares := range []int{0, 1} {
+		if err := requestOfTwoFounders(t, onOwnMachines(1, spares), true); !errors.Is(err, ErrUnfounded) {
+			t.Errorf("an upgrade would wait for %d spares: %v", spares, err)
+		}
+	}
+}
+
+func TestOneOldProgramShowsNothingWhileMostShardsAreSilent(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		cluster, s := onOwnMachines(3, 0), &site{disks: map[string]*vfs.MemFS{}}
+		s.old.Store("storage-0-c", true)
+		s.start(t, cluster, cluster.Node("storage-0-b"), vfs.NewCrashableMem())
+		_, err = s.start(t, cluster, cluster.Node("storage-0-a"), vfs.NewCrashableMem()).Do(t.Context(), Request{})
+	})
 	knownbug.Expect(t, "old disks would go on", func(t *testing.T) {
-		if err := requestOfTwoFounders(t, onOwnMachines(1, 3), true); errors.Is(err, ErrUnfounded) {
-			t.Errorf("beside silent spares, old disks would go on: %v", err)
+		if errors.Is(err, ErrUnfounded) {
+			t.Errorf("beside silent shards, old disks would go on: %v", err)
 		}
 	})
 }

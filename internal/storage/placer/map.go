@@ -83,6 +83,8 @@ type Request struct {
 	Tokens TokenExchange `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
+	// HasOldPeer says that another replica of the shard runs release fd531f7c.
+	HasOldPeer bool `json:"-"`
 	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
 	InCrowd bool `json:"-"`
 }

@@ -29,6 +29,7 @@ type liaison struct {
 	node        *raft.Node
 	placers     Placers
 	shard, seat int
+	listsSpares bool
 	// wantsNews reports whether to ask, though the node has no question.
 	wantsNews func() bool
 	// wantsUpgrade reports whether only the query servers' consent keeps the shard from version 5.
@@ -77,7 +78,7 @@ func (l *liaison) step() {
 	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
-	req.Upgrades = l.wantsUpgrade()
+	req.Upgrades, req.HasOldPeer = l.wantsUpgrade(), l.hasOldPeer()
 	wait := l.pause
 	switch {
 	case req.Voids, req.Report != nil:
@@ -127,18 +128,21 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 }
 
 // mayBeRetired reports whether the disk is from before version 5, and nothing shows that its shard still is.
-// A node that runs release fd531f7c does: a peer, or one that would keep the map. The latter answers like one that is starting.
-// So does a founder that has asked around, and found no map.
+// A peer that runs release fd531f7c does, unless spares may have replaced it. So does a lasting placer.ErrUnfounded.
 func (l *liaison) mayBeRetired(own raft.Status) bool {
 	if own.Version >= raft.NamesNodes || own.Knows < raft.NamesNodes || own.Role != raft.Recovering || own.Lost {
 		return false
 	}
+	return (l.listsSpares || !l.hasOldPeer()) && !l.unserved.HasLasted()
+}
+
+func (l *liaison) hasOldPeer() bool {
 	for _, peer := range raft.Peers(l.seat) {
 		if status, isReachable := l.node.Peer(peer); isReachable && status.Knows < raft.NamesNodes {
-			return false
+			return true
 		}
 	}
-	return !l.unserved.HasLasted()
+	return false
 }
 
 // noteFreeze follows a freeze of the node.

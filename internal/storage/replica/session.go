@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
@@ -95,6 +96,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
 		wantsNews:     func() bool { return s.guests.isUnseated(s.self) },
+		listsSpares:   placer.ListsSpares(s.cfg.Nodes.Snapshot()),
 		wantsUpgrade:  s.mayUpgrade,
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
