@@ -329,7 +329,7 @@ func (s *Store) replaceCheckpoint(
 	}
 	write := func() error { return s.writeManifest(&manifest{s.id, c}) }
 	err := write()
-	if errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure) {
+	if mayRetryWithRoom(err) {
 		err = s.reserve.lend(write)
 	}
 	if err != nil {

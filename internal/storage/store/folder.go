@@ -150,7 +150,7 @@ func (f folder) wipe() error {
 }
 
 // Format makes an empty store, at index 0. It refuses a folder that holds a store, or files of one.
-// The store's files are MANIFEST, LOCK, RESERVE and NNNNNNNN.{table,samples,excerpt,scratch}; it leaves others alone.
+// The store's files are MANIFEST, LOCK, RESERVE* and NNNNNNNN.{table,samples,excerpt,scratch}; it leaves others alone.
 func Format(fs vfs.FS, dir string, id Identity) error {
 	f := folder{fs, dir}
 	return f.locked(func() error {

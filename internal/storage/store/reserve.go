@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +16,9 @@ import (
 const (
 	reserveName  = "RESERVE"
 	reserveBytes = 128 << 10
+	// A file system that needs room to create a file gets that from so many extra files. They are lent one by one,
+	// so that some are left if another program takes what was lent.
+	extraFiles, extraBytes = 4, 512 << 10
 )
 
 // A reserve is a file whose space is lent to a new manifest when the disk is full, so that deletions and retention
@@ -23,11 +28,20 @@ type reserve struct {
 	folder
 	// lending is a lock for readers and writers that may be held across I/O, as a disk.Gate may.
 	lending *semaphore.Weighted
+	extras  []string // the names of the extra files
 }
 
 const shared, exclusive = 1, math.MaxInt32
 
-func newReserve(f folder) reserve { return reserve{f, semaphore.NewWeighted(exclusive)} }
+func newReserve(f folder) reserve {
+	r := reserve{folder: f, lending: semaphore.NewWeighted(exclusive)}
+	if disk.NeedsRoomToCreate(f.fs, f.dir) {
+		for i := range extraFiles {
+			r.extras = append(r.extras, fmt.Sprintf("%s.%d", reserveName, i+1))
+		}
+	}
+	return r
+}
 
 func (r *reserve) hold(weight int64) (release func()) {
 	_ = r.lending.Acquire(context.Background(), weight) // only a context could fail it
@@ -35,16 +49,26 @@ func (r *reserve) hold(weight int64) (release func()) {
 }
 
 // lend runs write with the reserve's space, and then takes back what is left of that.
-func (r *reserve) lend(write func() error) error {
+func (r *reserve) lend(write func() error) (err error) {
 	defer r.hold(exclusive)()
-	_ = r.fs.Remove(r.path(reserveName)) // without one, the write fails again
 	defer r.fill()
-	return write()
+	for _, name := range append([]string{reserveName}, r.extras...) {
+		_ = r.fs.Remove(r.path(name)) // without one, the write fails again
+		if err = write(); !mayRetryWithRoom(err) {
+			break
+		}
+	}
+	return err
+}
+
+// mayRetryWithRoom reports whether a write has changed nothing, for want of room.
+func mayRetryWithRoom(err error) bool {
+	return errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure)
 }
 
 // keep sets space aside if it can. An empty store has nothing to free.
 func (r *reserve) keep(c *contents) {
-	if len(c.Tables)+len(c.Segments) == 0 || r.held() == r.wanted() {
+	if len(c.Tables)+len(c.Segments) == 0 || r.held() == r.wanted() && len(r.shortExtras()) == 0 {
 		return
 	}
 	defer r.hold(exclusive)()
@@ -65,15 +89,29 @@ func (r *reserve) sizeOf(name string) int64 {
 	return 0
 }
 
-// fill takes as much as there is, a block at a time, since a write that does not fit may take nothing.
+func (r *reserve) shortExtras() []string {
+	return where(r.extras, func(name string) bool { return r.sizeOf(name) < extraBytes })
+}
+
 func (r *reserve) fill() {
+	if wanted := r.wanted(); r.held() != wanted {
+		r.take(reserveName, wanted)
+	}
+	for _, name := range r.shortExtras() {
+		r.take(name, extraBytes)
+	}
+}
+
+// take makes a file of up to so many bytes, a block at a time, since a write that does not fit may take nothing.
+func (r *reserve) take(name string, bytes int64) {
 	const blockBytes = 4 << 10
-	file, err := r.fs.Create(r.path(reserveName), vfs.WriteCategoryUnspecified)
+	file, err := r.fs.Create(r.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return
 	}
-	for left := r.wanted(); left > 0 && err == nil; left -= blockBytes {
-		_, err = file.Write(make([]byte, blockBytes))
+	for block := make([]byte, blockBytes); bytes > 0 && err == nil; bytes -= blockBytes {
+		rand.Read(block) // a file system that compresses would keep no room for zeros
+		_, err = file.Write(block)
 	}
 	_ = errors.Join(file.Sync(), file.Close(), disk.SyncDir(r.fs, r.dir))
 }

@@ -1,29 +1,44 @@
 package replicas_test
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
-// moveToOwnDisk restarts a replica on a small ext4 file system of its own, and returns where that is mounted.
-func moveToOwnDisk(t *testing.T, c *e2e.Cluster, name string) (dir string) {
+// A fileSystem is about the smallest of its kind.
+type fileSystem struct {
+	mkfs    []string
+	mib     int64
+	options string
+}
+
+var (
+	ext4  = fileSystem{[]string{"mkfs.ext4", "-q", "-m", "0"}, 128, "loop"}
+	xfs   = fileSystem{[]string{"mkfs.xfs", "-q"}, 300, "loop"}
+	btrfs = fileSystem{[]string{"mkfs.btrfs", "-q"}, 160, "loop,compress=zstd,max_inline=0"}
+)
+
+// mount makes the file system, and keeps it on dir until the test ends.
+func (fs fileSystem) mount(t *testing.T, dir string) {
 	t.Helper()
 	image := filepath.Join(t.TempDir(), "disk")
-	dir = c.Node(name).DataDir
-	c.Stop(name)
-	c.Wipe(name)
-	must(t, os.Mkdir(dir, 0o750))
-	commands := [][]string{{"mkfs.ext4", "-q", "-m", "0", image, "128M"}, {"mount", "-o", "loop", image, dir}}
-	for _, args := range commands {
-		if out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
+	must(t, errors.Join(os.Mkdir(dir, 0o750), os.WriteFile(image, nil, 0o600), os.Truncate(image, fs.mib<<20)))
+	for _, args := range [][]string{slices.Concat(fs.mkfs, []string{image}), {"mount", "-o", fs.options, image, dir}} {
+		switch out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); {
+		case bytes.Contains(out, []byte("unknown filesystem type")):
+			t.Skipf("the kernel lacks it: %s", out)
+		case err != nil:
 			e2e.Lacks(t, "this test needs to mount a file system: %v: %s", err, out)
 		}
 	}
@@ -31,6 +46,15 @@ func moveToOwnDisk(t *testing.T, c *e2e.Cluster, name string) (dir string) {
 		_ = exec.Command("fsfreeze", "--unfreeze", dir).Run() // it may not be frozen
 		must(t, exec.Command("umount", "--lazy", dir).Run())
 	})
+}
+
+// moveToOwnDisk restarts a replica on a small ext4 file system of its own, and returns where that is mounted.
+func moveToOwnDisk(t *testing.T, c *e2e.Cluster, name string) (dir string) {
+	t.Helper()
+	dir = c.Node(name).DataDir
+	c.Stop(name)
+	c.Wipe(name)
+	ext4.mount(t, dir)
 	c.Start(name)
 	c.AwaitReady()
 	return dir
@@ -80,8 +104,10 @@ func fillDisk(t *testing.T, path string) {
 	must(t, err)
 	defer f.Close()
 	for size := 1 << 20; size >= 512; size /= 2 {
+		block := make([]byte, size)
+		rand.Read(block) // the file system may compress
 		for err = nil; err == nil; {
-			_, err = f.Write(make([]byte, size))
+			_, err = f.Write(block)
 		}
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Fatal(err)

@@ -29,8 +29,8 @@ func Create(opts Options, initial raft.State) error {
 	}
 	path := opts.FS.PathJoin(opts.Dir, stateName)
 	l := &Log{opts: opts, segments: []*segment{first}}
-	if l.stateFile, err = opts.FS.OpenReadWrite(path+".new", vfs.WriteCategoryUnspecified); err != nil {
-		return errors.Join(disk.WriteError(err), first.file.Close())
+	if l.stateFile, err = disk.OpenInPlace(opts.FS, path+".new"); err != nil {
+		return errors.Join(err, first.file.Close())
 	}
 	err = l.saveState(state{Owner: opts.Owner, Raft: initial, Start: first.place(), Hold: NoHold}, initial.Base.Position)
 	if err = errors.Join(err, l.Close()); err != nil {
@@ -63,7 +63,7 @@ func Open(opts Options) (*Log, Contents, error) {
 		return nil, Contents{}, err
 	}
 	l := &Log{opts: opts}
-	if l.stateFile, err = opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+	if l.stateFile, err = disk.OpenInPlace(opts.FS, path); err != nil {
 		return nil, Contents{}, err
 	}
 	if err := l.readState(path); err != nil {
@@ -111,7 +111,10 @@ func (l *Log) load() (Contents, error) {
 	if err := l.removeStrays(); err != nil {
 		return Contents{}, err
 	}
-	return found, l.eraseTornEnd()
+	if err := l.eraseTornEnd(); err != nil {
+		return Contents{}, err
+	}
+	return found, l.holdBack()
 }
 
 // scanAll reads the log from its start. With disk.ErrCorrupt, log has the entries before the damage.
@@ -254,13 +257,27 @@ func (l *Log) eraseTornEnd() error {
 		}
 		erased = true
 	}
-	// What an earlier process held back is still allocated, also on a full disk.
-	tail.allocated = max(tail.end, tail.size)
-	for bytes := l.opts.heldBackBytes(); bytes >= l.opts.lastBytes() && !tail.allocate(bytes); bytes /= 2 {
-		l.lacking = l.opts.heldBackBytes()
-	}
 	if !erased {
 		return nil
 	}
 	return disk.WriteError(tail.file.SyncData())
+}
+
+// holdBack finds the space that an earlier process held back, and allocates what is missing.
+func (l *Log) holdBack() error {
+	tail := l.tail()
+	if disk.CopiesOnWrite(tail.file) {
+		exempt, err := disk.OpenInPlace(l.opts.FS, tail.path)
+		if err != nil {
+			return err
+		}
+		_ = tail.file.Close() // all of it is synced
+		tail.file = exempt
+	}
+	// A full XFS refuses to allocate space again, and a tmpfs tells of it in no other way.
+	tail.allocated = disk.AllocatedEnd(tail.file, max(tail.end, tail.size))
+	for bytes := l.opts.heldBackBytes(); bytes >= l.opts.lastBytes() && !tail.allocate(bytes); bytes /= 2 {
+		l.lacking = l.opts.heldBackBytes()
+	}
+	return nil
 }

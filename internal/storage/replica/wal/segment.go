@@ -136,8 +136,8 @@ func segmentPath(opts Options, number uint32) string {
 func createSegment(opts Options, number uint32) (*segment, error) {
 	s := &segment{number: number, path: segmentPath(opts, number)}
 	var err error
-	if s.file, err = opts.FS.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified); err != nil {
-		return nil, disk.WriteError(err)
+	if s.file, err = disk.OpenInPlace(opts.FS, s.path); err != nil {
+		return nil, err
 	}
 	err = disk.ErrFull
 	if s.allocate(opts.heldBackBytes()) {

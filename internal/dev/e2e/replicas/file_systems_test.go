@@ -1,0 +1,71 @@
+package replicas_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+func TestFullDisksServeReadsAfterACrashAndADeletionFreesThem(t *testing.T) {
+	t.Parallel()
+	for name, system := range map[string]fileSystem{"ext4": ext4, "XFS": xfs, "Btrfs": btrfs} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const day = 24 * 60 * 60 * 1000
+			c, replicas := upOneShard(t), []string{replicaA, replicaB, replicaC}
+			samples, random := e2e.Samples{}, rand.New(rand.NewPCG(1, 1))
+			for at := int64(0); at < 2*day; at += 1000 {
+				samples[e2e.Point{Name: "kw", Time: at}] = random.Float64()
+			}
+			second := samples.Only(func(p e2e.Point) bool { return p.Time >= day })
+			c.Save(samples.Only(func(p e2e.Point) bool { return p.Time < day }))
+			for _, name := range replicas {
+				c.Stop(name) // which seals the first day
+				dir := c.Node(name).DataDir
+				must(t, os.Rename(dir, dir+".old"))
+				system.mount(t, dir)
+				must(t, os.CopyFS(dir, os.DirFS(dir+".old")))
+				c.Start(name)
+				c.AwaitReady()
+			}
+			c.Save(second)
+
+			var firstDay []string
+			for _, name := range replicas {
+				c.Kill(name)
+				segments, _ := filepath.Glob(filepath.Join(c.Node(name).DataDir, "store", "*.samples"))
+				if len(segments) == 0 {
+					t.Fatalf("%s has sealed nothing", name)
+				}
+				firstDay = append(firstDay, segments[0])
+				fillDisk(t, filepath.Join(c.Node(name).DataDir, "filler"))
+			}
+			for _, name := range replicas {
+				c.Start(name)
+			}
+			c.RequireHolds(0, samples)
+
+			e2e.Eventually(t, func() error {
+				reply := e2e.Post(t, c.URL+"/api/v1/admin/tsdb/delete_series?match[]=kw&start=0&end=86399.999", nil, nil)
+				if reply.Status != http.StatusNoContent {
+					return fmt.Errorf("a deletion gets %s", reply.Text)
+				}
+				return nil
+			})
+			for _, path := range firstDay {
+				e2e.Eventually(t, func() error {
+					if _, err := os.Stat(path); err == nil {
+						return fmt.Errorf("%s stays on the disk", path)
+					}
+					return nil
+				})
+			}
+			c.RequireHolds(0, second)
+		})
+	}
+}
