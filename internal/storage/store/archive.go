@@ -127,14 +127,31 @@ func (s *Store) stepTowardsStub(ctx context.Context, c *claim, day ArchivedDay, 
 	if slices.ContainsFunc(j.segments, isUnsettled) {
 		return false, ErrUnsettled
 	}
+	j.freesADay = day.Source != ""
 	if i := slices.IndexFunc(j.segments, func(f *segmentFile) bool { return !isOfOneDay(f) }); i >= 0 {
 		shared := j.segments[i]
-		if shared.Size > s.jobRoom() {
+		j = fileJob{kind: split, segments: []*segmentFile{shared}, cuts: cutsOf(shared.Times), freesADay: j.freesADay}
+		if shared.Size > s.throttleOf(j).room() {
 			return false, fmt.Errorf("%w: a segment of several days must be split first", ErrFull)
 		}
-		j = fileJob{kind: split, segments: []*segmentFile{shared}, cuts: cutsOf(shared.Times)}
 	}
 	return j.kind == archive, s.mergeSegments(&layout{contents: &c.contents, conditions: conditions{removals: c.removals}}, j)
+}
+
+// archivingBytes returns about the most that one step towards a stub writes. That is the stub, or the parts of a
+// segment of several days, as far as the layout lets such a one grow.
+func (c *contents) archivingBytes() (most int64) {
+	const stubRowBytes = 48
+	local := where(c.Segments, (*segmentFile).isLocal)
+	longest := (&layout{total: sizeOf(local)}).longBytes()
+	for _, f := range local {
+		limit := longest
+		if isOfOneDay(f) {
+			limit = stubRowBytes * min(f.Fragments, int64(f.LastNumber-f.FirstNumber+1)+f.Samples/chunk.MaxSamples)
+		}
+		most = max(most, min(f.Size, limit))
+	}
+	return most
 }
 
 // An archiving is what makes a merge write a stub. It walks through the day's index beside the merge.

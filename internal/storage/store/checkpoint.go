@@ -194,13 +194,15 @@ func (h *handle) close() {
 type checkpoint struct {
 	contents
 	users atomic.Int32 // the store while this is its latest, and readers
+	// archivingRoom is the contents' archivingBytes, which each write asks for.
+	archivingRoom int64
 }
 
 func newCheckpoint(c contents) *checkpoint {
 	for f := range c.filesAndExcerpts {
 		f.users.Add(1)
 	}
-	pinned := &checkpoint{contents: c}
+	pinned := &checkpoint{contents: c, archivingRoom: c.archivingBytes()}
 	pinned.users.Store(1)
 	return pinned
 }

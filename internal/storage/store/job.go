@@ -14,6 +14,8 @@ type fileJob struct {
 	// frontBytes, if not 0, makes a split take only about so much of its segment.
 	frontBytes int64
 	archiving  *archiving
+	// freesADay says that the job is a step of a day's move to the archive.
+	freesADay bool
 	// These jobs keep no other from any file.
 	order   *excerptOrder
 	dropped []*excerpt

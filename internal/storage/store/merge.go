@@ -22,7 +22,7 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 // mergeSegments writes a job's segments anew, in the place of the newest of them.
 func (s *Store) mergeSegments(l *layout, j fileJob) error {
 	c, r, inputs := l.contents, l.removals, j.segments
-	pause := s.newThrottle(j.kind).pause
+	pause := s.throttleOf(j).pause
 	var rest []*segmentFile
 	if j.frontBytes > 0 {
 		left, err := inputs[0].open().WithoutFront(j.frontBytes, pause)

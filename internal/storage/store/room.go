@@ -60,13 +60,22 @@ func (s *Store) spareRoom() int64 {
 	if err != nil {
 		return math.MaxInt64 / 2 // a write will tell
 	}
-	spare := int64(min(usage.AvailBytes, math.MaxInt64/2)) - s.budget.diskMargin()
+	spare := int64(min(usage.AvailBytes, math.MaxInt64/2)) - s.keptBytes()
 	for m := range s.view.Load().memtables {
 		// Samples take less on disk than in memory. Keys are also written as postings, and sorted in scratch files.
 		spare -= m.bytes.Load() + 2*m.series.Bytes()
 	}
 	s.lastRoom.Store(spare)
 	return spare
+}
+
+// keptBytes is the free space that is kept beyond what the memtables need: for the commands that are under way,
+// and so that days can still leave for the archive.
+func (s *Store) keptBytes() int64 {
+	if s.opts.Archive == nil {
+		return s.budget.diskMargin()
+	}
+	return s.budget.diskMargin() + s.view.Load().archivingRoom
 }
 
 // jobRoom returns what jobs may write. One that runs out of it stops before the store is Full.

@@ -33,11 +33,23 @@ const (
 func (s *Store) newThrottle(kind jobKind) *throttle {
 	t := &throttle{store: s, kind: kind, resumed: time.Now(), applied: s.Applied()}
 	// On a disk that is as good as full, a purge may be all that can make room, and it may wait for a mend.
-	if margin := s.budget.diskMargin(); (kind == purge || kind == repair) && s.jobRoom() < margin {
-		t.borrowed = margin + s.stoppingBytes()
+	if (kind == purge || kind == repair) && s.jobRoom() < s.budget.diskMargin() {
+		t.borrow()
 	}
 	return t
 }
+
+// throttleOf is newThrottle for a job that writes segments anew.
+func (s *Store) throttleOf(j fileJob) *throttle {
+	t := s.newThrottle(j.kind)
+	if j.freesADay {
+		t.borrow()
+	}
+	return t
+}
+
+// borrow lets the job take all room but that for sealing the memtables.
+func (t *throttle) borrow() { t.borrowed = t.store.keptBytes() + t.store.stoppingBytes() }
 
 // room returns how much more the job may write.
 func (t *throttle) room() int64 { return t.store.jobRoom() + t.borrowed }
