@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -22,6 +23,7 @@ type room struct {
 	node     *raft.Node
 	contacts *[raft.Size]contact
 	peers    *peerSet
+	applier  *apply.Applier
 	// The log is crowded beyond maxEntries, and may use logMemory bytes.
 	maxEntries int
 	logMemory  int64
@@ -87,11 +89,11 @@ func (r *room) takes(e *envelope) bool {
 }
 
 // awaitsSeal reports whether so many more bytes of samples must wait, since the store is behind the
-// commit index and short of memory. That ends with the seal, or when the disk counts as full.
+// commit index and short of memory. That ends when it has caught up or sealed, or when the disk counts as full.
 func (r *room) awaitsSeal(commit uint64, bytes int) bool {
 	target := r.store.Load()
 	applied, last := target.Applied(), r.node.Status().Last.Index
-	return applied < min(commit, last) && !r.isLacking() &&
+	return applied < min(commit, last) && !r.isLacking() && r.applier.IsApplying() &&
 		target.NeedsSeal(r.log.BytesThrough(last)-r.log.BytesThrough(applied)+int64(bytes))
 }
 

@@ -109,7 +109,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.retention = retention.NewKeeper(log)
 	s.entries = &logReader{loop: s.loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}
 	s.room = &room{
-		self: s.self, log: log, store: s.store, node: s.node, contacts: &s.contacts, peers: s.peers,
+		self: s.self, log: log, store: s.store, node: s.node, contacts: &s.contacts, peers: s.peers, applier: s.applier,
 		maxEntries: s.cfg.limits.entries, logMemory: s.cfg.Memory / logShare,
 	}
 	s.heir.Store(newHeir(s))

@@ -28,14 +28,14 @@ func (s *Store) Full() bool {
 // memoryPerLogByte is about what commands take in a memtable, at most.
 const memoryPerLogByte = 4
 
-// NeedsSeal reports whether commands of so many bytes could be applied only after the seal that is under way.
+// NeedsSeal reports whether commands of so many bytes could be applied only after a seal.
 // If the disk filled before that had ended, they would hold up all reads.
 func (s *Store) NeedsSeal(logBytes int64) bool {
 	v := s.view.Load()
-	if len(v.frozen) == 0 {
-		return false
-	}
 	_, total := s.memtableLimits(v)
+	if len(v.frozen) == 0 {
+		total += s.budget.command() // what mayOverdraw allows, so that a store which keeps pace holds up no write
+	}
 	if v.memtableBytes()+memoryPerLogByte*logBytes <= total && v.maySealMore() {
 		return false
 	}

@@ -8,8 +8,23 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
+
+// allocateAll also takes what writes leave, since XFS sets more aside for those than they need.
+func allocateAll(t *testing.T, dir string) {
+	t.Helper()
+	const blockBytes = 4 << 10
+	rest, err := vfs.Default.Create(filepath.Join(dir, "rest"), vfs.WriteCategoryUnspecified)
+	must(t, err)
+	fillDisk(t, filepath.Join(dir, "filler"))
+	for at := int64(0); rest.Preallocate(at, blockBytes) == nil; {
+		at += blockBytes
+	}
+	must(t, rest.Close())
+}
 
 func TestFullDisksServeReadsAfterACrashAndADeletionFreesThem(t *testing.T) {
 	t.Parallel()
@@ -43,7 +58,7 @@ func TestFullDisksServeReadsAfterACrashAndADeletionFreesThem(t *testing.T) {
 					t.Fatalf("%s has sealed nothing", name)
 				}
 				firstDay = append(firstDay, segments[0])
-				fillDisk(t, filepath.Join(c.Node(name).DataDir, "filler"))
+				allocateAll(t, c.Node(name).DataDir)
 			}
 			for _, name := range replicas {
 				c.Start(name)

@@ -50,6 +50,8 @@ type Applier struct {
 	// failure is why the store cannot go on, if it cannot.
 	failure   atomic.Pointer[error]
 	needsCopy atomic.Bool
+	// wantsRefill is set from the start of a refill until an entry is applied again.
+	wantsRefill atomic.Bool
 	// unreadable is the next entry to hand over, if the log has lost that.
 	unreadable atomic.Uint64
 
@@ -70,8 +72,11 @@ type task struct {
 // New returns an Applier. The store need not be open yet.
 func New(cfg Config) *Applier { return &Applier{cfg: cfg, tasks: make(chan task, MaxTasks)} }
 
-// IsBusy reports whether a task is not finished. Any goroutine may call it, like the next four.
+// IsBusy reports whether a task is not finished. Any goroutine may call it, like the next five.
 func (a *Applier) IsBusy() bool { return a.pending.Load() > 0 }
+
+// IsApplying reports whether the store gets on with the log's entries, unlike one that has failed or is being refilled.
+func (a *Applier) IsApplying() bool { return a.Failure() == nil && !a.wantsRefill.Load() }
 
 // Failure returns why the store cannot go on, or nil.
 func (a *Applier) Failure() error {
@@ -117,6 +122,7 @@ func (a *Applier) Run(ctx context.Context) {
 
 // refill makes one round of attempts. Feed asks again if that was not enough.
 func (a *Applier) refill(ctx context.Context, needed uint64) {
+	a.wantsRefill.Store(true)
 	err := a.cfg.Refiller.Refill(needed)
 	if err == nil {
 		a.failure.Store(nil)
@@ -154,6 +160,7 @@ func (a *Applier) apply(ctx context.Context, e raft.Entry) (_ store.Result, ok b
 		result, err := target.Apply(ctx, e.Index, e.Command())
 		if err == nil {
 			a.failure.Store(nil)
+			a.wantsRefill.Store(false)
 			retention.MarksOf(target).LogChange(a.cfg.Log, before)
 			return result, true
 		}
