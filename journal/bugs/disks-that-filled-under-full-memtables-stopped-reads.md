@@ -9,6 +9,6 @@
 **Cause.** A store counts as full while it can still seal its memtables. That holds against its own writes, but not against another program's. `makeRoom` then failed for good.
 
 **Fix.** If a seal fails for want of room, `Apply` may pass the memtables' limit by one command's share, at most 8 MiB. The shard sends no more samples, and merges, whose memory that takes, have stopped.
-[Followers that are further behind](disks-that-fill-far-ahead-of-their-stores.md) still wait.
+Followers are also [kept from getting further behind](disks-that-fill-far-ahead-of-their-stores.md).
 
 **Test.** `TestDisksThatFillUnderFullMemtablesStillServeReadsAndDeletions` in `internal/storage/replica`.

@@ -11,7 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
+
+var fileSystems = map[string]fileSystem{"ext4": ext4, "XFS": xfs, "Btrfs": btrfs}
 
 // allocateAll also takes what writes leave, since XFS sets more aside for those than they need.
 func allocateAll(t *testing.T, dir string) {
@@ -26,9 +30,34 @@ func allocateAll(t *testing.T, dir string) {
 	must(t, rest.Close())
 }
 
+func TestALogThatOpensOnAFullDiskFindsTheRoomThatItHeldBack(t *testing.T) {
+	t.Parallel()
+	for name, system := range fileSystems {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := filepath.Join(t.TempDir(), "disk")
+			system.mount(t, dir)
+			opts, state := wal.Options{FS: vfs.Default, Dir: filepath.Join(dir, "log")}, raft.NewState(false)
+			must(t, wal.Create(opts, state))
+			allocateAll(t, dir)
+
+			log, _, err := wal.Open(opts)
+			must(t, err)
+			defer log.Close()
+			for index := range uint64(20) {
+				e := raft.Entry{Position: raft.Position{Index: index + 1}, Kind: raft.Command, Data: make([]byte, 10_000)}
+				if !log.Reserve(wal.RecordBytes(e)) {
+					t.Fatalf("entry %d does not fit", e.Index)
+				}
+				must(t, log.Save(raft.Update{State: state, Entries: []raft.Entry{e}, Commit: e.Position, SaveCommit: true}))
+			}
+		})
+	}
+}
+
 func TestFullDisksServeReadsAfterACrashAndADeletionFreesThem(t *testing.T) {
 	t.Parallel()
-	for name, system := range map[string]fileSystem{"ext4": ext4, "XFS": xfs, "Btrfs": btrfs} {
+	for name, system := range fileSystems {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const day = 24 * 60 * 60 * 1000
