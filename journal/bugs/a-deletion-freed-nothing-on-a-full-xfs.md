@@ -8,12 +8,12 @@
 
 **Cause.** Files leave with a new manifest, for which the store gives back a reserve of 128 KiB. XFS creates a file only if it can set aside the most that the inode and the name could take. On a disk of 320 MiB with default options it refused with 148 KiB free, and agreed with 276.
 
-**Fix.** On XFS the store keeps four more files of 512 KiB. It gives them back one by one until the manifest is written, and then makes them again.
-One larger file would be simpler. But what is lent counts as free, and a program that took it would leave no second try.
-Writing the manifest into the reserve's own blocks would lend nothing. That needs a new format, since a manifest's size says where its second copy begins.
+**The first fix failed.** It kept four more files of 512 KiB on XFS, and lent them one by one. That ended the case above. But what is lent counts as free.
+A program that kept filling the disks for 7 s took the whole reserve, and no later deletion freed anything: on two of three XFS disks, on all three of Btrfs, and on all three of ext4, which had seemed sound.
 
+**Fix.** [The manifest is written into the reserve's own blocks](../a-manifest-on-a-full-disk.md). That creates no file, and frees no space.
 The reserve also has random bytes now. A file system that compresses keeps next to no room for zeros.
 
-**Test.** `TestFullDisksServeReadsAfterACrashAndADeletionFreesThem` in `internal/dev/e2e/replicas`.
+**Test.** `TestFullDisksServeReadsAfterACrashAndADeletionFreesThem` in `internal/dev/e2e/replicas`, and `TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking` in `internal/storage/store`.
 
-**Cost.** 2 MiB for each storage node on XFS.
+**Cost.** A large manifest's reserve is about four times its size, and was twice. On a full disk, each change of the manifest writes at least 64 KiB.

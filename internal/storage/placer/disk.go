@@ -77,18 +77,9 @@ func (f *files) load() (_ register.State, found bool, _ error) {
 		case !found || s.Sequence > f.last.Sequence:
 			f.last, found = s, true
 		}
-		if ok {
-			f.prepare(number)
-		}
+		disk.PrepareInPlace(f.fs, f.path(number))
 	}
 	return f.last.State, found, nil
-}
-
-// prepare has a file ready for writes in place, which may take room that its first write no longer finds.
-func (f *files) prepare(number uint64) {
-	if file, err := disk.OpenInPlace(f.fs, f.path(number)); err == nil { // or else that write tells
-		_ = file.Close()
-	}
 }
 
 func (f *files) path(sequence uint64) string { return f.fs.PathJoin(f.dir, fmt.Sprint(sequence%2)) }
@@ -152,14 +143,7 @@ func (f *files) write(state register.State) error {
 	if isNew || err == nil && info.Size() < int64(len(data)) {
 		data = append(data, make([]byte, max(minFileBytes, 2*len(data))-len(data))...)
 	}
-	file, err := disk.OpenInPlace(f.fs, path)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.SyncData()
-	}
-	if err = errors.Join(err, file.Close()); err == nil && isNew {
+	if err = disk.Overwrite(f.fs, path, data); err == nil && isNew {
 		err = disk.SyncDir(f.fs, f.dir)
 	}
 	if err != nil {

@@ -329,12 +329,7 @@ func (s *Store) replaceCheckpoint(
 	if c.State.Cut.Index > 0 || slices.ContainsFunc(c.Segments, (*segmentFile).isStub) {
 		c.Version = 5
 	}
-	write := func() error { return s.writeManifest(&manifest{s.id, c}) }
-	err := write()
-	if mayRetryWithRoom(err) {
-		err = s.reserve.lend(write)
-	}
-	if err != nil {
+	if err := s.reserve.replaceManifest(&manifest{s.id, c}); err != nil {
 		return nil, err
 	}
 	s.publish(func(v *view) { v.checkpoint, v.frozen = newCheckpoint(c), slices.Clone(v.frozen[len(sealed):]) })

@@ -83,9 +83,11 @@ func (f folder) list() (paths []string, formatted bool, err error) {
 	return paths, slices.Contains(names, manifestName), nil
 }
 
-// readManifest may return what is left of the file beside ErrCorrupt.
-func (f folder) readManifest() ([]byte, error) {
-	file, err := disk.Open(f.fs, f.path(manifestName))
+func (f folder) readManifest() ([]byte, error) { return f.read(manifestName) }
+
+// read may return what is left of a file beside ErrCorrupt.
+func (f folder) read(name string) ([]byte, error) {
+	file, err := disk.Open(f.fs, f.path(name))
 	if err != nil {
 		return nil, err
 	}

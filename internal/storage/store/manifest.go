@@ -5,12 +5,14 @@ import (
 	"bytes"
 	"cmp"
 	"compress/flate"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -52,8 +54,21 @@ func (m *manifest) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	once := disk.Seal(out.Bytes())
-	return disk.Seal(append(append(make([]byte, 0, 2*len(once)+disk.ChecksumBytes), once...), once...)), nil
+	return sealTwice(out.Bytes()), nil
+}
+
+func sealTwice(text []byte) []byte {
+	once := disk.Seal(text)
+	return disk.Seal(append(append(make([]byte, 0, 2*len(once)+disk.ChecksumBytes), once...), once...))
+}
+
+// padManifest returns an encoded manifest of at least size bytes. No release reads past the end of a copy's JSON.
+// The padding is random, so that equal manifests make files that differ.
+func padManifest(data []byte, size int) []byte {
+	once, _ := halves(data)
+	padding := make([]byte, max(size-len(data)+1, 0)/2)
+	rand.Read(padding)
+	return sealTwice(slices.Concat(once[:len(once)-disk.ChecksumBytes], padding))
 }
 
 // manifestCopies is about how many times its own size a deletion's command takes while the manifest is encoded.

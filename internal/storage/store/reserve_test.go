@@ -1,14 +1,19 @@
 package store
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // A store that was copied from a snapshot has none. It must not take that room later, when it has promised it to writes.
@@ -61,4 +66,74 @@ func TestTheReserveIsLentOnlyToTheManifest(t *testing.T) {
 		return nil
 	}))
 	others.Wait()
+}
+
+func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const days = 5
+		d := newSizedDisk()
+		s, m := newStore(t, Options{FS: d}), model{}
+		for i := range int64(days) {
+			saveOne(m, epoch+i*day, 1, false, s)
+			flush(t, s)
+		}
+		synctest.Wait()
+		d.locked(func() { d.size, d.isGreedy = d.used, true })
+		for i := range int64(days - 1) {
+			must(apply(s, deletion(s, "*", epoch, epoch+(i+1)*day-1)))
+			m.remove(filterFor("*"), epoch, epoch+(i+1)*day-1)
+			if synctest.Wait(); len(s.view.Load().Segments) != int(days-1-i) {
+				t.Fatalf("%d segments are left after deletion %d", len(s.view.Load().Segments), i+1)
+			}
+			check(t, s.Close())
+			s = openStore(t, Options{FS: d})
+			holds(t, s, m)
+		}
+
+		d.locked(func() { d.size, d.isGreedy = 1<<30, false })
+		saveOne(m, epoch, 1, false, s)
+		if flush(t, s); s.reserve.held() != reserveBytes {
+			t.Errorf("with room, the reserve has %d bytes", s.reserve.held())
+		}
+	})
+}
+
+// Any one operation fails, further swaps follow, and the power may fail in the middle of each write.
+func TestACrashInAnySwapLeavesAManifest(t *testing.T) {
+	t.Parallel()
+	for failing, operations := 0, 1; failing < operations; failing++ {
+		mem := vfs.NewCrashableMem()
+		check(t, Format(mem, testDir, testID))
+		newReserve(folder{mem, testDir}).fill()
+		var saved uint64
+		crash := func(torn string) {
+			for _, percent := range []int{0, 100} {
+				left := folder{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, 1))}), testDir}
+				if m, err := left.loadManifest(); err != nil || m.State.Index < saved {
+					t.Fatalf("with operation %d failed and %q torn, a crash loses manifest %d: %v", failing, torn, saved, err)
+				}
+			}
+		}
+		operations = 0
+		r := newReserve(folder{errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				check(t, disk.Overwrite(mem, op.Path, make([]byte, must(mem.Stat(op.Path)).Size())))
+				crash(op.Path)
+			}
+			if operations++; operations == failing {
+				return syscall.EIO
+			}
+			return nil
+		})), testDir})
+		for index := uint64(1); index <= 5; index++ {
+			if r.swapIn(must((&manifest{testID, contents{Version: 3, State: state{Index: index}}}).encode())) == nil {
+				saved = index
+			}
+			crash("")
+		}
+		if failing == 0 && saved != 5 {
+			t.Fatalf("the last swap to succeed is number %d", saved)
+		}
+	}
 }

@@ -17,6 +17,8 @@ type sizedDisk struct {
 	size  int64
 	files map[string]int64
 	diskTally
+	// isGreedy has another program take all space as soon as it is free.
+	isGreedy bool
 }
 
 // A diskTally is in bytes. Those that are named for samples count only segments, and so does read.
@@ -49,6 +51,9 @@ func (d *sizedDisk) leaveFree(bytes int64) { d.locked(func() { d.size = d.used +
 func (d *sizedDisk) grow(name string, bytes int64) {
 	d.files[name] += bytes
 	d.used, d.written = d.used+bytes, d.written+max(bytes, 0)
+	if d.isGreedy {
+		d.size = d.used
+	}
 	if strings.HasSuffix(name, segmentSuffix) {
 		d.samples, d.writtenSamples = d.samples+bytes, d.writtenSamples+max(bytes, 0)
 		d.peakSamples = max(d.peakSamples, d.samples)
@@ -73,6 +78,19 @@ func (d *sizedDisk) Rename(from, to string) error {
 	return d.FS.Rename(from, to)
 }
 
+// Link counts the manifest's space for its new name, since the old one is about to be replaced.
+func (d *sizedDisk) Link(from, to string) error {
+	if strings.HasSuffix(from, manifestName) {
+		d.locked(func() { d.files[to], d.files[from] = d.files[from], 0 })
+	}
+	return d.FS.Link(from, to)
+}
+
+func (d *sizedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, opts...)
+	return sizedFile{f, d, name}, err
+}
+
 func (d *sizedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	d.locked(func() { d.grow(name, -d.files[name]) })
 	f, err := d.FS.Create(name, category)
@@ -93,18 +111,29 @@ type sizedFile struct {
 	name string
 }
 
-func (f sizedFile) Write(p []byte) (n int, err error) {
+func (f sizedFile) take(bytes int64) (err error) {
 	f.disk.locked(func() {
-		if int64(len(p)) > f.disk.size-f.disk.used {
+		if bytes > max(f.disk.size-f.disk.used, 0) {
 			f.disk.refused, err = f.disk.refused+1, syscall.ENOSPC
 		} else {
-			f.disk.grow(f.name, int64(len(p)))
+			f.disk.grow(f.name, bytes)
 		}
 	})
-	if err != nil {
+	return err
+}
+
+func (f sizedFile) Write(p []byte) (int, error) {
+	if err := f.take(int64(len(p))); err != nil {
 		return 0, err
 	}
 	return f.File.Write(p)
+}
+
+func (f sizedFile) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.take(max(offset+int64(len(p))-must(f.Stat()).Size(), 0)); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(p, offset)
 }
 
 func (f sizedFile) ReadAt(p []byte, offset int64) (int, error) {

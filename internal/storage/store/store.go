@@ -89,7 +89,7 @@ type Store struct {
 	budget   budget
 	hasher   series.Hasher
 	dirLock  io.Closer
-	reserve  reserve
+	reserve  *reserve
 	lastFile atomic.Int64 // the last number given to a file
 	lastRoom atomic.Int64 // what spareRoom has last found
 
@@ -166,7 +166,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 			s.reportDamage(f, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}
-	s.reserve.keep(&c.contents) // a copy comes without it
+	s.reserve.open(&manifest{id, c.contents}) // a copy comes without it
 	s.jobs.init(s)
 	s.jobs.update(func() {
 		if len(c.Segments) > 0 {

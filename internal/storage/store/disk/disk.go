@@ -115,8 +115,7 @@ func Resize(buf []byte, size int) []byte {
 // Replace durably gives the file name in dir new contents. If it fails with
 // anything but ErrUnsure, the file is as it was.
 func Replace(fs vfs.FS, dir, name string, data []byte) error {
-	path := fs.PathJoin(dir, name)
-	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	f, err := fs.Create(fs.PathJoin(dir, name+".new"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return WriteError(err)
 	}
@@ -124,10 +123,15 @@ func Replace(fs vfs.FS, dir, name string, data []byte) error {
 	if _, err = f.Write(bytes.Clone(data)); err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = fs.Rename(path+".new", path)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return WriteError(err)
 	}
-	if err != nil {
+	return Rename(fs, dir, name+".new", name)
+}
+
+// Rename durably renames a file in dir. It fails as Replace does.
+func Rename(fs vfs.FS, dir, from, to string) error {
+	if err := fs.Rename(fs.PathJoin(dir, from), fs.PathJoin(dir, to)); err != nil {
 		return WriteError(err)
 	}
 	if err := SyncDir(fs, dir); err != nil {

@@ -27,12 +27,12 @@ func OpenInPlace(fs vfs.FS, path string) (vfs.File, error) {
 }
 
 func replaceByExemptCopy(fs vfs.FS, path string, content io.Reader) (vfs.File, error) {
-	f, err := Create(fs, path+".new")
+	f, err := CreateInPlace(fs, path+".new")
 	if err != nil {
 		return nil, err
 	}
 	err = errors.ErrUnsupported
-	if stopCopyOnWrite(f) {
+	if !CopiesOnWrite(f) {
 		_, err = io.Copy(f, content)
 	}
 	if err == nil {
@@ -45,4 +45,35 @@ func replaceByExemptCopy(fs vfs.FS, path string, content io.Reader) (vfs.File, e
 		return nil, errors.Join(err, f.Close(), fs.Remove(path+".new"))
 	}
 	return f, nil
+}
+
+// PrepareInPlace does now what OpenInPlace may later find no room for. It creates no missing file.
+func PrepareInPlace(fs vfs.FS, path string) {
+	if _, err := fs.Stat(path); err != nil {
+		return
+	}
+	if f, err := OpenInPlace(fs, path); err == nil { // or else the first write tells
+		_ = f.Close()
+	}
+}
+
+// CreateInPlace is Create for a file that will be written in place.
+func CreateInPlace(fs vfs.FS, path string) (vfs.File, error) {
+	f, err := Create(fs, path)
+	if err == nil {
+		stopCopyOnWrite(f)
+	}
+	return f, err
+}
+
+// Overwrite durably writes data over the start of a file, in place.
+func Overwrite(fs vfs.FS, path string, data []byte) error {
+	f, err := OpenInPlace(fs, path)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.SyncData()
+	}
+	return WriteError(errors.Join(err, f.Close()))
 }

@@ -19,32 +19,13 @@ func punchHole(fd uintptr, bytes int64) error {
 	return unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, bytes)
 }
 
-// fileSystemOf returns the magic number of a file's file system, or 0 for one in memory.
-func fileSystemOf(fd uintptr) uint32 {
-	var info unix.Statfs_t
-	if unix.Fstatfs(int(fd), &info) != nil {
-		return 0
-	}
-	return uint32(info.Type)
-}
-
-// NeedsRoomToCreate reports whether the file system of dir may refuse a new file although it has room for its contents.
-// XFS first sets aside the most that the inode and the name could take, which is some hundreds of KiB.
-func NeedsRoomToCreate(fs vfs.FS, dir string) bool {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return false
-	}
-	defer d.Close()
-	return fileSystemOf(d.Fd()) == unix.XFS_SUPER_MAGIC
-}
-
 // noCopyOnWrite is FS_NOCOW_FL, which `chattr +C` sets.
 const noCopyOnWrite = 0x00800000
 
 // CopiesOnWrite reports whether each write to f needs new space.
 func CopiesOnWrite(f vfs.File) bool {
-	if fileSystemOf(f.Fd()) != unix.BTRFS_SUPER_MAGIC {
+	var system unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &system) != nil || uint32(system.Type) != unix.BTRFS_SUPER_MAGIC {
 		return false
 	}
 	flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS)

@@ -10,9 +10,6 @@ import (
 
 func punchHole(uintptr, int64) error { return errors.ErrUnsupported }
 
-// NeedsRoomToCreate is true only for a file system of Linux.
-func NeedsRoomToCreate(vfs.FS, string) bool { return false }
-
 // CopiesOnWrite is true only for a file system of Linux.
 func CopiesOnWrite(vfs.File) bool { return false }
 
