@@ -12,6 +12,7 @@
 [A bounded overdraft](disks-that-filled-under-full-memtables-stopped-reads.md) covers the writes under way.
 
 That first fix left out a replica that catches up: its log can run far ahead before its first seal begins. Now the bound holds then too, with the overdraft added, so that a store which keeps pace holds up no write.
+It holds only while the store is at work. A first form went by the leader's commit index, and the simulation caught that: a follower with one entry that was never committed refused for ever the message that replaces it.
 A store that has failed or is being refilled is exempt, since waiting would not help it. That leaves [one case open](a-follower-whose-seals-fail-confirms-too-much.md).
 
 **Cost.** If the third replica is away, writes wait until the one that catches up has applied nearly all, and not only logged it. That was not measured.

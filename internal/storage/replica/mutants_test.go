@@ -398,7 +398,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a follower takes what it has no memory for": {"TestDisksThatFillFarAheadOfTheirStoresStillServeReadsAndDeletions",
 			"room.go", " && !r.awaitsSeal(e.Commit.Index, bytes)", ""},
 		"only a seal under way holds a follower back": {"TestAFollowerThatCatchesUpConfirmsNoMoreThanAFullDiskLetsItApply",
-			"../store/room.go", "total += s.budget.command()", "return false"},
+			"room.go", " || r.applier.IsApplying()", ""},
 		"version 4 gets an accepted command": {"TestAShardLogsAcceptedCommandsOnlyFromVersion5On", "round.go",
 			"status.Version >= raft.NamesNodes", "true"},
 		"a leader's own command makes no verdict stale": {"TestACutoffDuringAComparisonRefusesItsSamples", "round.go",

@@ -93,7 +93,7 @@ func (r *room) takes(e *envelope) bool {
 func (r *room) awaitsSeal(commit uint64, bytes int) bool {
 	target := r.store.Load()
 	applied, last := target.Applied(), r.node.Status().Last.Index
-	return applied < min(commit, last) && !r.isLacking() && r.applier.IsApplying() &&
+	return applied < min(commit, last) && !r.isLacking() && (target.IsSealing() || r.applier.IsApplying()) &&
 		target.NeedsSeal(r.log.BytesThrough(last)-r.log.BytesThrough(applied)+int64(bytes))
 }
 

@@ -243,7 +243,7 @@ func (s *session) startRound() {
 	if r.shared && bytes < fullBytes && !s.due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {
 		return
 	}
-	if s.room.check(); s.room.awaitsSeal(status.Commit.Index, bytes) {
+	if s.room.check(); s.room.awaitsSeal(status.Commit.Index, bytes) && s.applier.Failure() == nil {
 		return
 	}
 	r.shared, r.began = count > 1, s.now

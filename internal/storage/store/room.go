@@ -44,6 +44,9 @@ func (s *Store) NeedsSeal(logBytes int64) bool {
 	return s.jobs.sealErr == nil // a store that has failed says so by other means
 }
 
+// IsSealing reports whether a memtable waits for the end of its seal.
+func (s *Store) IsSealing() bool { return len(s.view.Load().frozen) > 0 }
+
 // mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.
 // If another program takes the room that was kept for a seal, the commands under way would otherwise hold up all
 // reads, and the deletion that frees the disk. No more follow, and the merges, whose memory they take, have stopped.

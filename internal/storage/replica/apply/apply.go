@@ -48,10 +48,8 @@ type Applier struct {
 	// pending counts the tasks that are not finished.
 	pending atomic.Int32
 	// failure is why the store cannot go on, if it cannot.
-	failure   atomic.Pointer[error]
-	needsCopy atomic.Bool
-	// wantsRefill is set from the start of a refill until an entry is applied again.
-	wantsRefill atomic.Bool
+	failure                atomic.Pointer[error]
+	needsCopy, isRefilling atomic.Bool
 	// unreadable is the next entry to hand over, if the log has lost that.
 	unreadable atomic.Uint64
 
@@ -75,8 +73,8 @@ func New(cfg Config) *Applier { return &Applier{cfg: cfg, tasks: make(chan task,
 // IsBusy reports whether a task is not finished. Any goroutine may call it, like the next five.
 func (a *Applier) IsBusy() bool { return a.pending.Load() > 0 }
 
-// IsApplying reports whether the store gets on with the log's entries, unlike one that has failed or is being refilled.
-func (a *Applier) IsApplying() bool { return a.Failure() == nil && !a.wantsRefill.Load() }
+// IsApplying reports whether the store is at work on committed entries, unlike one that has failed or is being refilled.
+func (a *Applier) IsApplying() bool { return a.IsBusy() && a.Failure() == nil && !a.isRefilling.Load() }
 
 // Failure returns why the store cannot go on, or nil.
 func (a *Applier) Failure() error {
@@ -122,7 +120,8 @@ func (a *Applier) Run(ctx context.Context) {
 
 // refill makes one round of attempts. Feed asks again if that was not enough.
 func (a *Applier) refill(ctx context.Context, needed uint64) {
-	a.wantsRefill.Store(true)
+	a.isRefilling.Store(true)
+	defer a.isRefilling.Store(false)
 	err := a.cfg.Refiller.Refill(needed)
 	if err == nil {
 		a.failure.Store(nil)
@@ -160,7 +159,6 @@ func (a *Applier) apply(ctx context.Context, e raft.Entry) (_ store.Result, ok b
 		result, err := target.Apply(ctx, e.Index, e.Command())
 		if err == nil {
 			a.failure.Store(nil)
-			a.wantsRefill.Store(false)
 			retention.MarksOf(target).LogChange(a.cfg.Log, before)
 			return result, true
 		}
