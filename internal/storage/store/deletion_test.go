@@ -188,8 +188,8 @@ func TestAFullStoreAppliesWhatItTookAndFreesDays(t *testing.T) {
 		if now := m.disk.tally(); now.refused > 0 || now.used < 3<<20 {
 			t.Fatalf("the disk counts as full with %+v", now)
 		}
-		// Something else takes the rest, so nothing can be sealed.
-		m.disk.leaveFree(0)
+		// Something else takes the rest, and whatever is freed, so nothing can be sealed.
+		m.disk.setGreedy(true)
 		m.save(m.run(0, days*dayMinutes, 1))
 		for i := range 300 {
 			applyAtOnce(t, m.store, deletion(m.store, meter(i), math.MinInt64, math.MaxInt64))
@@ -199,6 +199,7 @@ func TestAFullStoreAppliesWhatItTookAndFreesDays(t *testing.T) {
 			t.Fatal("the disk is not full")
 		}
 
+		m.disk.setGreedy(false)
 		applyAtOnce(t, m.store, deletion(m.store, `{phase=~".+"}`, epoch, epoch+3*day-1))
 		synctest.Wait()
 		if m.store.Full() || m.store.Durable() != m.store.Applied() {

@@ -79,7 +79,7 @@ func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T)
 			flush(t, s)
 		}
 		synctest.Wait()
-		d.locked(func() { d.size, d.isGreedy = d.used, true })
+		d.setGreedy(true)
 		for i := range int64(days - 1) {
 			must(apply(s, deletion(s, "*", epoch, epoch+(i+1)*day-1)))
 			m.remove(filterFor("*"), epoch, epoch+(i+1)*day-1)
@@ -91,7 +91,8 @@ func TestDeletionsFreeADiskWhoseFreeSpaceAnotherProgramKeepsTaking(t *testing.T)
 			holds(t, s, m)
 		}
 
-		d.locked(func() { d.size, d.isGreedy = 1<<30, false })
+		d.setGreedy(false)
+		d.leaveFree(1 << 30)
 		saveOne(m, epoch, 1, false, s)
 		if flush(t, s); s.reserve.held() != reserveBytes {
 			t.Errorf("with room, the reserve has %d bytes", s.reserve.held())

@@ -47,6 +47,9 @@ func (d *sizedDisk) tally() (now diskTally) {
 func (d *sizedDisk) resetPeak()            { d.locked(func() { d.peakSamples = d.samples }) }
 func (d *sizedDisk) leaveFree(bytes int64) { d.locked(func() { d.size = d.used + bytes }) }
 
+// setGreedy leaves no byte free.
+func (d *sizedDisk) setGreedy(is bool) { d.locked(func() { d.size, d.isGreedy = d.used, is }) }
+
 // grow runs under d.mu.
 func (d *sizedDisk) grow(name string, bytes int64) {
 	d.files[name] += bytes
