@@ -12,4 +12,4 @@
 The cost: while that one has no room and no seal succeeds, the newer one stays, even if all of it is deleted. A deletion of other days, or of the older one's too, still frees the disk.
 The other choice was to put such tombstones in the manifest. But a store with a full disk could then lend no snapshot, and each reader would have to expect a tombstone twice after a replay.
 
-**Test.** `TestADeletionOnAFullDiskThatIsGivenUpUncoversNoReplacedValue` and `TestADeletionFreesAFullDiskThatHasAReplacementToPurge` in `internal/storage/store`. `TestADeletionOnAFullDiskFreesTheSegmentOfAReplacement` shows the cost, and is expected to fail.
+**Test.** `TestADeletionOnAFullDiskThatIsGivenUpUncoversNoReplacedValue` and `TestADeletionFreesAFullDiskThatHasAReplacementToPurge` in `internal/storage/store`. The cost is [a bug of its own](a-full-disk-keeps-a-deleted-replacement.md).
