@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 52 are open in whole or in part, and 800 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 804 are fixed or closed.
 
 ## Open
 
@@ -21,6 +21,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
+- [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A replaced heir fits only its old seat](a-replaced-heir-fits-only-its-old-seat.md) (hang)
@@ -31,13 +32,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [Full disks can stay full](full-disks-can-stay-full.md) (hang)
 - [Healing judges a node by its answers alone](healing-judges-a-node-by-its-answers-alone.md) (hang)
-- [One cut chunk makes a growth wait for the bucket](one-cut-chunk-makes-a-growth-wait-for-the-bucket.md) (hang)
 - [One cut-off server fails a job](one-cut-off-server-fails-a-job.md) (hang)
 - [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md) (hang)
 - [Small disk faults cost too much](small-disk-faults-cost-too-much.md) (hang)
 - [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md) (hang)
 - [Two calls of the client wait too long](two-calls-of-the-client-wait-too-long.md) (hang)
-- [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
@@ -47,14 +46,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
 - [A lost block at an election stops the shard](a-lost-block-at-an-election-stops-the-shard.md) (promise)
-- [A restore's read-back is too broad](a-restores-read-back-is-too-broad.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
+- [Copies of an export are compared in pairs](copies-of-an-export-are-compared-in-pairs.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
-- [Some work grows faster than its job](some-work-grows-faster-than-its-job.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
 
 ## Fixed
@@ -569,6 +567,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
+- [One cut chunk makes a growth wait for the bucket](one-cut-chunk-makes-a-growth-wait-for-the-bucket.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [One lease starved edits of other series](one-lease-starved-edits-of-other-series.md)
 - [One lost archived file stopped all backups](one-lost-archived-file-stopped-all-backups.md)
@@ -590,6 +589,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
+- [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md)
 - [Two placers overtook each other in step](two-placers-overtook-each-other-in-step.md)
 - [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
 - [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
@@ -683,6 +683,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
 - [A restore that could not attach saved nothing](a-restore-that-could-not-attach-saved-nothing.md)
+- [A restore's read-back is too broad](a-restores-read-back-is-too-broad.md)
 - [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
 - [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md)
@@ -780,6 +781,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One fault in each shard cost the map its quorum](two-empty-disks-of-two-shards-stopped-the-map.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
+- [One late sample cost a request for each chunk](one-late-sample-cost-a-request-for-each-chunk.md)
 - [One lost object kept the rest of a backup from being restored or verified](one-lost-object-hid-a-whole-backup.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
 - [One root's expired certificate failed commands that named a sound spare](one-expired-root-failed-its-spares.md)

@@ -1,6 +1,6 @@
 # A restore's read-back is too broad
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause.** [The read-back](a-restore-succeeded-over-a-damaged-file.md) fails alike for an outage and for a lost file, and its selector takes generated series too.
 
-**Fix.** So far, the advice names a missing or damaged file as its condition. Nothing else was tried.
+**Fix.** The read-back leaves generated series out. Its error says that the samples stay saved, and advises a deletion only for a file that is missing or damaged.
 
-**Test.** None yet.
+The exit status stays 1 if the archive is still unreachable after the retries. The restore then cannot tell whether its days can be read, and running it again is harmless. The changelog lists that.
+
+**Test.** `TestARestoreReadsNoGeneratedSeriesBack` in `internal/dev/e2e/bucket`.

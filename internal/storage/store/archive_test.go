@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -154,6 +155,39 @@ func TestACutAndRetentionFetchNothing(t *testing.T) {
 	if a.Requests.Load() > 0 || len(a.view.Load().Tombstones) > 0 || len(after.Sources) != 2 || after.Bytes > before/2 {
 		t.Errorf("after %d requests, %d bytes are %+v", a.Requests.Load(), before, after)
 	}
+}
+
+func TestADeletionInsideAChunkHoldsUpNoListOrCut(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
+	synctest.Test(t, func(t *testing.T) {
+		a := newArchivedStore(t, 30, 1, 1<<30)
+		a.isDown.Store(true)
+		a.delete(`{zone="1"}`, epoch+day/4, epoch+day/2)
+		a.delete(`{zone="2"}`, epoch, epoch+day/2)
+		a.delete(`{zone="3"}`, epoch+day/2, epoch+day)
+		a.read(stream.Request{Content: stream.Keys, Start: epoch, End: epoch + day}, "*")
+
+		must(apply(a.Store, a.CutCommand(2, nil)))
+		check(t, a.Flush(t.Context()))
+		synctest.Wait()
+		if check(t, sweep(a.Store)); a.IsShedding() {
+			t.Error("the cut waits for the archive")
+		}
+		a.isDown.Store(false)
+		if time.Sleep(time.Hour); len(a.view.Load().Tombstones) > 0 {
+			t.Error("the stub is not purged once the archive is back")
+		}
+	})
+}
+
+func TestAChunkWithoutItsEndsHoldsUpNoSweep(t *testing.T) {
+	knownbug.Expect(t, "the bucket is down", func(t *testing.T) {
+		a := newArchivedStore(t, 3, 1, 1<<30)
+		a.isDown.Store(true)
+		a.delete("*", epoch, epoch+day/4)
+		a.delete("*", epoch+day/2, epoch+day)
+		check(t, sweep(a.Store))
+	})
 }
 
 func TestAHiddenDayIsHeldUntilItIsPurged(t *testing.T) {

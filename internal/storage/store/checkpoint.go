@@ -51,12 +51,13 @@ type record struct {
 
 // A handle is an open file, and what the running store knows about it.
 type handle struct {
-	disk, bulk  *disk.File // only a local segment has bulk
-	whole       *disk.File // for reading all of the extent
-	openArchive func() remote.Reader
-	users       atomic.Int32 // checkpoints
-	damaged     atomic.Bool
-	announced   atomic.Int64 // when a dense scan last did that, in Unix nanoseconds
+	disk, bulk   *disk.File // only a local segment has bulk
+	whole        *disk.File // for reading all of the extent
+	openArchive  func() remote.Reader
+	users        atomic.Int32 // checkpoints
+	damaged      atomic.Bool
+	lacksArchive atomic.Bool  // its last job could not fetch a chunk
+	announced    atomic.Int64 // when a dense scan last did that, in Unix nanoseconds
 
 	// These are under scheduler.mu.
 	busy       bool   // a job will replace it

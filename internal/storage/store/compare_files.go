@@ -40,6 +40,9 @@ type Reading struct {
 	Fetch   func() error
 	// Unfetched has a batch.Archived for each item that still needs one.
 	Unfetched []batch.Refusal
+	// awaited is the first of them, for which Judge goes on fetching, and keeps extracts.
+	awaited  int
+	extracts extracts
 	// givenUp is set for ApplyPastDamage, which reads nothing but what each sample needs.
 	givenUp *incomparable
 }
@@ -145,31 +148,10 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 	}
 	if c.sheet.Defer(d.index); errors.Is(err, remote.ErrNotYet) {
 		c.reading.Unfetched = append(c.reading.Unfetched, batch.Refusal{Item: d.index, Reason: batch.Archived})
-		if c.reading.Fetch != nil {
-			c.askArchive(d, segments)
-		}
 	} else if c.reading.Failure == nil {
 		c.reading.Failure, c.reading.Failed = err, d.index
 	}
 	return nil
-}
-
-// askArchive has the batch note every chunk in an item's times, and not only the first that it has missed.
-// It leaves errors to the next comparison.
-func (c *fileComparison) askArchive(d *doubt, segments []*segmentFile) {
-	for _, f := range where(segments, (*segmentFile).isStub) {
-		cursor, _ := c.focusCursor(f, d.item.Number)
-		for t := d.span.Start; cursor != nil && t <= d.span.End; {
-			fragment, err := cursor.At(t)
-			if err != nil || fragment.Count == 0 || fragment.MinTime > d.span.End {
-				break
-			}
-			if block, isRemote, _ := cursor.Remote(); isRemote {
-				_, _ = c.reading.Archive.Read(block)
-			}
-			t = fragment.MaxTime + 1
-		}
-	}
 }
 
 // compareCase goes through the memtables and the segments, the newest first, until no sample is left.
@@ -192,11 +174,7 @@ func (c *fileComparison) compareCase(open *verdict.Case, isSealed bool, segments
 		if !f.Times.Overlaps(span) {
 			continue
 		}
-		source, err := c.focus(f, open.Number)
-		if err == nil && source != nil {
-			err = open.Compare(source, c.deletedAfter(f.Deleted))
-		}
-		if err != nil {
+		if err := c.compareSegment(open, f); err != nil {
 			return err
 		}
 		if c.reading.givenUp == nil {
@@ -242,19 +220,23 @@ func (c *fileComparison) deletedAfter(index uint64) []piece.Range {
 	return c.hidden
 }
 
-// focus returns what a segment has of a series. That is nil if the store has no key for it.
-func (c *fileComparison) focus(f *segmentFile, number uint64) (verdict.Source, error) {
+func (c *fileComparison) compareSegment(open *verdict.Case, f *segmentFile) error {
+	deleted := c.deletedAfter(f.Deleted)
 	if l := f.useLocator(); l != nil {
-		c.located.Focus(l, number)
-		return &c.located, nil
+		c.located.Focus(l, open.Number)
+		return open.Compare(&c.located, deleted)
 	}
-	cursor, err := c.focusCursor(f, number)
-	if cursor == nil {
-		return nil, err
+	switch cursor, err := c.focusCursor(f, open.Number); {
+	case cursor == nil:
+		return err
+	case f.isStub() && c.reading.Fetch != nil:
+		return c.reading.compareStub(open, cursor, deleted)
+	default:
+		return open.Compare(cursor, deleted)
 	}
-	return cursor, nil
 }
 
+// focusCursor returns nil if the store has no key for the series.
 func (c *fileComparison) focusCursor(f *segmentFile, number uint64) (*segment.Cursor, error) {
 	key, err := c.keys.keyOf(number)
 	if err != nil || key == nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,9 +50,16 @@ func (s *Store) LastCut() (index uint64, modulus int) {
 func (s *Store) CutNote() []byte { return s.view.Load().state.Cut.Note }
 
 // IsShedding reports whether the samples or the keys that a cut has deleted have yet to be purged and swept.
+// A stub does not count while its purge waits for the archive, since it takes little room.
 func (s *Store) IsShedding() bool {
 	v := s.view.Load()
-	return v.state.Swept < v.state.Cut.Index || len(v.tombstones.all) > 0 && v.tombstones.all[0].Index <= v.state.Cut.Index
+	if cut := v.state.Cut.Index; v.state.Swept < cut {
+		return true
+	} else if len(v.tombstones.all) == 0 || v.tombstones.all[0].Index > cut {
+		return false
+	}
+	unpurged := where(v.Segments, func(f *segmentFile) bool { return f.Deleted < v.state.Cut.Index })
+	return len(unpurged) == 0 || slices.ContainsFunc(unpurged, func(f *segmentFile) bool { return !f.lacksArchive.Load() })
 }
 
 // KeepCopy leaves the store as it is now in another folder, by hard links where it can. It may be repeated.

@@ -38,13 +38,25 @@ func (s *Store) Judge(pending *verdict.Pending, items []byte, replace bool, read
 	if judged == nil || reading == nil || reading.Fetch == nil || len(reading.Unfetched) == 0 || reading.Failure != nil {
 		return judged, unknown, err
 	}
-	if err := reading.Fetch(); err != nil {
-		reading.Failure, reading.Failed = err, reading.Unfetched[0].Item
-		return judged, nil, nil
+	reading.awaited, reading.extracts = reading.Unfetched[0].Item, make(extracts)
+	judgeAgain := func() (stillAwaits bool) {
+		pending.Close(judged, s.Applied())
+		reading.Unfetched = nil
+		judged, unknown, err = s.judgeOnce(pending, items, replace, reading)
+		return judged != nil && reading.Failure == nil && len(reading.Unfetched) > 0 && reading.Unfetched[0].Item == reading.awaited
 	}
-	pending.Close(judged, s.Applied())
-	reading.Unfetched = nil
-	return s.judgeOnce(pending, items, replace, reading)
+	for {
+		if err := reading.Fetch(); err != nil {
+			reading.Failure, reading.Failed = err, reading.awaited
+			return judged, nil, nil
+		}
+		if extracted := len(reading.extracts); !judgeAgain() || len(reading.extracts) == extracted {
+			return judged, unknown, err
+		}
+		if reading.Archive.Close(); !judgeAgain() { // which plans the next round in an empty batch
+			return judged, unknown, err
+		}
+	}
 }
 
 func (s *Store) judgeOnce(pending *verdict.Pending, items []byte, replace bool, reading *Reading) (_ *verdict.Verdict, unknown []int, err error) {

@@ -62,6 +62,8 @@ type scan struct {
 	// a Digest record whose Sum is the series' number.
 	list   func(*scan, table.Row) (bool, error)
 	listed numberRange
+	// readsThrough has a scout read one series' chunks up to a time, though it wants only digests.
+	readsThrough series.Cursor
 
 	outdated atomic.Bool // the store has a newer view
 	mu       sync.Mutex  // against unpin
@@ -316,6 +318,9 @@ func (s *scan) readPiece(row table.Row) (found bool, err error) {
 		form = piece.Summarized
 	}
 	p, err := s.reader.Piece(s.from, s.span.End, form)
+	if err == nil && p.Count > 0 && p.MinTime <= s.readsThrough.Time && bytes.Equal(row.Key, s.readsThrough.Key) {
+		p, err = s.reader.Piece(s.from, s.span.End, piece.Joined)
+	}
 	if err != nil || p.Count == 0 {
 		return false, err
 	}

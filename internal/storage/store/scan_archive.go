@@ -171,6 +171,8 @@ func (s *scout) passOver(end series.Cursor) {
 	}
 	s.record = stream.AppendDigest(s.record[:0], end.Key, chunk.Summary{MinTime: end.Time, MaxTime: end.Time})
 	s.from = end.Time + 1
+	// The scan's piece need not end with that chunk. The day's later ones then cut each chunk, and no summary serves.
+	s.readsThrough = series.Cursor{Key: end.Key, Time: chunk.WindowStart(end.Time) + chunk.Window - 1}
 }
 
 func (s *scout) see(key series.Key) {

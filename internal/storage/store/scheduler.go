@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // maxJobs run at a time, beside one seal. Only one of them is a rewrite, so upkeep never waits for those.
@@ -150,6 +152,9 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[fileJob],
 		mark(true, 1)
 		q.start(c, name, func() error { return q.store.run(l, j) }, func(err error) {
 			mark(false, -1)
+			for _, f := range j.segments {
+				f.lacksArchive.Store(fault.ReasonOf(err) == fault.ArchiveUnreadable)
+			}
 			switch {
 			case err == nil:
 				if q.finished++; !q.fullSince.IsZero() {

@@ -17,13 +17,16 @@ func (r *restoreRun) readBack(ctx context.Context, days []catalog.Day) {
 		return
 	}
 	for _, day := range days {
-		q := fetch.Query{Match: r.Match, Cluster: r.cluster.Cluster, Start: max(day.Start, r.Start, r.cutoff), End: min(day.Start+calendar.Day-1, r.End)}
+		q := fetch.Query{
+			Match: r.Match, Written: true, Cluster: r.cluster.Cluster,
+			Start: max(day.Start, r.Start, r.cutoff), End: min(day.Start+calendar.Day-1, r.End),
+		}
 		if q.Start > q.End {
 			continue
 		}
 		if _, err := r.Client.Trailer(ctx, q, series.Cursor{}, nil, 0); err != nil && fault.From(err).EarliestStart == nil {
-			r.asked.Fail(fault.New(fault.Internal, "the cluster cannot read %s back: %v; "+
-				"if its own file of that day is lost, delete the day, and restore it again", catalog.Date(day.Start), err))
+			r.asked.Fail(fault.New(fault.Internal, "what was saved of %s stays, but the cluster cannot read that day back: %v; "+
+				"only if its own file is missing or damaged, delete the day, and restore it again", catalog.Date(day.Start), err))
 		}
 	}
 }

@@ -115,6 +115,16 @@ func TestATokenThatMayNotAttachRestoresFromTheArchive(t *testing.T) {
 	r.run("verify", r.url("backup"), "--server", r.URL).Succeeded()
 }
 
+// A day of these series would take hours to compute.
+func TestARestoreReadsNoGeneratedSeriesBack(t *testing.T) {
+	r := newRig(t)
+	r.save(meterDays(today()-10*oneDay, 1, 10, 24))
+	r.backUp().Succeeded()
+	r.Down()
+	r.archiving(e2e.New(t), "--shards", "1", "--synthetic-series", "1000000000")
+	r.restore(r.Cluster, "--replace").Succeeded()
+}
+
 func TestARestoreDoesNotSucceedOverADamagedFileOfItsDay(t *testing.T) {
 	r, day := newRig(t), today()-10*oneDay
 	saved := meterDays(day, 1, 10, 24)

@@ -49,6 +49,11 @@ type SpacedLayer interface {
 func (u *Union) Find(r Range) (_ Evidence, found bool, _ error) {
 	u.picked = u.picked[:0]
 	for _, c := range u.current {
+		if mask, ok := c.(*Mask); ok {
+			if t, found, err := mask.keptEnd(r); found || err != nil {
+				return evidenceOf(t, t, 0), found, err
+			}
+		}
 		s, err := c.At(r.Start)
 		gap := chunk.Window
 		if s.Count == 0 || s.MinTime > r.End {

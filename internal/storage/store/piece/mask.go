@@ -77,6 +77,30 @@ func (m *Mask) MayHide() (bool, error) {
 	}
 }
 
+// keptEnd looks in r for the first or last sample of a fragment that has lost others. It reads no chunk.
+func (m *Mask) keptEnd(r Range) (_ int64, found bool, _ error) {
+	for t := r.Start; ; {
+		s, err := m.Layer.At(t)
+		if err != nil || s.Count == 0 || s.MinTime > r.End {
+			return 0, false, err
+		}
+		span := Range{s.MinTime, s.MaxTime}
+		if end, covered := m.covers(span); covered {
+			t = end + 1
+			continue
+		}
+		if touched, err := m.touches(span); !touched || err != nil {
+			return 0, false, err
+		}
+		for _, end := range [...]Range{{s.MinTime, s.MinTime}, {s.MaxTime, s.MaxTime}} {
+			if touched, err := m.touches(end); err != nil || !touched && end.Overlaps(r) {
+				return end.Start, err == nil, err
+			}
+		}
+		return 0, false, nil
+	}
+}
+
 // covers reports whether one deletion takes all of span, and where that deletion ends.
 func (m *Mask) covers(span Range) (end int64, covered bool) {
 	for _, r := range m.Deleted {

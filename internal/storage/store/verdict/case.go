@@ -70,6 +70,12 @@ func (c *Case) Span() piece.Range {
 	return noTimes
 }
 
+// Index returns the item's place in its write.
+func (c *Case) Index() int { return c.index }
+
+// Times returns a copy of the times of the samples that are left.
+func (c *Case) Times() []int64 { return slices.Clone(c.samples.Times) }
+
 // meet settles the sample at an index.
 func (c *Case) meet(i int, saved float64) {
 	t := c.samples.Times[i]
