@@ -19,6 +19,8 @@ const (
 	editedSlots = 40
 	// A request in doubt allows one more value for ever, so an editor soon moves on to a new series.
 	maxDoubts, maxRequests = 2, 40
+	// A fault may void a ticket, but no edit meets maxTickets faults. A further 428 breaks a promise.
+	maxTickets = 10
 )
 
 // An editor writes, replaces and deletes samples of its own series, and reads each change back.
@@ -208,9 +210,10 @@ func (e *editor) send(ctx context.Context, r *rand.Rand, server string, req requ
 		return e.withdrawer.send(ctx, r, server, req)
 	}
 	answer = e.postWrite(ctx, server+req.path, req.header, req.body)
-	for answer.status == http.StatusPreconditionRequired && answer.ticket != "" { // until ctx ends, since a fault may outlast a ticket
+	server = pick(r, e.servers) // which issues any further ticket itself, so that no partition can void it
+	for tickets := 0; answer.status == http.StatusPreconditionRequired && answer.ticket != "" && tickets < maxTickets; tickets++ {
 		req.header.Set("X-Sluice-Ticket", answer.ticket)
-		answer = e.postWrite(ctx, pick(r, e.servers)+req.path, req.header, req.body)
+		answer = e.postWrite(ctx, server+req.path, req.header, req.body)
 	}
 	return answer, false
 }

@@ -54,8 +54,8 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 	// The cache of results does not see a mutant in a program that the test builds.
 	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
-	// In the environment, the overlay also reaches a binary that the test builds.
-	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
+	// In the environment, the overlay also reaches the program of a test of real processes, which must build its own.
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "SLUICE_TEST_PROGRAM=")
 	out, _ := cmd.CombinedOutput() // it is meant to fail
 	symptomLine := regexp.MustCompile(".*" + regexp.QuoteMeta(symptom) + ".*")
 	for _, failure := range strings.Split(string(out), "--- FAIL: "+test)[1:] {

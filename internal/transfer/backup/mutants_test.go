@@ -18,7 +18,6 @@ func TestBackupsCatchMutants(t *testing.T) {
 		gaps               = "TestKeepSparesWhatATakeOverCouldNotRestore"
 		patches            = "TestEachSeriesIsAsItWasAtSomeTimeOfTheTask"
 	)
-	t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
 	t.Setenv("SLUICE_TEST_STORE", s3test.MinIO)
 	// Paths are below internal.
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{

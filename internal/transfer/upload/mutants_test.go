@@ -66,7 +66,7 @@ func plant(t *testing.T, mutations map[string]mutation) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
+			t.Parallel()
 			t.Logf("%.300s", planted.Failures(t, m.test, "_test.go", "-failfast")[0])
 		})
 	}

@@ -2,6 +2,7 @@ package queries_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,10 +13,18 @@ import (
 // A meter reports every minute for two days, and then after 17 and 13 minutes in turn.
 func TestPartOfARememberedRangeKeepsItsLookBackWarning(t *testing.T) {
 	t.Parallel()
+	for name, minutes := range map[string][]int64{"steady": {7}, "uneven": {7, 24}} {
+		t.Run(name, func(t *testing.T) { requireRememberedWarning(t, minutes) })
+	}
+}
+
+// requireRememberedWarning has a series turn from a sample a minute to one at some minutes of each half hour.
+func requireRememberedWarning(t *testing.T, minutes []int64) {
+	t.Parallel()
 	const first, minute, day = 1767225600, 60, 24 * 60 * 60
 	c, samples := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0"), e2e.Samples{}
 	for at := int64(0); at < 6*day; at += minute {
-		if at < 2*day || at%(30*minute) == 7*minute || at%(30*minute) == 24*minute {
+		if at < 2*day || slices.Contains(minutes, at/minute%30) {
 			samples[e2e.Point{Name: "kw", Time: (first + at) * 1000}] = 1
 		}
 	}

@@ -30,7 +30,6 @@ func TestFaultTestsCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Setenv("SLUICE_TEST_PROGRAM", "") // so that the test builds its own
 			t.Logf("%.300s", planted.Failures(t, m.test, m.symptom, "-failfast")[0])
 		})
 	}

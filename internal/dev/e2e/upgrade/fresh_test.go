@@ -40,3 +40,16 @@ func TestNightsAndServersOfTheLastRelease(t *testing.T) {
 		e2e.Finish(t, exec.Command(e2e.Release(t, e2e.LastRelease), "verify", dir)).Succeeded()
 	}
 }
+
+func TestANightOfAnEarlierEngineIsStaleOnlyIfItsValuesMayDiffer(t *testing.T) {
+	t.Parallel()
+	c, dir := e2e.UpRelease(t, "cbf88cf3", "--shards", "1", "--leaves", "0", "--mids", "0"), t.TempDir()
+	c.Save(e2e.Samples{{Name: "m", Time: 1798977000000}: 4, {Name: "m", Time: 1798977600000}: 10})
+	for out, query := range map[string]string{"plain": "sum(m)", "pinned": "increase(m[1h] anchored @ 1798977660)"} {
+		e2e.Finish(t, exec.Command(e2e.Release(t, "cbf88cf3"), "export", "--server", c.URL, "--query", query,
+			"--step", "1h", "--day", "1500-01-03", "--if-changed", "--format", "parquet", "--out", filepath.Join(dir, out))).Succeeded()
+	}
+	c.RestartWith("root-0", e2e.Program(t))
+	e2e.Run(t, "verify", "--server", c.URL, filepath.Join(dir, "plain")).Succeeded()
+	e2e.Run(t, "verify", "--server", c.URL, filepath.Join(dir, "pinned")).Exited(4, "stale")
+}
