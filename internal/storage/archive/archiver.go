@@ -37,6 +37,8 @@ type Replica interface {
 	SetAudited(*store.Store, error)
 	// AskPeers yields the answers of the peers that give one.
 	AskPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
+	// AskParents is AskPeers for the replicas of the shard that this one was split off, if any.
+	AskParents(ctx context.Context, method string, request []byte) iter.Seq[[]byte]
 	// Leads reports whether the replica leads a shard, and returns the last edit that it knows of.
 	Leads(shard int) (wire.Edit, bool)
 	Attach(context.Context, *wire.WriteRequest, store.ArchivedDay, []*piece.RemoteSeries) (catalog.Attached, wire.Receipt, error)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -182,20 +183,27 @@ func (a *Auditor) find(ctx context.Context, source string, start int64) error {
 }
 
 // peersRead reports whether some peer reads each of the sources too. The replica is then as good as its peers,
-// so restarts and healing need not wait for a bucket that is down.
+// so restarts, healing and growth need not wait for a bucket that is down. The parent shard's replicas count too:
+// an heir that has copied one of them may have stubs where the others, which replayed the log, have the samples.
 func (a *Auditor) peersRead(ctx context.Context, sources []string) bool {
+	sources = unreadBy(ctx, a.Replica.AskPeers, sources)
+	return len(sources) == 0 || len(unreadBy(ctx, a.Replica.AskParents, sources)) == 0
+}
+
+// unreadBy removes the sources that some replica reads.
+func unreadBy(ctx context.Context, ask func(context.Context, string, []byte) iter.Seq[[]byte], sources []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, peersTimeout)
 	defer cancel()
-	for answer := range a.Replica.AskPeers(ctx, heldCall, []byte("{}")) {
+	for answer := range ask(ctx, heldCall, []byte("{}")) {
 		var lists []string
 		if json.Unmarshal(answer, &lists) != nil {
 			continue
 		}
 		if sources = slices.DeleteFunc(sources, func(source string) bool { return slices.Contains(lists, source) }); len(sources) == 0 {
-			return true
+			break
 		}
 	}
-	return false
+	return sources
 }
 
 // latestLists has the lists of the latest backup, whose files no backup removes.

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/archive"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -66,17 +67,32 @@ func (r *Replica) AskPeers(ctx context.Context, method string, request []byte) i
 	return r.session.Load().askPeers(ctx, method, request)
 }
 
+// AskParents implements archive.Replica.
+func (r *Replica) AskParents(ctx context.Context, method string, request []byte) iter.Seq[[]byte] {
+	var parents []*topology.Node
+	if t, shard := r.cfg.Nodes.Snapshot(), r.cfg.Self.Shard; shard >= t.FirstShards() {
+		seats := t.Replicas(t.Parent(shard))
+		parents = seats[:]
+	}
+	return answersOf(parents, func(n *topology.Node) ([]byte, error) { return r.cfg.Network.Call(ctx, n, method, request) })
+}
+
 func (s *session) askPeers(ctx context.Context, method string, request []byte) iter.Seq[[]byte] {
+	peers := raft.Peers(s.self)
+	return answersOf(peers[:], func(peer int) ([]byte, error) { return s.peers.Call(ctx, peer, method, request) })
+}
+
+// answersOf asks all at once, and yields the answers of those that give one.
+func answersOf[T any](asked []T, ask func(T) ([]byte, error)) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		peers := raft.Peers(s.self)
-		answers := make(chan []byte, len(peers))
-		for _, peer := range peers {
+		answers := make(chan []byte, len(asked))
+		for _, one := range asked {
 			go func() {
-				answer, _ := s.peers.Call(ctx, peer, method, request) // none, if it fails
+				answer, _ := ask(one) // none, if it fails
 				answers <- answer
 			}()
 		}
-		for range peers {
+		for range asked {
 			if answer := <-answers; answer != nil && !yield(answer) {
 				return
 			}

@@ -125,6 +125,29 @@ func TestARestartNeedsNoBucket(t *testing.T) {
 	})
 }
 
+func TestAnHeirInheritsStubsWithoutTheBucket(t *testing.T) {
+	inShard(t, options{bucket: new(bucket), healAfter: 10 * time.Minute, growth: growth{1, 2}}, func(s *shard) {
+		values := map[point]float64{{"a", daysAgo(5)}: 1, {"b", daysAgo(5)}: 2, {"c", daysAgo(5)}: 3, {"d", daysAgo(5)}: 4}
+		for at, value := range values {
+			s.save(at.with(value))
+		}
+		s.publish(values)
+		s.awaitArchivedDays(3)
+		running := s.live(A).session.Load() // its heir has to copy its store, while the others replay their logs
+		running.tell(func() { running.node.Trim(running.store.Load().Durable()) })
+		s.bucket.isHung.Store(true)
+		s.must(s.grow(2))
+		s.awaitMoves("grown", func() bool { return s.shards() == 2 && s.areReady(s.holders(1)) })
+		stubs := 0
+		for _, heir := range s.holders(1) {
+			stubs += len(s.live(heir).Archived().Sources)
+		}
+		if stubs != 1 {
+			s.t.Errorf("%d heirs have a stub, and not just the one that copies its parent", stubs)
+		}
+	})
+}
+
 func TestAShardThatHasLostAnArchivedDaySaysSo(t *testing.T) {
 	inShard(t, options{bucket: new(bucket)}, func(s *shard) {
 		old, _, values := s.saveOldAndNew()
