@@ -6,7 +6,7 @@ A replica may not need the map for hours, and a standby root never. Meanwhile al
 
 | Who | When | What |
 |---|---|---|
-| The first placer | In its patrol, which already asked the roots and three storage nodes a second for [rival maps](asking-around-for-another-map.md) | Sends the placers and the layout to each node whose answer lacks them. It goes ten times as fast while nodes have missed a placer or a machine. Leaves and mids hear from their parents. |
+| The first placer | In its patrol, which already asked the roots and three storage nodes a second for [rival maps](asking-around-for-another-map.md) | Also asks one other placer. Sends the placers and the layout to each node whose answer lacks them. It goes ten times as fast while nodes have missed a placer or a machine. Leaves and mids hear from their parents. |
 | Any node | After a request, a round or a read of the tokens has failed, at most every 2 s | Asks three more storage nodes, and follows where they lead. |
 | The status, and an override | Before they believe that there is no quorum | Ask all storage nodes and roots, and look again if a placer has a later copy. |
 

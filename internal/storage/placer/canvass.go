@@ -217,7 +217,8 @@ func namesOf(t *topology.Topology, role topology.Role) (names []string) {
 // patrol canvasses a few nodes at a time while this one Leads, until it is closed. It watches for rivals, and informs
 // the nodes that are behind.
 func (p *Placer) patrol() {
-	for turn, pause := 0, p.cfg.TendEvery; p.tender.awaitLead(p.ctx, p.tender.mayWatch) && timing.Sleep(p.ctx, pause); {
+	turn, pause := 0, p.cfg.TendEvery
+	for round := 0; p.tender.awaitLead(p.ctx, p.tender.mayWatch) && timing.Sleep(p.ctx, pause); round++ {
 		t := p.Topology.Snapshot()
 		names, storage := slices.Concat(p.tender.knownRivals(), namesOf(t, topology.Root)), namesOf(t, topology.Storage)
 		before, _ := p.member.Accepted()
@@ -232,11 +233,15 @@ func (p *Placer) patrol() {
 		rivals := found.rivalsOf(own)
 		p.tender.noteRivals(rivals)
 		switch pause = p.cfg.TendEvery; {
-		case len(rivals) == 0:
-			if isSure && p.inform(p.ctx, heard, own.Members) {
+		case len(rivals) == 0 && isSure:
+			p.followOwnCopy(own.Members)
+			if fellow := own.Members[round%len(own.Members)]; fellow != p.cfg.Self.Name { // it keeps the map without reading it
+				maps.Copy(heard, p.questionAll(p.ctx, []string{fellow}))
+			}
+			if p.inform(p.ctx, heard, own.Members) {
 				pause /= hurry
 			}
-		case !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }):
+		case len(rivals) > 0 && !slices.ContainsFunc(rivals, func(name string) bool { return register.AreForked(found[name], own) }):
 			_, _ = p.change(p.ctx, register.Change{Ask: slices.Concat(rivals, own.Everyone())}, nil) // which retires these, or else the next does
 		}
 	}

@@ -62,6 +62,15 @@ func (p *Placer) takeNews(_ *topology.Node, n news) (struct{}, error) {
 	return struct{}{}, nil
 }
 
+// followOwnCopy brings the first placer itself up to date, since other nodes run rounds too.
+// A layout that it has only accepted may never be chosen, so that takes a round.
+func (p *Placer) followOwnCopy(placers []string) {
+	p.Hint(placers)
+	if m, ok := p.Accepted(); ok && m.Layout.Supersedes(p.Topology.Snapshot().Layout()) {
+		_, _ = p.change(p.ctx, register.Change{}, nil) // or else the next time
+	}
+}
+
 // inform sends news to the nodes whose testimony is out of date. It reports whether any of those had missed a placer
 // or an added node.
 func (p *Placer) inform(ctx context.Context, heard testimonies, placers []string) (hadMissedNodes bool) {
