@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -69,7 +70,7 @@ func (d diskFolder) Replace(ctx context.Context, name string, fill func(io.Write
 	return inFolderOf(d.path(name), func(dir string) error {
 		lock := flock.New(filepath.Join(dir, lockName), flock.SetPermissions(0o666))
 		defer lock.Close()
-		if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		if err := awaitLock(ctx, lock); err != nil {
 			return err
 		}
 		temporary := filepath.Join(dir, temporaryName)
@@ -78,6 +79,20 @@ func (d diskFolder) Replace(ctx context.Context, name string, fill func(io.Write
 		}
 		return os.Rename(temporary, d.path(name))
 	})
+}
+
+// A lock is held while one file is written. One that is held for long belongs to a job that is frozen.
+const lockNotice, lockPatience = 10 * time.Second, 30 * time.Minute
+
+func awaitLock(ctx context.Context, lock *flock.Flock) error {
+	held := fault.New(fault.Unavailable, "another job has held the lock %s for %v; continue or end that job", lock.Path(), lockPatience)
+	ctx, cancel := context.WithTimeoutCause(ctx, lockPatience, held)
+	defer cancel()
+	defer time.AfterFunc(lockNotice, func() { slog.Warn("waiting for another job, which holds a lock", "file", lock.Path()) }).Stop()
+	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 func (diskFolder) Extend(context.Context, string, Folder, string, int64, []byte) (bool, error) {

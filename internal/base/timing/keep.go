@@ -14,8 +14,39 @@ func ParseKeep(text string) (time.Duration, error) {
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("%q is not a duration such as 35d", text)
-	case strings.Contains(text, "m") && !strings.ContainsAny(text, "hs"):
+	case mayMeanMonths(text):
 		return 0, fmt.Errorf("%q would count minutes, and not months; give days, such as 180d, or seconds", text)
 	}
 	return time.Duration(keep), nil
+}
+
+// A Keep is a duration that flags and files read by ParseKeep.
+type Keep time.Duration
+
+// Set implements pflag.Value.
+func (k *Keep) Set(text string) error {
+	keep, err := ParseKeep(text)
+	*k = Keep(keep)
+	return err
+}
+
+// Type implements pflag.Value.
+func (*Keep) Type() string { return "duration" }
+
+func (k Keep) String() string {
+	text := model.Duration(k).String()
+	if mayMeanMonths(text) {
+		text += "0s"
+	}
+	return text
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Keep) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Keep) UnmarshalText(text []byte) error { return k.Set(string(text)) }
+
+func mayMeanMonths(text string) bool {
+	return strings.Contains(text, "m") && !strings.ContainsAny(text, "hs")
 }

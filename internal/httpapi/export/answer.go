@@ -35,9 +35,7 @@ func AnswerJSONEvery(interval time.Duration, w http.ResponseWriter, r *http.Requ
 	waiting := newHeartbeat(w, r, space)
 	waiting.interval = interval
 	waiting.during(func() { answer, err = ask() })
-	if r.Context().Err() != nil { // a client that is still there is to ask another server
-		err = fault.New(fault.Unavailable, "the request was cut: %v", context.Cause(r.Context()))
-	}
+	err = orCut(r, err)
 	switch long, isLong := answer.(interface{ WriteJSON(io.Writer) error }); {
 	case err == nil && isLong:
 		_ = long.WriteJSON(out)
@@ -49,4 +47,12 @@ func AnswerJSONEvery(interval time.Duration, w http.ResponseWriter, r *http.Requ
 		_, _ = out.Write(result.ErrorLine(err))
 	}
 	return nil
+}
+
+// orCut returns err, unless the request has been cut. A client that is still there is then to ask another server.
+func orCut(r *http.Request, err error) error {
+	if r.Context().Err() != nil {
+		return fault.New(fault.Unavailable, "the request was cut: %v", context.Cause(r.Context()))
+	}
+	return err
 }

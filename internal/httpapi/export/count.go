@@ -35,7 +35,7 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	var c counter
 	source, err := s.openCount(w, r)
 	if err != nil {
-		return err
+		return orCut(r, err)
 	}
 	defer source.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
@@ -52,7 +52,7 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if err != nil {
-		c.Error = fault.From(err)
+		c.Error = fault.From(orCut(r, err))
 	}
 	if send(c.Count) != nil || !c.Complete {
 		out.Abort()

@@ -76,7 +76,7 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.Var((*noiseValue)(&s.Synthetic.Noise), "synthetic-values",
 		"generated values: mix, or noise, which does not compress")
 	f.Uint64Var(&s.Synthetic.Seed, "seed", s.Synthetic.Seed, "seed of the generated series")
-	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
+	f.Var((*timing.Keep)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
 	f.StringVar(&s.ShardBy, "shard-by", s.ShardBy,
 		"series with the same value of this `label` share a shard; fixed for the cluster's life")
 	f.Var((*model.Duration)(&s.Lookback), lookbackFlag,

@@ -11,6 +11,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/prometheus/common/model"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // FileVersion is the version of the topology file's format.
@@ -22,7 +24,7 @@ type file struct {
 	Cluster    string         `json:"cluster"`
 	Shards     int            `json:"shards"`
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
-	Retention  model.Duration `json:"retention,omitempty"`
+	Retention  timing.Keep    `json:"retention,omitempty"`
 	Lookback   model.Duration `json:"lookback,omitempty"`
 	HealAfter  model.Duration `json:"heal_after,omitempty"`
 	ShardBy    string         `json:"shard_by,omitempty"`
@@ -97,7 +99,7 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: model.Duration(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
+		Retention: timing.Keep(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive, Copy: t.Copy,
 		NoRacks: t.NoRacks,
 	}, "", "  ")

@@ -40,6 +40,8 @@ type comparison struct {
 	query    fetch.Query
 	began    time.Time
 	tallied  result.TallyAnswer
+	// computing is held while the cluster computes steps. A trailer that is refused memory midway starts from nothing.
+	computing turn
 	// lineage is the cluster's before findStale, if the caller has asked for that.
 	lineage result.Lineage
 	// needsRanges says that some files are to be written again in any case. The others can stay only if each holds just its
@@ -105,6 +107,13 @@ func (c *comparison) findStale(ctx context.Context) (err error) {
 	}
 	if c.hasLost = c.manifest.LooksBackBeyond(query.Cutoff); c.hasLost && c.isPastJudging(*query.Cutoff) {
 		return ErrExpired
+	}
+	if query.Step != 0 {
+		end, err := c.computing.await(ctx)
+		if err != nil {
+			return err
+		}
+		defer end()
 	}
 	borders := bordersOf(ranges)
 	group, ctx := errgroup.WithContext(ctx)

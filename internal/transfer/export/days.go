@@ -30,7 +30,7 @@ type Day struct {
 // One day's failure does not stop the others. It returns the days, but for those from before the cluster's data begins,
 // and the trailer of the newest that is partial, or else of the newest.
 func RunDays(ctx context.Context, jobs []Job) ([]Day, result.Trailer, error) {
-	began, shared := time.Now(), &days{turn: make(chan struct{}, 1), stores: make(map[string]*s3.Bucket)}
+	began, shared := time.Now(), &days{writing: make(turn, 1), computing: make(turn, 1), stores: make(map[string]*s3.Bucket)}
 	ended := make([]Day, len(jobs))
 	var group errgroup.Group
 	group.SetLimit(daysAtOnce)
@@ -84,22 +84,33 @@ func sumUpDays(ended []Day) (result.Trailer, error) {
 
 // days is what the jobs of RunDays share. It is nil for a job that runs alone.
 type days struct {
-	turn chan struct{} // is full while a job writes, which takes all that the client or the cluster has
+	// Writing a day takes all that the client or the cluster has, and so can computing its steps to compare them.
+	writing, computing turn
 
 	mu     sync.Mutex
 	stores map[string]*s3.Bucket
 }
 
-func (d *days) awaitTurn(ctx context.Context) (end func(), _ error) {
-	if d == nil {
+// A turn is full while a job has it. A nil one never makes anybody wait.
+type turn chan struct{}
+
+func (t turn) await(ctx context.Context) (end func(), _ error) {
+	if t == nil {
 		return func() {}, nil
 	}
 	select {
-	case d.turn <- struct{}{}:
-		return func() { <-d.turn }, nil
+	case t <- struct{}{}:
+		return func() { <-t }, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+}
+
+func (d *days) turns() (writing, computing turn) {
+	if d == nil {
+		return nil, nil
+	}
+	return d.writing, d.computing
 }
 
 // openStore lets all days use the same credentials and connections.

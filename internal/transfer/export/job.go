@@ -223,7 +223,8 @@ func (r *exportRun) do(ctx context.Context) (trailer result.Trailer, err error) 
 			return r.stays.Trailer, nil
 		}
 	}
-	endTurn, err := r.days.awaitTurn(ctx)
+	writing, _ := r.days.turns()
+	endTurn, err := writing.await(ctx)
 	if err != nil {
 		return trailer, err
 	}
@@ -310,6 +311,9 @@ func (r *exportRun) produce(ctx context.Context) (err error) {
 		err = r.drive(ctx)
 	} else {
 		err = r.runLanes(ctx)
+	}
+	if err == nil {
+		err = r.learnCluster(ctx)
 	}
 	if err != nil {
 		return err

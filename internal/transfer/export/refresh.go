@@ -117,6 +117,7 @@ func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 	if err != nil {
 		return err
 	}
+	_, c.computing = r.days.turns()
 	c.needsRanges = !all(was.manifest.Files, was.has) || r.Overwrite && len(was.manifest.Ranges) > 1
 	if r.Overwrite || !c.isUntouched() || c.needsRanges { // so that a quiet night costs one request
 		if c.lineage, err = r.Client.LineageAtStart(ctx); err != nil {
@@ -169,6 +170,16 @@ func (r *exportRun) keepFreshRanges() {
 	if kept := len(c.keptFiles()); kept < len(m.Files) {
 		r.Notify(fmt.Sprintf("%s is stale; keeping %d of its %d files", r.Out, kept, len(m.Files)))
 	}
+}
+
+// learnCluster is for a run that has kept every range, and so has had no stream that names the cluster.
+func (r *exportRun) learnCluster(ctx context.Context) error {
+	if c := &r.checkpoint; c.Cluster != "" || len(c.keptFiles()) == 0 {
+		return nil
+	}
+	survey, err := r.Client.Survey(ctx, r.query(), 1)
+	r.checkpoint.Cluster = survey.Cluster
+	return err
 }
 
 // lanesOf returns a lane for each of m's ranges, and the stem of its files' names. It returns none if m's ranges do not fit its files.

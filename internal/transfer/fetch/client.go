@@ -95,7 +95,7 @@ func New(config Config) (*Client, error) {
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     30 * time.Second,
+		IdleConnTimeout:     5 * time.Second, // a server answers one that was never used after 10 s, and net/http would print that
 		// A body that waits for the server's word never leaves without it.
 		ExpectContinueTimeout: 2 * answerLimit,
 	}}, nil

@@ -3,9 +3,11 @@ package nightly_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const thirdOfJanuary = 1798934400000
@@ -66,4 +68,26 @@ func TestNoTimeToKeepIsTakenForMinutes(t *testing.T) {
 	e2e.Run(t, "export", "--match", "kw", "--day", "yesterday", "--out", dir+"/night", "--table", dir+"/power", "--table-keep", "6m").
 		Exited(2, "not months")
 	e2e.Run(t, "topology", "--archive", "s3://lake/grid", "--keep-local", "6m", "db1", "db2", "db3").Exited(2, "not months")
+	e2e.Run(t, "topology", "--retention", "1y6m", "db1", "db2", "db3").Exited(2, "not months")
+
+	text := e2e.Run(t, "topology", "--retention", "1y360s", "db1", "db2", "db3").Succeeded().Stdout
+	_, err := topology.Parse([]byte(text))
+	must(t, err)
+	if _, err := topology.Parse([]byte(strings.Replace(text, "365d6m0s", "1y6m", 1))); err == nil {
+		t.Error("a topology file may have a retention of 1y6m")
+	}
+}
+
+func TestThePartsOfAJobShareNoListOfSeries(t *testing.T) {
+	t.Parallel()
+	c, dir := up(t, "--synthetic-series", "200"), t.TempDir()
+	c.Sluice("export", generated("--plan", dir+"/plan.json", "--parts", "2")...).Succeeded()
+	part := func(number, list string) e2e.Outcome {
+		return c.Sluice("export", "--plan", dir+"/plan.json", "--part", number, "--out", dir+"/"+number, "--series-out", dir+"/"+list)
+	}
+	part("0", "first").Succeeded()
+	part("1", "first").Exited(1, "another part")
+	part("0", "first").Succeeded()
+	part("1", "second").Succeeded()
+	part("0", "second").Exited(1, "another part")
 }

@@ -75,6 +75,9 @@ func TestALateReadingThatChangedNothingStaysHarmlessAsTheLookBackExpires(t *test
 	c.Save(e2e.Samples{{Name: "kw", Time: daysAgo(1)}: 1})
 	refresh().Exited(0, "is fresh")
 	refresh().Exited(0, "is fresh\n")
+	if m, err := files.LoadManifest(files.ManifestPath(dir + "/night")); err != nil || m.Cluster == "" {
+		t.Errorf("the new manifest names no cluster: %v", err)
+	}
 	retain(t, c, 0, 3)
 	refresh().Exited(0, "is left as it is")
 	e2e.Run(t, "verify", dir).Succeeded()
