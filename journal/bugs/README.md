@@ -1,13 +1,11 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 804 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 43 are open in whole or in part, and 832 are fixed or closed.
 
 ## Open
 
 - [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [A new disk's vote outvotes the right retention](a-new-disks-vote-outvotes-the-right-retention.md) (loss)
-- [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
@@ -22,23 +20,18 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
-- [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md) (hang)
+- [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
+- [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
-- [A replaced heir fits only its old seat](a-replaced-heir-fits-only-its-old-seat.md) (hang)
+- [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
-- [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md) (hang)
-- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
-- [Full disks can stay full](full-disks-can-stay-full.md) (hang)
-- [Healing judges a node by its answers alone](healing-judges-a-node-by-its-answers-alone.md) (hang)
-- [One cut-off server fails a job](one-cut-off-server-fails-a-job.md) (hang)
-- [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md) (hang)
+- [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
 - [Small disk faults cost too much](small-disk-faults-cost-too-much.md) (hang)
-- [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md) (hang)
-- [Two calls of the client wait too long](two-calls-of-the-client-wait-too-long.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
+- [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
 - [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md) (outage)
 - [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
@@ -110,7 +103,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
+- [A new disk's vote outvotes the right retention](a-new-disks-vote-outvotes-the-right-retention.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
+- [A new manifest forgot its cluster](a-new-manifest-forgot-its-cluster.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
 - [A partial restore hid a gap from --keep](a-partial-restore-hid-a-gap-from-keep.md)
 - [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
@@ -178,6 +173,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
 - [Healthy spares counted as retired](healthy-spares-counted-as-retired.md)
 - [Heirs returned to an archive that the cluster had left](heirs-returned-to-an-abandoned-archive.md)
+- [Heirs took their settings from each other](heirs-took-their-settings-from-each-other.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [Import's fifth repair failed both ways](imports-fifth-repair-failed-both-ways.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
@@ -195,6 +191,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
 - [Replaced disks hid a second upgrade from a restore](replaced-disks-hid-a-second-upgrade.md)
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
+- [Retention took months for minutes](retention-took-months-for-minutes.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
 - [Stale settings could still reach a shard](stale-settings-can-still-reach-a-shard.md)
@@ -396,6 +393,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Part of a remembered range lacked its warning](part-of-a-remembered-range-lacks-its-warning.md)
 - [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
+- [Parts overwrote each other's list of series](parts-overwrote-each-others-list-of-series.md)
 - [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md)
 - [Printed answers moved other data](printed-answers-moved-other-data.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
@@ -488,14 +486,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A dead founder stopped upgraded shards](a-dead-founder-stopped-upgraded-shards.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
+- [A deletion freed nothing on a full XFS](a-deletion-freed-nothing-on-a-full-xfs.md)
 - [A deposed leader's cutoff refused replacements for good](a-deposed-leaders-cutoff-refused-replacements.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
 - [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
+- [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md)
 - [A failing bucket delayed the reads and writes of local days](a-failing-bucket-delayed-local-days.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A harmless late reading failed the nightly job for days](a-harmless-reading-failed-the-job-for-days.md)
+- [A job waited silently for a frozen one's lock](a-job-waited-silently-for-a-frozen-ones-lock.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A late reply to a fetch halted three sound replicas](a-late-fetch-halted-three-sound-replicas.md)
 - [A leader appended a fence that its other follower could no longer commit](a-fence-was-appended-beside-a-silent-third.md)
@@ -504,6 +505,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
+- [A log that hung stalled its node's tasks](a-hung-log-stalled-its-node.md)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
@@ -515,7 +517,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
+- [A removed machine's root kept the map](a-removed-machines-root-kept-the-map.md)
 - [A removed seat note went unnoticed](a-removed-seat-note-went-unnoticed.md)
+- [A replaced heir fits only its old seat](a-replaced-heir-fits-only-its-old-seat.md)
 - [A replaced machine forked the map](a-replaced-machine-forked-the-map.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
@@ -528,6 +532,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
+- [A start on a full XFS forgot the log's reserve](a-start-on-a-full-xfs-forgot-the-logs-reserve.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
 - [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
@@ -543,6 +548,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
 - [An empty log made sound disks pass for old](an-empty-log-made-sound-disks-pass-for-old.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
+- [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [An override failed when empty disks learned their founding](an-override-failed-when-empty-disks-learned-their-founding.md)
 - [An override had to be repeated](an-override-had-to-be-repeated.md)
@@ -555,19 +561,25 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Certificates missed added machines](certificates-miss-added-machines.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
+- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Edits with tickets fail each other halfway](ticketed-edits-fail-each-other.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
+- [Full Btrfs disks stopped reads](full-btrfs-disks-stopped-reads.md)
 - [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
+- [Healing judges a node by its answers alone](healing-judges-a-node-by-its-answers-alone.md)
 - [Import's comparison gave up too soon](the-comparison-gave-up-too-soon.md)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
 - [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md)
+- [No day left a full disk for the archive](no-day-left-a-full-disk-for-the-archive.md)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
+- [One broken link stopped a move](one-broken-link-stopped-a-move.md)
 - [One cut chunk makes a growth wait for the bucket](one-cut-chunk-makes-a-growth-wait-for-the-bucket.md)
+- [One cut-off server failed a job](one-cut-off-server-fails-a-job.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [One lease starved edits of other series](one-lease-starved-edits-of-other-series.md)
 - [One lost archived file stopped all backups](one-lost-archived-file-stopped-all-backups.md)
@@ -576,11 +588,15 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One sick leader stopped a restore from the archive](one-sick-leader-stopped-an-attaching-restore.md)
 - [Other rounds starved a rebuild of the map](other-rounds-starved-a-rebuild-of-the-map.md)
 - [Printed commands failed, or went in circles](printed-commands-failed-or-went-in-circles.md)
+- [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md)
+- [Replicas missed an added machine](replicas-missed-an-added-machine.md)
 - [Restarted heirs gave up their stores](restarted-heirs-gave-up-their-stores.md)
 - [Short pauses of a root failed or starved jobs](short-pauses-failed-or-starved-jobs.md)
 - [Silent spares stopped a cold start](silent-spares-stopped-a-cold-start.md)
 - [Spares copy damage that a replaced replica could mend](spares-copy-damage-that-a-replaced-replica-could-mend.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
+- [Tasks kept going through a root that was cut off](tasks-kept-going-through-a-cut-off-root.md)
+- [The checks of nights crowded each other out](the-checks-of-nights-crowded-each-other-out.md)
 - [The conversion from format 1 could fill a disk with sorted logs](the-conversion-filled-a-disk-with-sorted-logs.md)
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The floor of an undone growth blocked the next](the-floor-of-an-undone-growth-blocked-the-next.md)
@@ -588,6 +604,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual's nginx had two mistakes](the-manuals-nginx-had-two-mistakes.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
+- [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md)
+- [Two calls of the client waited too long](two-calls-of-the-client-wait-too-long.md)
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
 - [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md)
 - [Two placers overtook each other in step](two-placers-overtook-each-other-in-step.md)
@@ -641,6 +659,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A copy of a cluster took over its original's backups](a-copy-took-its-originals-backups.md)
+- [A count that was cut got 499](a-count-that-was-cut-got-499.md)
 - [A cut, frozen or denied file ended a backup or a restore](a-cut-or-frozen-file-ended-backups-and-restores.md)
 - [A day's third patch stopped all backups on small servers](a-third-patch-stopped-a-small-servers-backups.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
@@ -672,6 +691,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
+- [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
@@ -689,6 +709,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md)
 - [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md)
 - [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
+- [A root that was partly cut off told plain clients that sound shards were missing](a-cut-off-root-told-plain-clients-that-shards-were-missing.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A seat that was out stayed empty](a-seat-that-was-out-stayed-empty.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
