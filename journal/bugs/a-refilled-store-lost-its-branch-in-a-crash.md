@@ -8,6 +8,6 @@
 
 **Cause.** The copy's file `BRANCH` was not synced. The store came back ahead of its log and without a branch, like one with lost writes. I first ruled that out, since `nameCopy` fails if it gets no branch. A print in `checkStore` showed it in a minute.
 
-**Fix.** `nameCopy` syncs the folder.
+**Fix.** `nameCopy` syncs the folder. Naming the history usually did so too, which hid the bug. A search of all that storage creates, links or renames found no other missing sync, but two more ways to lack a branch: a naming that had failed was not repeated, and neither was one whose store a refill then replaced. `datadir.Store.Follow` repeats both.
 
-**Test.** Seed 136, repeated for about 40 s: 5 of 15 processes failed before, and 0 of 30 after. No scripted case forces it.
+**Test.** Seed 136, repeated for about 40 s: 5 of 15 processes failed before, and 0 of 30 after. `TestARefilledStoreKeepsItsBranchInACrash` forces it, and `TestAStoreGetsItsBranchOnceAnErrorHasPassed` the failed naming.

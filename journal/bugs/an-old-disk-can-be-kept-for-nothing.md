@@ -2,12 +2,12 @@
 
 **Class:** promise. **State:** open.
 
-**Found by** CI.
+**Found by** reading the code.
 
-**How it showed.** `TestSimulation`'s seed 116 failed once, and then passed 86 runs. A replica returned on an old disk just as a fenced peer restarted, and copied the end of its log to `overridden`. No sample was lost.
+**How it showed.** A leader's disk is copied with an entry that no follower has. The disk is then replaced, beside a peer that restarts, or another replica stands in. If the copy returns later, the end of its log goes to `overridden`. No sample is lost.
 
-**Cause.** Two replicas recovered at once, so the term leapt. `checkTail` in `raft` cannot tell that leap from one that has lost the entries.
+**Cause.** The disks look just the same if the entry was saved, the power failed, and all three went back. Then this is its last copy.
 
-**Fix.** None was tried. The simulation's check stays as it is, so CI can fail by it.
+**Fix.** None. The leader would have to sync its commit before it confirms a write, which adds a third sync in a row to each. The simulation's check stays, so it could fail by this. It has so far only failed by [a fenced replica's tail](a-fenced-replicas-tail-was-kept-for-nothing.md).
 
-**Test.** None forces it.
+**Test.** `TestTheEndOfALeadersLogIsNotKeptAfterItsDiskWasReplaced` is expected to fail.

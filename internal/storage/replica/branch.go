@@ -24,14 +24,9 @@ func (s *session) answerBranch(context.Context, int, []byte) ([]byte, error) {
 	return json.Marshal(branch)
 }
 
-// followBranch gives the store the log's branch. It only logs a failure, which at worst has the store kept for nothing.
+// followBranch gives the store the log's branch. Until that succeeds, the store would at worst be kept for nothing.
 func (s *session) followBranch() {
-	branch := s.node.Branch()
-	if !s.storeBranch.Less(branch) {
-		return
-	}
-	s.storeBranch = branch
-	if err := datadir.NameBranch(s.cfg.fs, s.dir.Path(datadir.StoreDir), branch); err != nil {
+	if err := s.store.Follow(s.node.Branch()); err != nil {
 		s.cfg.Log.Warn("the store has not noted its shard's last cold start", "error", err)
 	}
 }

@@ -138,6 +138,12 @@ func (r *Replica) remount(ctx context.Context, cause error) error {
 		givenUp = []string{datadir.StoreDir, datadir.LogDir}
 	case errors.Is(cause, errLogGivenUp):
 		givenUp = []string{datadir.LogDir}
+	case errors.Is(cause, errStoreRecovered):
+		if path := r.session.Load().recoveredStore(); path != "" {
+			if err := r.dir.ReplaceStore(path); err != nil {
+				return err
+			}
+		}
 	}
 	if err := r.dir.SetAside(datadir.OverriddenDir, givenUp...); err != nil {
 		return err
@@ -178,6 +184,16 @@ func (r *Replica) noteDamage(err error) {
 	r.damages.Add(1)
 }
 
+var errStoreRecovered = errors.New("the store that was set aside can be read again")
+
+// recoveredStore returns the path of a store that was set aside, if it works again and no peer has one to copy.
+func (s *session) recoveredStore() string {
+	if v := s.view.Load(); v.lacksSource {
+		return s.store.Recovered(v.needed)
+	}
+	return ""
+}
+
 // probeIfIdle has an idle replica try its own disk, so that it falls silent if that hangs, and is fenced before a peer needs it.
 // Any replica starts again from its disk if a file of its log is gone.
 func (s *session) probeIfIdle() {
@@ -189,6 +205,8 @@ func (s *session) probeIfIdle() {
 		s.noteDamage(err)
 		s.flush(closeFlushTimeout) // the store may soon have the only copy of its entries
 		s.end(err)
+	case s.recoveredStore() != "":
+		s.end(errStoreRecovered)
 	case s.syncedAt.After(s.probedAt): // it is not idle
 		s.probedAt = s.syncedAt
 		s.room.check()

@@ -103,7 +103,8 @@ func (r *Replica) lacksLink() bool {
 
 func (s *session) fitness() leadership.Fitness {
 	failing := s.applier.Failure() != nil || s.stuckReads.Load() > 0
-	return leadership.Fitness{Unfit: failing || s.room.isLacking(), Stuck: failing || s.refiller.Progress() != nil}
+	isHindered := s.refiller.Progress() != nil || s.store.Load().SealFailure() != nil
+	return leadership.Fitness{Unfit: failing || s.room.isLacking(), Stuck: failing || isHindered}
 }
 
 // watchStore makes the replica unfit to lead if a read of its store takes too long to call done.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -86,22 +85,22 @@ func TestAnOverrideGivesUpNoEntryThatARefillCanBring(t *testing.T) {
 
 func TestLogsThatEachLoseAnElectionMendEachOther(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the shard waits beside a whole log", func(t *testing.T) {
-		inStory(t, options{}, func(s *story) {
-			for from := 0; from < 30; from += 10 {
-				s.crash(C)
-				s.start(C)
-				s.awaitReady(A, B, C)
-				s.saveNumbered(from, from+10)
-			}
-			s.crash(A, B, C)
-			s.loseRecords(A, 9, 10)
-			s.loseRecords(B, 19, 20)
-			s.start(A, B, C)
-			if time.Sleep(time.Minute); !s.areReady([]int{A, B, C}) {
-				s.t.Fatal("the shard waits beside a whole log")
-			}
-			s.finish(raft.None)
+	for name, isFenced := range map[string]bool{"an election": false, "with a fence and its end": true} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, options{}, func(s *story) {
+				for from := 0; from < 30; from += 10 {
+					if s.crash(C); isFenced {
+						s.awaitFence(C)
+					}
+					s.start(C)
+					s.awaitReady(A, B, C)
+					s.saveNumbered(from, from+10)
+				}
+				s.crash(A, B, C)
+				s.loseRecords(A, 9, 10)
+				s.loseRecords(B, 19, 20)
+				s.finish(raft.None)
+			})
 		})
-	})
+	}
 }

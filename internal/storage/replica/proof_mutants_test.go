@@ -37,7 +37,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"a stand-in is another split":   {"TestADiskOfANewShardIsNotKeptAfterAStandIn", "proof.go", "(isAncestor ||", "(isAncestor && false ||"},
 		"only the state has the commit": {"TestADiskWithLostWritesHaltsItsShardAfterAPowerCut", "wal/open.go", "h.mark == afterCommit", "false"},
 		"entries replace any tail":      {tail, "raft/replication.go", "d.checkTail(last, Leap{e.Index, matched.Term, e.Term})", "d.checkTail(last)"},
-		"a refill replaces any tail":    {tail, "raft/replication.go", "d.checkTail(d.log.last, m.Leaps.list()...)", ""},
+		"a refill replaces any tail":    {tail, "raft/replication.go", "d.checkTail(last, m.Leaps.list()...)", ""},
 		"an election keeps a tail":      {unsaved, "raft/fork.go", "last.Term+continuity.MinLeap <= l.To", "last.Term < l.To"},
 		"a stand-in keeps a tail":       {unsaved, "raft/fork.go", " && d.state.Lost", ""},
 		"a refill replaces any store":   {unlogged, "raft/fork.go", "d.checkStore(peer.Leaps, peer.Commit)", ""},
@@ -55,9 +55,15 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 
 		"writers are asked only at a start": {"TestOneOverrideSufficesAfterWritersWereSilent", "last_saved.go", "v.Lost && v.blocked", "v.Lost && false"},
 
+		"a learner's tail is kept":      {"TestTheEndOfAFencedReplicasLogIsNotKept", "raft/fork.go", "(voted(s.commit) ||", "(true ||"},
+		"a copy's branch is not synced": {"TestARefilledStoreKeepsItsBranchInACrash", "branch.go", "disk.SyncDir(s.cfg.fs, dir)", "disk.WriteError(nil)"},
+		"a failed naming is final":      {"TestAStoreGetsItsBranchOnceAnErrorHasPassed", "datadir/branch.go", "isRepeat && !last.hasFailed", "isRepeat"},
+		"any refill is overridden":      {"TestAnOverrideLeavesAShardThatHasOneStore", "../override/lost_entry.go", "<= lendable }) == 0", "<= lendable }) < 2"},
+
+		"a log has no outline":        {"TestLogsThatEachLoseAnElectionMendEachOther", "trim.go", "t.saveOutline()\n", ""},
 		"a log ends at a gap":         {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/salvage.go", "l.scanPastGaps", "l.scan"},
 		"a gap hides no term":         {gap, "wal/gap.go", "end.Term != last.Term || ", ""},
-		"a gap hides no roster":       {gap, "wal/gap.go", " || !l.state.Rosters.RulesOut(last.Index, end.Index)", ""},
+		"a gap hides no roster":       {gap, "wal/gap.go", " || last != end && !l.state.Rosters.RulesOut(last.Index, end.Index)", ""},
 		"any gap is committed":        {gap, "wal/gap.go", "if end.Index > l.commit.Index", "if false"},
 		"no mark restores the commit": {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/torn.go", "h.mark == afterCommit", "false"},
 		"a later append is torn too":  {torn, "wal/torn.go", "h.mark != unmarked", "false"},

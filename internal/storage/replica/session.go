@@ -42,7 +42,7 @@ type session struct {
 	log      *wal.Log
 	entries  *logReader
 	syncTime time.Duration // of the last entries written
-	// storeFounding is the one that the store is known to name, and storeBranch the one that it was last given.
+	// storeFounding is the one that the store is known to name, and storeBranch the one that it had at the start.
 	storeFounding raft.Founding
 	storeBranch   raft.Position
 	// probedAt is when the disk was last tried, and syncedAt when the log last synced entries.

@@ -94,7 +94,7 @@ func (s *session) notReady() error {
 // waiting says what keeps the replica from reading or writing, if anything.
 func (s *session) waiting() string {
 	v, refill, failure := s.view.Load(), s.refiller.Progress(), s.applier.Failure()
-	unread := s.stubFailure(s.store.Load())
+	unread, unsealed := s.stubFailure(s.store.Load()), s.store.Load().SealFailure()
 	switch h := s.heir.Load(); {
 	case s.ctx.Err() != nil:
 		return s.ended().Error()
@@ -131,6 +131,8 @@ func (s *session) waiting() string {
 		return "has damage that it cannot mend yet: " + s.mender.Unmendable()
 	case failure != nil:
 		return failure.Error()
+	case unsealed != nil:
+		return "its store cannot write its files: " + unsealed.Error()
 	case s.applier.Unreadable() > 0:
 		return "its log has lost an entry, and it waits for a peer that has it; if none has, see `sluice override`"
 	case v.leader == raft.None && v.lacksRoom != raft.None:

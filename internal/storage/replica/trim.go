@@ -39,6 +39,9 @@ type trimmer struct {
 	// mergeBytes is the store's MergeBytes, when it was durable up to measured.
 	mergeBytes int64
 	measured   uint64
+	// outlining saves the log's outline, and outlined is where the last one that it has saved ends.
+	outlining backgroundJob
+	outlined  raft.Position
 }
 
 // trim drops the entries that the store holds durably and that no peer needs, and reports whether there were any.
@@ -46,6 +49,7 @@ func (t *trimmer) trim() bool {
 	source := t.store.Load()
 	base, durable := t.node.Base(), source.Durable()
 	defer func() { t.log.IndexKept(t.node.Base()) }()
+	t.saveOutline()
 	t.eraseDeleted()
 	if t.entries.damaged <= base {
 		t.entries.damaged = 0
@@ -160,4 +164,22 @@ func (t *trimmer) eraseDeleted() {
 		return // the disk is full
 	}
 	t.eraseThrough, t.purged = t.node.Status().Last.Index, source.Purged()
+}
+
+// saveOutline does so in the background, so that no election waits for it.
+func (t *trimmer) saveOutline() {
+	if t.outlining.running { // the job has t.outlined
+		return
+	}
+	outline, isNew := t.node.OutlineAfter(t.outlined)
+	if !isNew {
+		return
+	}
+	t.loop.start(&t.outlining, "saving the log's outline", func() error {
+		err := t.log.SaveOutline(outline)
+		if err == nil {
+			t.outlined = outline.Last
+		}
+		return err
+	})
 }

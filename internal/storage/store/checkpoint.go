@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -66,6 +66,7 @@ type handle struct {
 	front      frontState
 	former     *handle // of the same bytes, before the last front moved
 
+	openErr error                        // of a file that was damaged at the start
 	filter  atomic.Pointer[table.Filter] // of a table, once it is loaded
 	indexed                              // of a segment
 }
@@ -152,36 +153,6 @@ func (c *contents) filterBytes() (bytes int64) {
 	return bytes
 }
 
-// openFile gives f its handle. A file that cannot be read at all gets one that fails every read.
-func (s *Store) openFile(f file) error {
-	open := func(opts ...vfs.OpenOption) (*disk.File, error) {
-		path := s.filePath(f.Number, f.suffix)
-		opened, err := disk.Open(s.fs, path, opts...)
-		if errors.Is(err, ErrCorrupt) {
-			return &disk.File{Path: path}, nil
-		}
-		// A copy of a segment lacks the front that had moved by then.
-		if end := f.start + f.extent.Size; err == nil && f.extent.Size <= opened.Size && opened.Size < end {
-			opened = opened.EndingAt(end)
-		}
-		return opened, err
-	}
-	h := &handle{openArchive: s.openArchive}
-	var err error
-	h.disk, err = open(vfs.RandomReadsOption)
-	if err == nil && f.hasBulk {
-		h.bulk, err = open()
-	}
-	if err != nil {
-		h.close()
-		return err
-	}
-	sequential := cmp.Or(h.bulk, h.disk)
-	h.whole = sequential.EndingAt(max(sequential.Size-f.start, 0))
-	f.handle = h
-	return nil
-}
-
 // close returns no error, since nothing can be lost by then.
 func (h *handle) close() {
 	for _, f := range []*disk.File{h.disk, h.bulk} {
@@ -221,11 +192,7 @@ func (c *checkpoint) release() {
 
 // loadCheckpoint reads the manifest, opens its files, and removes the debris.
 func (s *Store) loadCheckpoint() (*checkpoint, error) {
-	data, err := s.readManifest()
-	if err != nil {
-		return nil, err
-	}
-	m, err := decodeManifest(s.path(manifestName), data)
+	m, err := s.loadManifest()
 	if err != nil {
 		return nil, err
 	}
@@ -255,7 +222,7 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 	}
 	var opened []*handle
 	for f := range m.filesAndExcerpts {
-		if err := s.openFile(f); err != nil {
+		if err := s.openListed(f); err != nil {
 			for _, h := range opened {
 				h.close()
 			}
@@ -268,7 +235,11 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 		s.lastFile.Store(max(s.lastFile.Load(), f.Number))
 	}
 	for _, path := range debris {
-		s.discard(path)
+		if !s.discard(path) { // a new file must not get its name
+			stem, _, _ := strings.Cut(s.fs.PathBase(path), ".")
+			number, _ := strconv.ParseInt(stem, 10, 62) // list has checked the digits
+			s.lastFile.Store(max(s.lastFile.Load(), number))
+		}
 	}
 	return newCheckpoint(m.contents), nil
 }
@@ -276,18 +247,23 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 // commit durably changes the contents, and removes the files that have left them. The change may add
 // new files, which must be finished but not open. The sealed memtables leave the view at the same moment.
 func (s *Store) commit(added []file, sealed []*frozen, change func(*contents)) error {
+	unsure := s.debris.takeUnsure()
 	old, err := s.replaceCheckpoint(added, sealed, change)
 	if err != nil {
+		s.debris.addUnsure(unsure)
 		for _, f := range added {
 			if f.handle != nil {
 				f.close()
 			}
 		}
-		if !errors.Is(err, disk.ErrUnsure) {
+		if errors.Is(err, disk.ErrUnsure) {
+			s.debris.addUnsure(added)
+		} else {
 			s.discardAll(added)
 		}
 		return err
 	}
+	s.discardAll(unsure)
 	old.release()
 	s.unpinScans()
 	return nil
@@ -350,12 +326,6 @@ func (s *Store) replaceCheckpoint(
 // usesVersion3 reports whether the store may write what only this release and later ones can use.
 func (s *Store) usesVersion3() bool {
 	return s.view.Load().Version >= 3 || s.opts.Version3 == nil || s.opts.Version3()
-}
-
-func (s *Store) discardAll(files []file) {
-	for _, f := range files {
-		s.discard(s.filePath(f.Number, f.suffix))
-	}
 }
 
 // sequential returns the descriptor for reading the whole file.

@@ -114,9 +114,6 @@ func (f folder) writeManifest(m *manifest) error {
 	return disk.Replace(f.fs, f.dir, manifestName, data)
 }
 
-// discard removes a file that no manifest names. If that fails, the next Open tries again.
-func (f folder) discard(path string) { _ = f.fs.Remove(path) }
-
 // locked makes the folder if need be, and calls do while it holds the lock.
 func (f folder) locked(do func() error) error {
 	if err := disk.MakeDir(f.fs, f.dir); err != nil {
@@ -175,6 +172,16 @@ func ReadIdentity(fs vfs.FS, dir string) (Identity, error) {
 		return Identity{}, err
 	}
 	return m.Identity, nil
+}
+
+// WouldOpenAt returns the index at which Open would find a store, or 0 if it would fail.
+func WouldOpenAt(fs vfs.FS, dir string, id Identity) uint64 {
+	f := folder{fs, dir}
+	m, err := f.loadManifest()
+	if err != nil || m.Identity != id || f.locked(func() error { return nil }) != nil {
+		return 0
+	}
+	return m.State.Index
 }
 
 // Wipe removes a store that is not open, and no other file in its folder.

@@ -24,6 +24,8 @@ type scheduler struct {
 	waiting     atomic.Int32 // the calls of await
 	leisureEnds atomic.Pointer[time.Time]
 
+	failedSeal atomic.Pointer[failedSeal]
+
 	mu      sync.Mutex    // comes before Store.mu, and also guards the handles' marks
 	changed chan struct{} // closed and replaced at each update
 
@@ -91,6 +93,7 @@ func (q *scheduler) startSeal(v *view) {
 	c, batch, finished := v.checkpoint, nextSeal(v.frozen), q.finished
 	q.start(c, "seal", func() error { return q.store.seal(&c.contents, batch) }, func(err error) {
 		q.sealing, q.sealErr, q.fullSince = false, err, time.Time{}
+		q.failedSeal.Store(failureOfSeal(err))
 		if errors.Is(err, ErrFull) {
 			q.fullSince = time.Now()
 			if q.finished > finished { // what a job has freed meanwhile came too late, or was still open for this seal

@@ -90,6 +90,7 @@ type Store struct {
 	hasher   series.Hasher
 	dirLock  io.Closer
 	reserve  *reserve
+	debris   debris
 	lastFile atomic.Int64 // the last number given to a file
 	lastRoom atomic.Int64 // what spareRoom has last found
 
@@ -162,7 +163,9 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	v.gatherSegments()
 	s.view.Store(v)
 	for f := range c.filesAndExcerpts {
-		if f.Suspect || f.sequential().Size != f.extent.Size {
+		if f.openErr != nil {
+			s.reportDamage(f, f.openErr)
+		} else if f.Suspect || f.sequential().Size != f.extent.Size {
 			s.reportDamage(f, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}

@@ -66,8 +66,9 @@ func (s *Store) tick() {
 		s.freeze(frozen{})
 		unsealed = false
 	}
-	// Nothing announces that there is room again, that the peers have been upgraded or have caught up, or that a snapshot has closed.
-	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes || len(v.Tombstones)+len(v.Spent) > 0 ||
+	// Nothing announces that the disk works or has room again, that the peers have been upgraded or have caught up,
+	// or that a snapshot has closed.
+	hindered := s.retryDiscards() || !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes || len(v.Tombstones)+len(v.Spent) > 0 ||
 		slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })
 
 	q.update(func() {

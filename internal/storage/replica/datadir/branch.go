@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -39,4 +40,26 @@ func ReadBranch(fs vfs.FS, dir string) (latest raft.Position, _ error) {
 		}
 	}
 	return latest, err
+}
+
+// A naming is an attempt to give a store a branch.
+type naming struct {
+	store     *store.Store
+	branch    raft.Position
+	hasFailed bool
+}
+
+// Follow gives the open store a branch, unless it has done so already. Only one goroutine may call it.
+// After a failure each call tries again, and only the first returns the error.
+func (s *Store) Follow(branch raft.Position) error {
+	opened, last := s.Load(), s.named
+	isRepeat := last.store == opened && last.branch == branch
+	if isRepeat && !last.hasFailed {
+		return nil
+	}
+	err := NameBranch(s.Dir.FS, s.Dir.Path(StoreDir), branch)
+	if s.named = (naming{opened, branch, err != nil}); isRepeat {
+		return nil
+	}
+	return err
 }

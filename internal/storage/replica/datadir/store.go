@@ -35,6 +35,7 @@ type Store struct {
 	OnCorrupt func(error)
 
 	current atomic.Pointer[store.Store]
+	named   naming
 }
 
 // Load returns the store that was last opened. While it is being replaced, it fails with store.ErrClosed.
@@ -72,11 +73,19 @@ func (s *Store) Open() error {
 // After a failure no store is open.
 func (s *Store) Replace(path string) error {
 	_ = s.Load().Close() // it is about to be deleted
-	fs, dir := s.Dir.FS, s.Dir.Path(StoreDir)
+	if err := s.Dir.ReplaceStore(path); err != nil {
+		return err
+	}
+	return s.Open()
+}
+
+// ReplaceStore is Replace for a store that is not open.
+func (d Dir) ReplaceStore(path string) error {
+	fs, dir := d.FS, d.Path(StoreDir)
 	if err := store.Wipe(fs, dir); err != nil && !disk.IsUnreadable(err) {
 		return err
 	}
-	if err := s.Dir.remove(StoreDir); err != nil {
+	if err := d.remove(StoreDir); err != nil {
 		return err
 	}
 	if path != "" {
@@ -84,8 +93,5 @@ func (s *Store) Replace(path string) error {
 			return err
 		}
 	}
-	if err := disk.SyncDir(fs, s.Dir.Root); err != nil {
-		return err
-	}
-	return s.Open()
+	return disk.SyncDir(fs, d.Root)
 }

@@ -70,6 +70,16 @@ func (d *durable) mayGiveWayTo(peer *Status) bool {
 	return d.outcome != GivenUp
 }
 
+// countedTail returns the end of the log, or zero if the replica got all its uncommitted entries as a learner.
+// No write counts on a learner's copy, and a cold start does not ask one, so its disk cannot have caused a loss.
+func (s *seating) countedTail() Position {
+	voted := func(index uint64) bool { return s.has(s.log.rosterAt(index), s.self, s.id) }
+	if last := s.log.last; last.Index > s.commit && (voted(s.commit) || voted(last.Index-1)) {
+		return last
+	}
+	return Position{}
+}
+
 // checkTail asks for a copy of the uncommitted entries, which end at last, if a cold start has gone on without them.
 // They may have been saved, and lost in a return to older disks: a power cut makes a replica forget its last commit.
 // An election proves that they were not saved, and so does a cold start for which no other disk took this one's place.

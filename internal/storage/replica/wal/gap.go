@@ -33,8 +33,12 @@ func (l *Log) bridgeGap(s *segment, log *raft.Log) (_ place, ok bool) {
 		if end.Index <= last.Index {
 			continue
 		}
+		missing := l.readOutline().Entries(last, end.Index)
+		if len(missing) > 0 {
+			last = missing[len(missing)-1].Position
+		}
 		// One leader has made all entries between two of its term.
-		if end.Term != last.Term || !l.state.Rosters.RulesOut(last.Index, end.Index) {
+		if end.Term != last.Term || last != end && !l.state.Rosters.RulesOut(last.Index, end.Index) {
 			break
 		}
 		if marked := l.readRemainder(log).commit; marked.Index > l.commit.Index {
@@ -44,9 +48,11 @@ func (l *Log) bridgeGap(s *segment, log *raft.Log) (_ place, ok bool) {
 			break
 		}
 		for index := last.Index + 1; index <= end.Index; index++ {
-			e := raft.Entry{Position: raft.Position{Term: end.Term, Index: index}, Kind: raft.Command}
+			missing = append(missing, raft.Entry{Position: raft.Position{Term: end.Term, Index: index}, Kind: raft.Command})
+		}
+		for _, e := range missing {
+			l.put(e, log.Last().Term, at) // where Entries finds another index
 			log.Add(e)
-			l.put(e, end.Term, at) // where Entries finds another index
 		}
 		return at, true
 	}

@@ -2,8 +2,6 @@ package wal
 
 import (
 	"encoding/binary"
-	"errors"
-	"io"
 	"slices"
 	"strings"
 
@@ -105,13 +103,8 @@ func (l *Log) skipIndexed(s *segment, offset int64, log *raft.Log) (end int64) {
 
 // readIndex returns the records from offset on, without their headers. It returns none unless the index is sound.
 func (l *Log) readIndex(s *segment, offset int64) (records []indexedRecord, lastTerm uint64, end int64) {
-	f, err := l.opts.FS.Open(s.indexPath())
-	if err != nil {
-		return nil, 0, 0
-	}
-	sealed, err := io.ReadAll(f)
-	index, isIntact := disk.Unseal(sealed)
-	if errors.Join(err, f.Close()) != nil || !isIntact {
+	index, isIntact := l.readSealed(s.indexPath())
+	if !isIntact {
 		return nil, 0, 0
 	}
 	var fields []uint64

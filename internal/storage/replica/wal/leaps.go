@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"os"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -12,7 +11,8 @@ import (
 // leapsName is the file that has all leaps of the term, once the state has no room for them.
 const leapsName = "leaps"
 
-// saveLeaps comes before the state that drops one of them. A full disk must still vote, so there it is left to the next time.
+// saveLeaps comes before the state that drops one of them. A replica must still vote if its disk is full,
+// or if this file's inode is damaged, so then it is left to the next time.
 func (l *Log) saveLeaps(leaps raft.Leaps) error {
 	if leaps == l.savedLeaps || leaps == leaps.Few().Leaps() && l.savedLeaps == (raft.Leaps{}) {
 		return nil
@@ -23,7 +23,7 @@ func (l *Log) saveLeaps(leaps raft.Leaps) error {
 	}
 	if err == nil {
 		l.savedLeaps = leaps
-	} else if errors.Is(err, disk.ErrFull) {
+	} else if errors.Is(err, disk.ErrFull) || disk.IsUnreadable(err) {
 		return nil
 	}
 	return err
@@ -44,13 +44,8 @@ func (l *Log) restoreLeaps() error {
 // readLeaps completes those of the state. If the file is gone or damaged, they say that some are forgotten,
 // and the replica gets those from its peers.
 func (l *Log) readLeaps() {
-	f, err := l.opts.FS.Open(l.opts.FS.PathJoin(l.opts.Dir, leapsName))
-	if err != nil {
-		return
-	}
-	defer f.Close()
-	sealed, _ := io.ReadAll(f) // the checksum tells
-	if encoded, isIntact := disk.Unseal(sealed); isIntact && l.savedLeaps.UnmarshalBinary(encoded) == nil {
+	encoded, isIntact := l.readSealed(l.opts.FS.PathJoin(l.opts.Dir, leapsName))
+	if isIntact && l.savedLeaps.UnmarshalBinary(encoded) == nil {
 		l.state.Raft.Leaps = l.state.Raft.Leaps.Complete(l.savedLeaps)
 	}
 }

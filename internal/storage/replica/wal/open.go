@@ -60,11 +60,11 @@ func Open(opts Options) (*Log, Contents, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, Contents{}, ErrBlank
 	} else if err != nil {
-		return nil, Contents{}, err
+		return nil, Contents{}, disk.ReadError(path, err)
 	}
 	l := &Log{opts: opts}
 	if l.stateFile, err = disk.OpenInPlace(opts.FS, path); err != nil {
-		return nil, Contents{}, err
+		return nil, Contents{}, disk.ReadError(path, err)
 	}
 	if err := l.readState(path); err != nil {
 		return nil, Contents{}, errors.Join(err, l.Close())
@@ -234,11 +234,16 @@ func (l *Log) removeStrays() error {
 		if used || !strings.HasSuffix(name, segmentSuffix) && !strings.HasSuffix(name, indexSuffix) {
 			continue
 		}
-		if err := l.opts.FS.Remove(path); err != nil {
-			return err
+		if err := l.opts.FS.Remove(path); err != nil && (!disk.IsUnreadable(err) || l.wouldRead(path)) {
+			return disk.ReadError(path, err)
 		}
 	}
 	return disk.SyncDir(l.opts.FS, l.opts.Dir)
+}
+
+// wouldRead reports whether a stray file is a segment that the log may grow into.
+func (l *Log) wouldRead(path string) bool {
+	return strings.HasSuffix(path, segmentSuffix) && path > l.tail().path
 }
 
 // eraseTornEnd puts zeros after the last record. Whole records may lie there, which later ones would revive.

@@ -1,0 +1,37 @@
+package datadir
+
+import (
+	"errors"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// A read error may outlast the attempts to open a store, and then pass. If that happens on all three disks, the stores
+// in DamagedDir are the only ones.
+
+// Recovered returns the path of a store in DamagedDir that can be opened again, and has the entry needed, or "".
+// It must be of the same history and branch as the empty store that has taken its place.
+func (s *Store) Recovered(needed uint64) string {
+	if s.Load().Applied() > 0 {
+		return ""
+	}
+	damaged := s.Dir.Path(DamagedDir)
+	names, _ := s.Dir.FS.List(damaged) // usually there is no such folder
+	for _, name := range names {
+		path := s.Dir.FS.PathJoin(damaged, name)
+		if strings.HasPrefix(name, StoreDir) && s.isNamedAs(path) && store.WouldOpenAt(s.Dir.FS, path, s.Identity) >= needed {
+			return path
+		}
+	}
+	return ""
+}
+
+func (s *Store) isNamedAs(path string) bool {
+	fs, own := s.Dir.FS, s.Dir.Path(StoreDir)
+	history, _, err1 := ReadHistory(fs, path)
+	ownHistory, _, err2 := ReadHistory(fs, own)
+	branch, err3 := ReadBranch(fs, path)
+	ownBranch, err4 := ReadBranch(fs, own)
+	return errors.Join(err1, err2, err3, err4) == nil && history == ownHistory && branch == ownBranch
+}
