@@ -110,9 +110,12 @@ func (r *Replica) mount(ctx context.Context) error {
 // mountWithout sets aside the half of the disk that does not fit the other, and mounts the rest.
 func (r *Replica) mountWithout(ctx context.Context, mismatch error) error {
 	into, folder := datadir.OverriddenDir, datadir.StoreDir
-	if errors.Is(mismatch, errOtherLog) {
+	switch {
+	case errors.Is(mismatch, errOtherLog):
 		into, folder = datadir.DamagedDir, datadir.LogDir // the map then judges the store
-	} else if !errors.Is(mismatch, errOlderStore) {
+	case errors.Is(mismatch, disk.ErrCorrupt):
+		into = datadir.DamagedDir
+	case !errors.Is(mismatch, errOlderStore):
 		return mismatch
 	}
 	r.cfg.Log.Error("a part of the disk is set aside", "folder", folder, "error", mismatch)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -42,6 +43,24 @@ func TestAReplicaMendsAnyFileWithADamagedInode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStoreWhoseNamesHaveDamagedInodesFollowsAReseed(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{}, func(s *story) {
+		s.goOnWithout(C)
+		s.finish(raft.None)
+		m := s.machines[C]
+		names := append(s.files(C, "store/HISTORY-*"), s.files(C, "store/BRANCH-*")...)
+		s.goOnWithout(C)
+		m.intercept(func(op errorfs.Op) error {
+			if _, err := m.disk.Stat("/data/damaged/store"); slices.Contains(names, op.Path) && err != nil {
+				return syscall.EBADMSG
+			}
+			return nil
+		})
+		s.finish(raft.None)
+	})
 }
 
 func TestARefillPassesAFileThatCannotBeRemoved(t *testing.T) {
@@ -128,6 +147,7 @@ func TestAStoreGetsItsBranchOnceAnErrorHasPassed(t *testing.T) {
 		s.restartAll(1)
 		s.settle(A, B, C)
 		s.machines[C].intercept(nil)
+		time.Sleep(time.Second)
 		s.write("since", 3, A, B, C)
 		s.crash(C)
 		s.replaceFolder(C, datadir.LogDir, nil)

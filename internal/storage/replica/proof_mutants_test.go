@@ -57,8 +57,8 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 
 		"a learner's tail is kept":      {"TestTheEndOfAFencedReplicasLogIsNotKept", "raft/fork.go", "(voted(s.commit) ||", "(true ||"},
 		"a copy's branch is not synced": {"TestARefilledStoreKeepsItsBranchInACrash", "branch.go", "disk.SyncDir(s.cfg.fs, dir)", "disk.WriteError(nil)"},
-		"a failed naming is final":      {"TestAStoreGetsItsBranchOnceAnErrorHasPassed", "datadir/branch.go", "isRepeat && !last.hasFailed", "isRepeat"},
-		"any refill is overridden":      {"TestAnOverrideLeavesAShardThatHasOneStore", "../override/lost_entry.go", "<= lendable }) == 0", "<= lendable }) < 2"},
+		"a failed naming is final":      {"TestAStoreGetsItsBranchOnceAnErrorHasPassed", "datadir/branch.go", "last.retryAt.IsZero()", "true"},
+		"any refill is overridden":      {"TestAnOverrideLeavesAShardThatHasOneStore", "../override/lost_entry.go", "<= lendable }) == 0", "<= 0*lendable }) < 2"},
 
 		"a log has no outline":        {"TestLogsThatEachLoseAnElectionMendEachOther", "trim.go", "t.saveOutline()\n", ""},
 		"a log ends at a gap":         {"TestLogsThatAreDamagedAfterAPowerCutMendEachOther", "wal/salvage.go", "l.scanPastGaps", "l.scan"},

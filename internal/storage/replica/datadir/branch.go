@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,7 +22,9 @@ func NameBranch(fs vfs.FS, dir string, branch raft.Position) error {
 	case err != nil, !named.Less(branch):
 		return err
 	case named != raft.Position{}:
-		return disk.WriteError(fs.Rename(path(named), path(branch)))
+		if err := fs.Rename(path(named), path(branch)); !disk.IsUnreadable(err) { // a damaged inode has to stay
+			return disk.WriteError(err)
+		}
 	}
 	f, err := disk.Create(fs, path(branch))
 	if err != nil {
@@ -42,23 +45,30 @@ func ReadBranch(fs vfs.FS, dir string) (latest raft.Position, _ error) {
 	return latest, err
 }
 
-// A naming is an attempt to give a store a branch.
+// namingPause is the least time between two attempts to give a store the same branch.
+const namingPause = time.Second
+
+// A naming is such an attempt. retryAt is zero if it has succeeded.
 type naming struct {
-	store     *store.Store
-	branch    raft.Position
-	hasFailed bool
+	store   *store.Store
+	branch  raft.Position
+	retryAt time.Time
 }
 
 // Follow gives the open store a branch, unless it has done so already. Only one goroutine may call it.
-// After a failure each call tries again, and only the first returns the error.
+// After a failure later calls try again, and only the first returns the error.
 func (s *Store) Follow(branch raft.Position) error {
 	opened, last := s.Load(), s.named
 	isRepeat := last.store == opened && last.branch == branch
-	if isRepeat && !last.hasFailed {
+	if isRepeat && (last.retryAt.IsZero() || time.Now().Before(last.retryAt)) {
 		return nil
 	}
+	s.named = naming{store: opened, branch: branch}
 	err := NameBranch(s.Dir.FS, s.Dir.Path(StoreDir), branch)
-	if s.named = (naming{opened, branch, err != nil}); isRepeat {
+	if err != nil {
+		s.named.retryAt = time.Now().Add(namingPause)
+	}
+	if isRepeat {
 		return nil
 	}
 	return err

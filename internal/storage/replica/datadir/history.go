@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -38,7 +39,7 @@ func numberAfter(prefix, name string, base int) (number uint64, ok bool) {
 	return number, ok && err == nil
 }
 
-// NameHistory durably makes the store in a folder one of a history.
+// NameHistory durably makes the store in a folder one of a history. With disk.ErrCorrupt, that folder can get no other name.
 func NameHistory(fs vfs.FS, dir string, h raft.History) error {
 	if err := setName(fs, dir, foundingPrefix, uint64(h.Founding)); err != nil {
 		return err
@@ -58,11 +59,21 @@ func setName(fs vfs.FS, dir, prefix string, number uint64) error {
 			continue
 		}
 		if err := fs.Rename(fs.PathJoin(dir, name), fs.PathJoin(dir, wanted)); err != nil {
-			return disk.WriteError(err)
+			return cmp.Or(checkInode(fs, fs.PathJoin(dir, name)), disk.WriteError(err))
 		}
 	}
 	if len(names) > 0 { // even the right name may not be synced yet
 		return disk.SyncDir(fs, dir)
 	}
 	return disk.Replace(fs, dir, wanted, nil)
+}
+
+// checkInode fails with disk.ErrCorrupt if that of a file stays unreadable.
+func checkInode(fs vfs.FS, path string) error {
+	return Persistently(func() error {
+		if _, err := fs.Stat(path); disk.IsUnreadable(err) {
+			return disk.ReadError(path, err)
+		}
+		return nil
+	})
 }
