@@ -15,8 +15,8 @@ import (
 func (r *Replica) Ready() bool { return r.session.Load().isReady() }
 
 func (s *session) isReady() bool {
-	return s.isCurrent() && s.store.Load().SealFailure() == nil && s.store.Load().IsWarm() &&
-		s.store.Load().Stats().DamagedFiles == 0 && s.stubFailure(s.store.Load()) == nil
+	return s.isCurrent() && s.store.Load().SealFailure() == nil &&
+		s.store.Load().IsWarm() && s.store.Load().Stats().DamagedFiles == 0 && s.stubFailure(s.store.Load()) == nil
 }
 
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.

@@ -222,7 +222,7 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 	}
 	var opened []*handle
 	for f := range m.filesAndExcerpts {
-		if err := s.openListed(f); err != nil {
+		if err := s.openDespiteDamage(f); err != nil {
 			for _, h := range opened {
 				h.close()
 			}
@@ -273,7 +273,11 @@ func (s *Store) replaceCheckpoint(
 	added []file, sealed []*frozen, change func(*contents),
 ) (old *checkpoint, _ error) {
 	for _, f := range added {
-		if err := s.openFile(f); err != nil {
+		open := s.openFile
+		if f.Suspect { // an undone mend lists what it loses as missing files
+			open = s.openDespiteDamage
+		}
+		if err := open(f); err != nil {
 			return nil, err
 		}
 	}

@@ -26,9 +26,9 @@ func (s *Store) openFile(f file) error {
 	return nil
 }
 
-// openListed is openFile for a file that the manifest names already. A damaged one gets a handle whose reads fail:
+// openDespiteDamage is openFile, but a damaged file gets a handle whose reads fail:
 // for good if it is missing, and otherwise for as long as it cannot be opened.
-func (s *Store) openListed(f file) error {
+func (s *Store) openDespiteDamage(f file) error {
 	damage := s.openFile(f)
 	if !errors.Is(damage, ErrCorrupt) {
 		return damage
