@@ -91,7 +91,10 @@ func TestALogThatCannotBeReadIsKept(t *testing.T) {
 	for name, spoil := range map[string]func(s *shard, replica int){
 		"its state cannot be read": func(s *shard, i int) { s.machines[i].failReads("data/log/state", 4) },
 		"its state is gone":        func(s *shard, i int) { s.must(s.machines[i].disk.Remove("/data/log/state")) },
-		"it has a bad sector":      func(s *shard, i int) { s.damage(i, "/data/log/00000001.log", 0, 200) },
+		"it has a bad sector": func(s *shard, i int) {
+			s.damage(i, "/data/log/00000001.log", 0, 200)
+			s.must(s.machines[i].disk.RemoveAll("/data/log/outline")) // or nothing would be lost
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {

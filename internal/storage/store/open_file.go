@@ -33,11 +33,15 @@ func (s *Store) openDespiteDamage(f file) error {
 	if !errors.Is(damage, ErrCorrupt) {
 		return damage
 	}
-	standIn := &disk.File{Path: s.filePath(f.Number, f.suffix)}
-	if _, err := s.fs.Stat(standIn.Path); !errors.Is(err, os.ErrNotExist) {
-		standIn = disk.OpenLate(standIn.Path, f.start+f.extent.Size, func() (*disk.File, error) { return s.openDescriptor(f) })
+	path := s.filePath(f.Number, f.suffix)
+	_, err := s.fs.Stat(path)
+	standIn := func(opts ...vfs.OpenOption) *disk.File {
+		if errors.Is(err, os.ErrNotExist) {
+			return &disk.File{Path: path}
+		}
+		return disk.OpenLate(path, f.start+f.extent.Size, func() (*disk.File, error) { return s.openDescriptor(f, opts...) })
 	}
-	s.setHandle(f, standIn, nil)
+	s.setHandle(f, standIn(vfs.RandomReadsOption), standIn())
 	f.openErr = damage
 	return nil
 }
