@@ -80,6 +80,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
 - [Noticing two bad disks](noticing-two-bad-disks.md) †: roots as witnesses, and leaps of the term.
 - [Proving that a cluster continues a copy](proving-continuity.md): one test for backups, nights, tables and refills, with "unknown" as an answer.
+- [Finding the map](finding-the-map.md): how nodes follow it when all their first machines have gone.
+- [Judging a move](judging-a-move.md): dead disks and broken links in healing, drains and growth.
+- [A manifest on a full disk](a-manifest-on-a-full-disk.md): freeing room where no new block can be had.
 - [Keeping a server's floors](keeping-a-servers-floors.md): what a query server has confirmed, in memory and on its disk.
 - [Tickets for late requests](tickets-for-late-requests.md): plain edits and admin commands name the state that they were decided on.
 - [Silence gives up nobody](silence-gives-up-nobody.md): who must answer before the map goes on, and a rule for overrides that was withdrawn.
@@ -137,6 +140,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [One bad file costs only that file](one-bad-file.md): a store's errors in classes, and commands that list what is not done.
 - [A second reading is a question](a-second-reading-is-a-question.md): import's guesses, and why repairing them kept failing.
 - [Saved samples choose between readings](saved-samples-choose-between-readings.md): import asks the cluster where a file alone cannot tell.
+- [Going around a server](going-around-a-server.md): every job beside a root or leaf that is cut off or frozen.
 - [Silent parents](silent-parents.md): cancelling within a second behind a frozen server.
 - [Signed admin requests](signed-admin-requests.md): the operator's token stays with its client.
 - [Patience and work](patience-and-work.md): a rolling restart must not use up the time that a client waits for a server.

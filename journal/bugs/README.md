@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 43 are open in whole or in part, and 832 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 43 are open in whole or in part, and 839 are fixed or closed.
 
 ## Open
 
@@ -24,11 +24,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (hang)
+- [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
-- [Small disk faults cost too much](small-disk-faults-cost-too-much.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
@@ -38,7 +38,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md) (security)
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
-- [A lost block at an election stops the shard](a-lost-block-at-an-election-stops-the-shard.md) (promise)
+- [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
@@ -482,6 +482,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
 - [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
+- [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
+- [A damaged inode stopped its node](a-damaged-inode-stopped-its-node.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A dead founder stopped upgraded shards](a-dead-founder-stopped-upgraded-shards.md)
@@ -502,6 +504,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader appended a fence that its other follower could no longer commit](a-fence-was-appended-beside-a-silent-third.md)
 - [A leader on a slow link kept the lead of a pair](a-slow-leader-kept-the-lead-of-a-pair.md)
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
+- [A leader that could not seal stopped deletions](a-leader-that-could-not-seal-stopped-deletions.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
@@ -509,6 +512,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
+- [A passing read error gave up a sound file](a-passing-read-error-gave-up-a-sound-file.md)
 - [A patch just under the limit of memory stopped all backups](a-patch-just-under-the-limit-stopped-backups.md)
 - [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
 - [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
@@ -574,6 +578,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
 - [Newcomers that restart stop a move of the map](newcomers-that-restart-stop-a-move-of-the-map.md)
 - [No day left a full disk for the archive](no-day-left-a-full-disk-for-the-archive.md)
+- [No override freed a shard whose stores were lost](no-override-freed-a-shard-without-stores.md)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
@@ -669,6 +674,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
+- [A fenced replica's old disk was kept for nothing](a-fenced-replicas-tail-was-kept-for-nothing.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
 - [A frozen root kept cancelled queries for 10 s](a-frozen-root-kept-cancelled-queries.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
@@ -679,6 +685,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
 - [A loss was named for ever](a-loss-was-named-for-ever.md)
+- [A lost block at an election stopped the shard](a-lost-block-at-an-election-stopped-the-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
