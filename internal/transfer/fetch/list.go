@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -27,7 +28,7 @@ func List[T Item](ctx context.Context, c *Client, request Request, yield func(T)
 	var last series.Key
 	return c.Read(ctx, request, func(body io.Reader) error {
 		after := last
-		return readList(body, func(item T) bool {
+		return readList(body, c.Warn, func(item T) bool {
 			key := keyOf(item)
 			if after != nil && bytes.Compare(key, after) <= 0 {
 				return true
@@ -59,7 +60,7 @@ func (c *Client) ListSeries(ctx context.Context, query Query, yield func(map[str
 
 // readList passes on the items of Prometheus's JSON envelope as they come.
 // It returns nil if the envelope reports success, or if yield has had enough.
-func readList[T any](body io.Reader, yield func(T) bool) error {
+func readList[T any](body io.Reader, warn func([]string), yield func(T) bool) error {
 	var status string
 	var failure *fault.Error
 	decoder := json.NewDecoder(body)
@@ -82,6 +83,10 @@ func readList[T any](body io.Reader, yield func(T) bool) error {
 			}
 		case "status":
 			err = decoder.Decode(&status)
+		case "warnings":
+			var warnings []string
+			err = decoder.Decode(&warnings)
+			warn(slices.DeleteFunc(warnings, func(w string) bool { return !result.NamesLoss(w) }))
 		case "fault":
 			err = decoder.Decode(&failure)
 		default:

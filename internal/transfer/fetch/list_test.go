@@ -10,7 +10,7 @@ import (
 const wholeList = `{"data":["a","b\n"],"status":"success"}`
 
 func collectList(text string) (items []string, err error) {
-	err = readList(strings.NewReader(text), func(item string) bool {
+	err = readList(strings.NewReader(text), func([]string) {}, func(item string) bool {
 		items = append(items, item)
 		return true
 	})

@@ -19,6 +19,9 @@ func TestAnAcknowledgedLossIsNoLongerNamed(t *testing.T) {
 		if strings.Contains(export.Stderr, named) != want || (export.Status == 3) != want || strings.Contains(said, listed) != want {
 			t.Fatalf("%s, an export exits with %d and says %s\n%s", when, export.Status, export.Stderr, said)
 		}
+		if list := c.Sluice("series", "--match", "*", "--all-time").Succeeded(); strings.Contains(list.Stderr, named) != want {
+			t.Errorf("%s, a list says %q", when, list.Stderr)
+		}
 	}
 	c.Save(early)
 	night := []string{"--match", "*", "--day", "1970-01-01", "--if-changed", "--out", filepath.Join(t.TempDir(), "night.csv")}
