@@ -74,8 +74,9 @@ func (e *TwoHeadersError) Error() string {
 
 // titleSpelling matches what titles have, and the names of columns do not: a word for the file, a month, or a setting with its value.
 var titleSpelling = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^[^,]*\b(export|report),|` +
-		`^(interval|period|resolution),(\d+ ?(s|sec|min|minutes?|h|hours?)|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL* \d{4})(,|$)|^time ?zone,utc(,|$)`)
+	return regexp.MustCompile(`(?i)^[^,]*\b(export|report|\pL+ data),|` +
+		`^(interval|period|resolution),(\d+ ?(s|sec|min|minutes?|h|hours?)|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL* \d{4})(,|$)|` +
+		`^time ?zone,(utc|gmt)(,|$)`)
 })
 
 // isTitle tells a title from a line that names so many columns.

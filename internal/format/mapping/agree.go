@@ -39,6 +39,7 @@ type namedLayout struct {
 
 type titledTable struct {
 	table    string
+	title    wording
 	subjects []subject
 }
 
@@ -85,7 +86,7 @@ func (roles *Roles) noteLoose(l *layout) {
 	for _, c := range l.columns {
 		looksSo := slices.Contains(l.labels, c) && c.mayBeStatus()
 		isUnknown := slices.Contains(l.unknown, c) && !l.saysWhose(c)
-		if !c.given && (looksSo || isUnknown || c.content == empty && !c.namesID() && !c.namesThing()) {
+		if !c.given && (looksSo || isUnknown || l.namesNumbered(c) || c.content == empty && !c.namesID() && !c.namesThing()) {
 			roles.loose[c.name] = roles.loose[c.name] || looksSo
 		}
 	}
@@ -116,20 +117,24 @@ func (roles *Roles) CheckNamed() (err error) {
 // checkSubject fails if only their titles tell the series of two tables apart.
 func (roles *Roles) checkSubject(table string, l *layout) error {
 	subjects := l.unlabelled()
+	isOneThing := slices.ContainsFunc(l.subjects, func(s subject) bool { return l.drops(s.kind) })
+	if len(subjects) == 0 && l.heedsTitle() && !isOneThing {
+		subjects = []subject{{kind: titleKind}}
+	}
 	if len(subjects) == 0 {
 		return nil
 	}
 	labels := l.firstLabels()
 	for _, c := range l.values {
 		key := fmt.Sprintf("%q%q", c.name, labels)
-		if other, ok := roles.titled[key]; ok && !slices.Equal(other.subjects, subjects) {
+		if other, ok := roles.titled[key]; ok && !other.title.equals(l.title) {
 			return &Question{
 				Reason: fmt.Sprintf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-					"if they are of different things, import each by itself, with its own --label", subjects, other.table, other.subjects),
+					"if they are of different things, import each by itself, with its own --label", l.title, other.table, other.title),
 				Choices: []Choice{asOneThing("all as readings of one thing", slices.Concat(subjects, other.subjects))},
 			}
 		}
-		roles.titled[key] = titledTable{table, subjects}
+		roles.titled[key] = titledTable{table, l.title, subjects}
 	}
 	return nil
 }

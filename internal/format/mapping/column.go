@@ -177,8 +177,10 @@ func (c *column) namesPlace() bool { return c.word.endsIn(places) || c.word.isID
 
 // namesDevice recognises a thing that is neither a place, nor only one side of a device.
 func (c *column) namesDevice() bool {
-	return (c.namesID() || c.namesThing()) && !c.namesPlace() && !c.word.is("unit phase channel register obis")
+	return (c.namesID() || c.namesThing()) && !c.namesPlace() && !c.word.is(sides)
 }
+
+func (c *column) namesMeter() bool { return c.namesDevice() && c.word.has(meters) }
 
 // saysWhen reports whether the name is that of some time.
 func (c *column) saysWhen() bool {

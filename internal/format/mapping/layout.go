@@ -23,7 +23,8 @@ type layout struct {
 	watched []watchedLabel
 	// missing are the columns that a flag names, and that only other tables may have.
 	missing []missingColumn
-	// subjects are the things that the title names.
+	title   wording
+	// subjects are the things that the title names by their kind.
 	subjects []subject
 	rivals   []Rival
 	// unplaced returns the result of unplacedRows, which only questions need.

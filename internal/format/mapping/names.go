@@ -27,11 +27,15 @@ const (
 	equipment = "pump fan motor compressor boiler chiller generator engine tank valve oven furnace trafo pumpe"
 	// versions name readings that stand beside the measured ones.
 	versions = "scenario forecast"
+	// deliveries number the times that the same readings were sent.
+	deliveries = "version run file"
 	// seriesNames tell series apart if they are a column's whole name.
 	seriesNames = "name metric measurement field tag tagname variable parameter register obis topic mac symbol " +
 		"city country shift " + zoneNames
 	// places are the things that hold others, and that those seldom leave.
-	places  = "site station region location zone area"
+	places = "site station region location zone area"
+	// sides are the several readings of one device.
+	sides   = "unit phase channel register obis"
 	idWords = "id no nr num number code key name uuid eui"
 
 	// gauges are those of the units that meters don't add up over a period.
@@ -56,8 +60,10 @@ const (
 		"OH OK OR PA RI SC SD TN TX UT VT VA WA WV WI WY ACT NSW NT QLD SA TAS VIC"
 	// reportWords say in a title what a table has, and not whose it is.
 	reportWords = "reading readings values data report export profile log history overview summary statement details portal system management monitoring " +
-		"measurements output production generation performance interval hourly daily weekly monthly annual " +
+		"measurements loading output production generation performance interval hourly daily weekly monthly annual " +
 		"utc gmt for of from to until in on at and lastgang werte daten bericht vom von bis"
+	// captions stand in a title before a date or a unit.
+	captions   = events + " " + plainTimeWords + " exported generated printed downloaded start end period unit units"
 	monthWords = "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july august " +
 		"september october november december januar februar märz mai juni juli oktober dezember"
 	// indexNames are those of row numbers. pandas writes the first two.

@@ -51,12 +51,14 @@ func (a *assigner) rivalTimesOfDay() {
 		}
 	}
 	for _, f := range families(a.values) {
-		if f.stem.has(things+" "+measuredThings+" "+parts+" "+gauges) || !f.mayBeCutFromDay() || !f.isHourly() && !a.mayHoldDays() {
+		// Any stem will do if the table has nothing else to correct a day with.
+		mayBeCut := f.mayBeCutFromDay() || a.Replaces && !a.times.hasTimeOfDay && len(f.columns) == len(a.values)
+		if f.stem.has(things+" "+measuredThings+" "+parts+" "+gauges) || !mayBeCut || !f.isHourly() && !a.mayHoldDays() {
 			continue
 		}
 		a.addRival(Rival{
 			id: "times of day " + string(f.stem), Reach: NearbyMillis, Fits: a.fitsWholeDay, move: a.moveToWholeDay,
-			Ignored: statuses, MayHaveMore: f.stem.is(hourStems + " h"), Overwrites: true,
+			Ignored: statuses, MayHaveMore: f.stem.is(hourStems + " h"), Overwrites: f.mayBeCutFromDay(),
 			ask: func() *Question { return a.askAboutPart(" that the cluster has", f, a.values) },
 		}, f.columns...)
 	}

@@ -31,25 +31,37 @@ func (a *assigner) seriesColumns() (found []*column) {
 	return found
 }
 
-// saysWhose reports whether an unknown label tells things apart, and so is no status. Its name may show that, as pump does,
-// though beside a device it may only describe that. Where no other label can name the device, so do ids like P7,
-// and names that stand before the readings. Codes like E do not.
+// saysWhose reports whether an unknown label tells things apart, and so is no status. A table's key stands before its
+// readings, and what follows them describes them. So a name like pump shows a thing there, unless a meter has said all,
+// and elsewhere only if no label names a device. Where no other label can, so do cells like P7 or Harbour, but not E.
 func (l *layout) saysWhose(c *column) bool {
 	others := without(l.labels, c)
-	isDevice := func(other *column) bool {
-		return other.namesDevice() || other.word.is(equipment) && other.index < c.index
+	isDescribed := func(other *column) bool {
+		return other.namesMeter() || other.namesDevice() && !l.leads(c) || other.word.is(equipment) && other.index < c.index
 	}
 	mayBeDevice := func(other *column) bool { return !other.namesPlace() }
+	isSwitch := func(text string) bool { return nameOf(text).is("on off") }
 	switch {
-	case c.word.has("read reading") || c.content == boolean:
+	case c.word.has("read reading") || c.content == boolean || c.word.endsIn(equipment) && c.all(isSwitch):
 		return false
 	case c.holdsStates || c.word == "scenario":
 		return true
-	case c.namesKind():
-		return !slices.ContainsFunc(others, isDevice)
+	case c.namesKind() || c.word.is(versions) && c.all(hasDigit):
+		return !slices.ContainsFunc(others, isDescribed)
+	case c.word.isStatus() || c.word.has(deliveries) || slices.ContainsFunc(others, mayBeDevice):
+		return false
+	case l.leads(c):
+		return c.all(hasDigit) || c.content == text && c.all(isName)
 	}
-	return (c.all(hasDigit) || l.leads(c) && c.content == text && c.all(isName)) &&
-		!c.word.isStatus() && !slices.ContainsFunc(others, mayBeDevice)
+	return len(others) == 0 && c.all(hasDigit)
+}
+
+// namesNumbered recognises feeder_name beside feeder_id. A thing keeps its id when it is renamed.
+func (l *layout) namesNumbered(c *column) bool {
+	thing, isName := strings.CutSuffix(string(c.word), "_name")
+	return isName && slices.Contains(l.labels, c) && slices.ContainsFunc(l.labels, func(other *column) bool {
+		return other != c && (other.word.isIDOf(thing) || other.word.is(thing))
+	})
 }
 
 // leads reports whether c stands before the readings.
@@ -57,10 +69,12 @@ func (l *layout) leads(c *column) bool {
 	return !slices.ContainsFunc(l.values, func(value *column) bool { return value.index < c.index })
 }
 
-// isName tells Harbour and Gas from a status, and from a code like EST.
+// isName tells Harbour and Gas from a status, even if cut short to Est, and from a code like EST.
 func isName(text string) bool {
 	isCode := len(text) < len("EST") || len(text) == len("EST") && (text == strings.ToUpper(text) || text == strings.ToLower(text))
-	return !isCode && !nameOf(text).has(statusWords)
+	word := nameOf(text)
+	isCutShort := slices.ContainsFunc(strings.Fields(statusWords), func(status string) bool { return strings.HasPrefix(status, string(word)) })
+	return !isCode && !isCutShort && !word.has(statusWords)
 }
 
 // markStates finds a label state that has places. Codes like CA show that, but for a lone ACT, which also means actual.

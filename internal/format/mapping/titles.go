@@ -22,7 +22,7 @@ type subject struct {
 	isSure, isLikely bool
 }
 
-func (s subject) String() string { return s.kind + " " + s.full }
+func (s subject) String() string { return strings.TrimPrefix(s.kind+" "+s.full, titleKind+" ") }
 
 // subjectsOf returns the things that some lines name.
 func subjectsOf(lines ...string) (found []subject) {
@@ -35,7 +35,7 @@ func subjectsOf(lines ...string) (found []subject) {
 			if !isKindOfThing(field) || describesReport {
 				continue
 			}
-			rest := afterIDWords(fields[i+1:])
+			rest := afterKind(fields, i)
 			s := subject{kind: string(word), name: nameIn(rest, i == 0)}
 			s.isSure = hasDigit(s.name) || s.name != "" && strings.ContainsAny(field, ":,")
 			s.isLikely = s.isSure || i == 0 && isProperName(s.name)
@@ -45,6 +45,17 @@ func subjectsOf(lines ...string) (found []subject) {
 		}
 	}
 	return found
+}
+
+// afterKind returns what follows the word for a thing at i. If a place's name came first, as in
+// "Mill Substation 2027-01-04", an empty word takes its position, so that a period does not.
+func afterKind(fields []string, i int) []string {
+	rest := afterIDWords(fields[i+1:])
+	followsName := i > 0 && !isReportWord(fields[i-1]) && nameOf(fields[i]).is(places+" substation")
+	if followsName && len(rest) > 0 && (isFullDate(rest[0]) || nameOf(rest[0]).is("week "+monthWords)) {
+		return append([]string{""}, rest...)
+	}
+	return rest
 }
 
 // afterIDWords skips the likes of "no." and "#".
@@ -89,9 +100,9 @@ func fullName(name string, fields []string, beganLine bool) string {
 	return strings.TrimSpace(strings.NewReplacer(",", "", ";", "").Replace(name))
 }
 
-// titleWords parts a line at its spaces, and between the word for a thing and its id, as in meter=12 or Meter12.
+// titleWords parts a line at its spaces and brackets, and between the word for a thing and its id, as in meter=12 or Meter12.
 func titleWords(line string) (words []string) {
-	for field := range strings.FieldsSeq(line) {
+	for field := range strings.FieldsSeq(strings.NewReplacer("(", " ", ")", " ").Replace(line)) {
 		if at := strings.IndexAny(field, "0123456789=#:"); at > 0 && (isKindOfThing(field[:at]) || nameOf(field[:at]).is(idWords)) {
 			words, field = append(words, field[:at]+":"), strings.TrimLeft(field[at:], "=#:")
 		}
@@ -114,6 +125,9 @@ func nameIn(fields []string, beganLine bool) string {
 	endsName := func(field string) bool { return isKindOfThing(field) || nameOf(field).is("all type model count") }
 	if next := slices.IndexFunc(fields, endsName); next >= 0 {
 		fields = fields[:next]
+	}
+	if at := slices.IndexFunc(fields, func(field string) bool { return nameOf(field).is("kv") }); at > 1 && hasDigit(fields[at-1]) {
+		fields = slices.Concat(fields[:at-1], fields[at:]) // a rating, as in "Transformer loading 132/33 kV"
 	}
 	fields = slices.DeleteFunc(withoutPeriods(fields), isReportWord)
 	isShort := beganLine && areFew(fields)
@@ -188,11 +202,11 @@ func (l *layout) unlabelled() []subject {
 }
 
 // isImpliedBy reports whether a label names a device that only one thing of s's kind has. A feeder has many meters,
-// and one feeder or substation has many transformers or lines.
+// and one substation or plant has many transformers or turbines.
 func (s subject) isImpliedBy(c *column) bool {
 	kind := name(s.kind)
 	isEquipment := s.isSure && kind.has("feeder "+measuredThings+" "+equipment) && !kind.has(places) && !c.word.has(kind.words()[0])
-	mayHold := kind.has(meters) && s.name != "" || isEquipment && c.word.has("substation feeder") && c.distinct() <= 1
+	mayHold := kind.has(meters) && s.name != "" || isEquipment && c.distinct() <= 1
 	return c.namesDevice() && !c.word.is("job "+seriesNames) && (c.word.has(meters) || !mayHold)
 }
 
@@ -217,11 +231,22 @@ func asOneThing(meaning string, subjects []subject) Choice {
 }
 
 // rivalSubjects is for a table in which only the title says whose the readings are.
-// Other samples in its series may be those of another thing.
+// Other samples in its series may be those of another thing. If the table seems to say so too, only those count
+// that it would replace.
 func (a *assigner) rivalSubjects() {
 	subjects := slices.DeleteFunc(a.unlabelled(), func(s subject) bool { return a.takesForTopic(s) || a.hasLabelFor(s) })
 	saysNotWhose := func(c *column) bool { return !c.word.has(meters+" feeder") || c.word.has(units+" reading value") }
-	if len(subjects) == 0 || !slices.ContainsFunc(a.values, saysNotWhose) {
+	if !slices.ContainsFunc(a.values, saysNotWhose) {
+		return
+	}
+	// A device's channels come for the same times, so only those can show another.
+	namesOwner := slices.ContainsFunc(subjects, func(s subject) bool { return !name(s.kind).is(sides) })
+	if a.heedsTitle() {
+		if names := a.unreadNames(subjects); len(names) > 0 {
+			subjects, namesOwner = append(subjects, subject{kind: titleKind, full: names.String()}), namesOwner || a.isAnonymous()
+		}
+	}
+	if len(subjects) == 0 || !namesOwner && !a.Replaces {
 		return
 	}
 	own := Choice{Meaning: "as series of its own"}
@@ -238,7 +263,11 @@ func (a *assigner) rivalSubjects() {
 	if a.AmongOthers { // a label would hold for those too
 		q.Choices, q.Hint = q.Choices[1:], "For series of its own, import that table by itself."
 	}
-	a.addRival(Rival{id: "title", Overwrites: true, Reach: series.MaxTime - series.MinTime, ask: func() *Question { return q }}, a.values...)
+	r := Rival{id: fmt.Sprint("title ", namesOwner), Overwrites: namesOwner, ask: func() *Question { return q }}
+	if namesOwner {
+		r.Reach = series.MaxTime - series.MinTime
+	}
+	a.addRival(r, a.values...)
 }
 
 // takesForTopic reports whether mere words say what is measured, since the table says whose that is.
@@ -247,13 +276,10 @@ func (a *assigner) takesForTopic(s subject) bool {
 	if s.isSure || !s.isLikely {
 		return !s.isSure
 	}
-	isQuantity := func(c *column) bool { return c.word.has(units + " " + reportWords) }
-	isCode := func(c *column) bool { return !isName(c.name) || hasDigit(c.name) }
-	hasThings := len(a.values) > 1 && !slices.ContainsFunc(a.values, isQuantity)
 	if slices.ContainsFunc(strings.Fields(s.full), isReportWord) {
-		return hasThings || slices.ContainsFunc(a.labels, (*column).namesPlace)
+		return a.hasColumnsOfThings() || slices.ContainsFunc(a.labels, (*column).namesPlace)
 	}
-	return hasThings && !slices.ContainsFunc(a.values, isCode)
+	return a.hasColumnsOfNames()
 }
 
 // hasLabelFor reports whether the series tell s from others of its kind.

@@ -31,11 +31,14 @@ func (m *mapper) checkSkipped(row int, timeErr error) error {
 		return !hasDigit(m.text(c, row)) || spellings().numberedWord.MatchString(m.text(c, row))
 	})
 	hasReading := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
-	switch subjects := subjectsOf(line); {
+	isOther := func(s subject) bool {
+		return (s.isLikely || s.name != "" && len(strings.Fields(line)) == 2) && !slices.Contains(m.subjects, s)
+	}
+	switch {
 	case nameOf(line).has(statistics):
-	case subjects != nil && (subjects[0].isLikely || subjects[0].name != "" && len(strings.Fields(line)) == 2) &&
-		!slices.Contains(m.subjects, subjects[0]) && m.hasHeader && m.labels == nil:
-		return fmt.Errorf("%.60q seems to say whose the next rows are; put that in a column, or import each part with its own --label", subjects[0])
+	case m.hasHeader && m.labels == nil && (slices.ContainsFunc(subjectsOf(line), isOther) || wordingOf(line).namesAnother(m.title)):
+		return fmt.Errorf("%.60q seems to say whose the next rows are; put that in a column, or import each part with its own --label",
+			strings.TrimSpace(line))
 	case isDated && hasReading:
 		return fmt.Errorf("%w; the row has readings, so --skip-untimed does not skip it", timeErr)
 	}

@@ -199,3 +199,10 @@ func TestRestoringRandomHistories(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesOfABackupAreSentOnce(t *testing.T) {
+	copies := []string{exported(t, 2, "a@1=2", nil), exported(t, 1, "a@1=1 b@1=1", nil), exported(t, 2, "a@1=2", nil)}
+	if got, _ := restored(t, Config{Paths: copies, Note: func(string) {}}); got != "a@1=2" {
+		t.Errorf("sent %s", got)
+	}
+}

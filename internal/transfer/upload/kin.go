@@ -42,13 +42,16 @@ func (j *importJob) areKin(own, saved map[string]string) bool {
 	if column := saved[mapping.ColumnLabel]; own[mapping.ColumnLabel] == "" && column != "" && !j.roles.MayLackColumn(column) {
 		return false
 	}
+	if own["__name__"] != saved["__name__"] {
+		return false
+	}
 	return j.within(own, saved, mayLack) && j.within(saved, own, mayDiffer) || j.within(own, saved, mayDiffer) && j.within(saved, own, mayLack)
 }
 
-// within reports whether b has the labels of a, but for those that may differ. It may lack those from a strictness on.
+// within reports whether b has the labels of a in any case, but for those that may differ. It may lack those from a strictness on.
 func (j *importJob) within(a, b map[string]string, lacking strictness) bool {
 	for name, value := range a {
-		if value == b[name] {
+		if value == b[name] || !j.NewSeries && strings.EqualFold(value, b[name]) {
 			continue
 		}
 		if s := j.strictness(name); s != mayDiffer && (s < lacking || b[name] != "") {
@@ -76,7 +79,7 @@ func (x *kinIndex) find(saved map[string]string) []*comparedSeries {
 	values := func(labels map[string]string) string {
 		var key series.Key
 		for _, name := range names {
-			key = series.AppendField(key, labels[name])
+			key = series.AppendField(key, strings.ToLower(labels[name]))
 		}
 		return string(key)
 	}

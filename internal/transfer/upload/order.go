@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,6 +29,7 @@ type successor struct {
 
 // orderBackups gives each backup its successors.
 func (j *importJob) orderBackups(ctx context.Context) error {
+	j.dropCopies()
 	if !j.InOrder {
 		slices.SortStableFunc(j.backups, (*backup).compareAge)
 	}
@@ -54,6 +56,21 @@ func (j *importJob) orderBackups(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// dropCopies keeps only the last of the backups that have one manifest, whose checksum each has been verified against.
+func (j *importJob) dropCopies() {
+	if j.Mapping.NamesColumns() { // they are tables then, and their folders may give them labels
+		return
+	}
+	isCopy := make(map[*input]bool)
+	for i, b := range j.backups {
+		isCopy[b.input] = b.isDated() && slices.ContainsFunc(j.backups[i+1:], func(other *backup) bool {
+			return b.began() == other.began() && reflect.DeepEqual(b.manifest, other.manifest)
+		})
+	}
+	j.backups = slices.DeleteFunc(j.backups, func(b *backup) bool { return isCopy[b.input] })
+	j.inputs = slices.DeleteFunc(j.inputs, func(in *input) bool { return isCopy[in] })
 }
 
 // relate returns other as b sees it, or nil if it has no say over b. follows says that it comes after b in the list.

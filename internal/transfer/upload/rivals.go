@@ -54,12 +54,13 @@ type evidence struct {
 
 // lastSaved describes a saved series as far as it is read. Its last sample waits for the time of the next.
 type lastSaved struct {
-	key    series.Key
-	time   int64
-	counts bool
+	key        series.Key
+	samples    int
+	time, step int64
+	counts     bool
 	// fits says that an earlier sample speaks for the rival, and repeats that the input has one of them too.
 	fits, repeats bool
-	// continues says that the input comes just one more step after the last two samples.
+	// continues says that the input comes just one more step after the last three samples, or the only two.
 	continues bool
 }
 
@@ -92,7 +93,9 @@ func (e *evidence) add(key series.Key, saved chunk.Samples) error {
 		}
 		// What an earlier run of this same import has saved shows nothing.
 		at, ok := slices.BinarySearch(s.samples.Times, t)
-		last.continues = s.samples.Times[0]-t == t-last.time
+		step := t - last.time
+		last.continues = s.samples.Times[0]-t == step && (last.samples < 2 || step == last.step)
+		last.step, last.samples = step, last.samples+1
 		last.time, last.counts = t, !ok || !bytes.Equal(key, s.key) || series.Bits(saved.Values[i]) != series.Bits(s.samples.Values[at])
 		last.repeats = last.repeats || !last.counts
 	}

@@ -48,6 +48,9 @@ func (s *selection) shared(strictnessOf func(label string) strictness) []string 
 	})
 }
 
+// A label with at most fewWords values, such as kWh, is looked for in any case. That would scan all values of an id.
+const fewWords = 16
+
 // selectors returns the selectors, each with some more matchers.
 func (s *selection) selectors(strictnessOf func(label string) strictness, more ...string) []string {
 	spell := func(matchers ...string) string { return "{" + strings.Join(append(matchers, more...), ",") + "}" }
@@ -60,7 +63,11 @@ func (s *selection) selectors(strictnessOf func(label string) strictness, more .
 		}
 		var values []string
 		for _, value := range slices.Sorted(maps.Keys(label.values)) {
-			values = append(values, regexp.QuoteMeta(value))
+			pattern := regexp.QuoteMeta(value)
+			if name != "__name__" && len(label.values) <= fewWords && !strings.ContainsAny(value, "0123456789") {
+				pattern = "(?i:" + pattern + ")"
+			}
+			values = append(values, pattern)
 		}
 		each = append(each, oneOf(name, values))
 		if label.series == s.series && strictness == mustEqual {

@@ -201,7 +201,8 @@ func (f *feed) steadyOffsets() {
 // plainTitles has titles that name no thing, or none that the table does not.
 func (f *feed) plainTitles() {
 	title := oneOf(f, "Meter readings week 4#", "Meter readings 202#", "Meter readings Q# 2027", "Substation North, week #", "Site overview",
-		"Interval,15 min,Unit,kWh", "Period,January 2027,Site,North", "Time series export,North,v#", "Acme Smart Meter Web", "User: kari")
+		"Interval,15 min,Unit,kWh", "Period,January 2027,Site,North", "Time series export,North,v#", "Acme Smart Meter Web", "User: kari",
+		"Transformer loading 132/33 kV", "Channel: 1", "Interval Data,Acme Energy,15 min", "Time zone,GMT,kW")
 	for day := range 2 {
 		f.add(strings.Replace(title, "#", fmt.Sprint(day+1), 1)+"\ntime,site,kw", "", "").row(feedClock(24*day), "north")
 		f.reading(24*day, "__name__", "kw", "site", "north")
@@ -219,6 +220,8 @@ func (f *feed) twoTexts() {
 		label, answer := text, ""
 		if isStatus && i > 0 {
 			label, answer = column[1], column[0]+"="+column[1]
+		} else if !leads && column[0] == "Strang" { // after the readings, S2 may as well be a second settlement
+			answer = "--new-series"
 		}
 		if leads {
 			f.add("time,site,"+column[0]+",kw", "", answer).row(feedClock(6), "x", text)
@@ -240,7 +243,7 @@ func (f *feed) rangeOfHours() {
 
 // floatedDevice sends a file for each device, with its number as a float.
 func (f *feed) floatedDevice() {
-	name := oneOf(f, "pump", "store")
+	name := oneOf(f, "pump", "store", "Strang")
 	for _, id := range []string{"2.0", "3.0"} {
 		file := f.add("time,"+name+",kw", "", "--label-column "+name)
 		for hour := range 2 {

@@ -32,9 +32,7 @@ func TestAJobsOwnSamplesRaiseNoQuestion(t *testing.T) {
 func TestASecondFileThatOnlyLooksPlainStops(t *testing.T) {
 	t.Parallel()
 	for name, tables := range map[string][2]string{
-		"name":   {"Standort Nord|time,Wirkleistung,Blindleistung|T1,1.5,2.5", "Standort Süd|time,Wirkleistung,Blindleistung|T2,3.5,4.5"},
-		"holder": {"Turbine 1|time,plant,kw|T1,Harbour,1.5", "Turbine 2|time,plant,kw|T2,Harbour,2.5"},
-		"status": {"time,site,kw,generator|T1,s,1.5,on", "time,site,kw,generator|T1,s,2.5,off"},
+		"name": {"Standort Nord|time,Wirkleistung,Blindleistung|T1,1.5,2.5", "Standort Süd|time,Wirkleistung,Blindleistung|T2,3.5,4.5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "is saved unasked", func(t *testing.T) {

@@ -1,0 +1,117 @@
+package mapping
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// titleKind stands in flags for a title's words, where nothing shows which kind of thing they name.
+const titleKind = "title"
+
+// A wording is what a title says apart from its periods and figures: all in which two things' titles may differ.
+// Unlike a subject, it needs no known word. One that no list has counts as a name, and so raises a question.
+type wording []string
+
+func wordingOf(lines ...string) (w wording) {
+	for _, line := range lines {
+		if strings.HasPrefix(line, "sep=") { // a spreadsheet's note of the delimiter
+			continue
+		}
+		// withoutPeriods takes its first word for a name, so each part begins after the word for a thing.
+		fields := append([]string{""}, titleWords(line)...)
+		hasFigures := nameOf(line).has(statistics) && !slices.ContainsFunc(fields, isKindOfThing)
+		for len(fields) > 0 {
+			end := slices.IndexFunc(fields, isKindOfThing) + 1
+			if end == 0 {
+				end = len(fields)
+			}
+			for _, word := range withoutPeriods(fields[:end]) {
+				word = strings.Trim(word, ",;:#")
+				isZone := len(w) > 0 && nameOf(strings.Join(w[max(len(w)-2, 0):], " ")).is("timezone")
+				if nameOf(word) != "" && !isZone && (!hasFigures || !cell.IsNumber(word)) {
+					w = append(w, word)
+				}
+			}
+			fields = afterKind(fields, end-1)
+		}
+	}
+	return w
+}
+
+func (w wording) String() string { return strings.Join(w, " ") }
+
+func (w wording) equals(other wording) bool { return slices.EqualFunc(w, other, strings.EqualFold) }
+
+// names returns the words that may say whose a table is, and that none of some texts has.
+func (w wording) names(known ...string) wording {
+	all := "_" + string(nameOf(strings.Join(known, " "))) + "_"
+	return slices.DeleteFunc(slices.Clone(w), func(word string) bool {
+		return isReportWord(word) || isKindOfThing(word) || nameOf(word).is(captions) || strings.Contains(all, "_"+string(nameOf(word))+"_")
+	})
+}
+
+// namesAnother reports whether w is of the same kind of thing as a title, with another name.
+func (w wording) namesAnother(title wording) bool {
+	sharesKind := slices.ContainsFunc(w, func(word string) bool { return isKindOfThing(word) && slices.Contains(title, word) })
+	return sharesKind && len(w.names(title...)) > 0 && len(title.names(w...)) > 0
+}
+
+// unreadNames returns the names in the title that are in no column's name, no label, no subject that a flag
+// deals with, and none of some other subjects.
+func (l *layout) unreadNames(subjects []subject) wording {
+	known := []string{fmt.Sprint(subjects)}
+	for _, s := range l.subjects {
+		if _, isStated := l.Labels[s.kind]; isStated {
+			known = append(known, s.full)
+		}
+	}
+	for _, c := range l.columns {
+		known = append(known, c.name)
+	}
+	known = slices.AppendSeq(known, maps.Values(l.firstLabels()))
+	return l.title.names(slices.AppendSeq(known, maps.Values(l.Labels))...)
+}
+
+// heedsTitle reports whether the title's wording may tell the table from others. It cannot if a meter does,
+// and need not if a flag has dealt with it.
+func (l *layout) heedsTitle() bool {
+	_, isStated := l.Labels[titleKind]
+	return !isStated && len(l.title) > 0 && len(l.columns[0].cells) > 0 && l.allLabels == nil &&
+		!slices.ContainsFunc(l.labelsAndFlags(), (*column).namesMeter)
+}
+
+// labelsAndFlags adds to the labels a column without cells for each that a flag sets.
+func (l *layout) labelsAndFlags() []*column {
+	all := slices.Clone(l.labels)
+	for label, value := range l.Labels {
+		if value != "" {
+			all = append(all, &column{name: label, word: nameOf(label)})
+		}
+	}
+	return all
+}
+
+// isAnonymous reports whether neither the labels nor the names of the readings say whose those are.
+func (l *layout) isAnonymous() bool {
+	saysWhose := func(c *column) bool {
+		return c.name != metricName && c.namesDevice() || c.namesPlace() || c.namesKind() ||
+			slices.Contains(l.unknown, c) && l.saysWhose(c)
+	}
+	return !slices.ContainsFunc(l.labelsAndFlags(), saysWhose) && !l.hasColumnsOfNames()
+}
+
+// hasColumnsOfThings reports whether the readings are in several columns, of which none is a known quantity.
+func (l *layout) hasColumnsOfThings() bool {
+	isQuantity := func(c *column) bool { return c.word.has(units + " " + reportWords) }
+	return len(l.values) > 1 && l.slots == nil && !slices.ContainsFunc(l.values, isQuantity)
+}
+
+// hasColumnsOfNames is true for Harbour and Mill, and not for L1 and L2.
+func (l *layout) hasColumnsOfNames() bool {
+	isCode := func(c *column) bool { return !isName(c.name) || hasDigit(c.name) }
+	return l.hasColumnsOfThings() && !slices.ContainsFunc(l.values, isCode)
+}
