@@ -67,12 +67,19 @@ func (*WithdrawnError) Error() string {
 	return "the client has withdrawn this request, or its epoch has ended"
 }
 
+// errUnserved says that a shard's leader may be a replica that takes no attachments.
+var errUnserved = errors.New("its leader has no archive, or has yet to be upgraded")
+
 // Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index.
 // It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
+// The samples of a shard that takes no attachments count as left, which clients of every release then write.
 func Attach(
 	ctx context.Context, t *topology.Topology, network wire.Network, floors *floor.Keeper, attempt withdrawal.Attempt, day catalog.Attachment,
 ) (total catalog.Attached, _ error) {
-	var mu sync.Mutex
+	var (
+		mu          sync.Mutex
+		hasUnserved bool
+	)
 	learnBy := time.Now().Add(learnWithin)
 	shards, ctx := errgroup.WithContext(ctx)
 	for shard := range t.Shards {
@@ -81,11 +88,16 @@ func Attach(
 			counts, err := attachShard(ctx, t, network, floors, request, learnBy)
 			mu.Lock()
 			defer mu.Unlock()
-			total = total.Plus(counts)
+			if total = total.Plus(counts); errors.Is(err, errUnserved) {
+				hasUnserved, err = true, nil
+			}
 			return err
 		})
 	}
 	err := shards.Wait()
+	if hasUnserved {
+		total.Left = max(total.Left, day.Day.Samples-total.Added-total.Present)
+	}
 	if found := total.Added + total.Present + total.Left; err == nil && total.Epoch == 0 && found != day.Day.Samples {
 		err = fault.New(fault.Unavailable, "the shards have found %d of the day's %d samples, as when one is split meanwhile", found, day.Day.Samples)
 	}
@@ -123,10 +135,11 @@ func attachShard(
 func askLeader(ctx context.Context, replicas []*topology.Node, network wire.Network, request attachRequest) (attachReply, error) {
 	failure := error(fault.New(fault.ShardUnavailable, "shard %d has no leader", request.Shard))
 	for range attachRounds {
+		hasUnserved := false
 		for i, node := range replicas {
 			switch reply, err := askReplica(ctx, network, node, request); {
 			case fault.ReasonOf(err) == fault.Unserved:
-				failure = fault.New(fault.Unavailable, "%s has no archive, or has yet to be upgraded", node.Name)
+				hasUnserved, failure = true, fault.New(fault.Unavailable, "%s has no archive, or has yet to be upgraded", node.Name)
 			case err != nil:
 				failure = fmt.Errorf("%s: %w", node.Name, err)
 			case reply != nil:
@@ -136,6 +149,9 @@ func askLeader(ctx context.Context, replicas []*topology.Node, network wire.Netw
 			if fault.Is(failure, fault.BadRequest) || catalog.IsUnusable(failure) || fault.ReasonOf(failure) == fault.DeletedSince {
 				return attachReply{}, failure
 			}
+		}
+		if hasUnserved && request.LastEdit == nil { // so nothing can be under way
+			return attachReply{}, errUnserved
 		}
 		if !timing.Sleep(ctx, attachPause) {
 			break
