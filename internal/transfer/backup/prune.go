@@ -136,7 +136,10 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	}
 	if s.archive.holder != "" && len(unneeded) > 0 {
 		held, err := s.archive.heldFiles(ctx, start)
-		if err != nil {
+		if catalog.IsUnusable(err) {
+			s.Notify(fmt.Sprintf("warning: all files of %s stay, since it is unknown which a replica reads, as while an old disk is mended: %v", catalog.Date(start), err))
+			return nil
+		} else if err != nil {
 			return err
 		}
 		unneeded = slices.DeleteFunc(unneeded, func(name string) bool { return held[name] })

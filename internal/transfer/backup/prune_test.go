@@ -83,3 +83,21 @@ func TestWhatKeepRemoves(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepSparesADayOfWhichAReplicaNamesAListThatIsGone(t *testing.T) {
+	to, err := repository.Open(t.Context(), t.TempDir(), s3.Link{})
+	must(t, err)
+	r := &backupRun{Job: Job{To: to, Keep: new(time.Duration), Notify: func(string) {}}, runner: to.Local(repository.Tasks{})}
+	_, old := addBackup(t, to, time.Now().Add(-2*time.Hour))
+	r.claim, _ = addBackup(t, to, time.Now().Add(-time.Hour))
+	head, _, err := to.Head(t.Context())
+	must(t, err)
+	for _, held := range [][]string{{catalog.NewListName(0, 1)}, nil} {
+		r.archive = archive{"cluster", to, func() ([]string, error) { return held, nil }}
+		_, err = r.prune(t.Context(), head.Backups[1])
+		must(t, err)
+		if _, err := to.Folder.Size(t.Context(), old); (err == nil) != (held != nil) {
+			t.Errorf("the replicas read %v, and looking for the old file gives %v", held, err)
+		}
+	}
+}
