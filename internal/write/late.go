@@ -83,7 +83,7 @@ func (c *call) passOn(q *queue, spans []span, hasSaved bool) {
 		if c.queue != q {
 			err = q.checkBacklog()
 		} else if time.Since(s.request.arrived) > lateTimeout && !hasSaved {
-			err = q.failure("its leader cannot compare the samples with those that it has saved")
+			err = q.failure("its leader cannot compare the samples with those that it has saved").Because(fault.Uncompared)
 		}
 		if err != nil {
 			s.request.fail(err)
@@ -96,7 +96,7 @@ func (c *call) passOn(q *queue, spans []span, hasSaved bool) {
 	}
 }
 
-func (q *queue) failure(reason string) error {
+func (q *queue) failure(reason string) *fault.Error {
 	err := fault.New(fault.ShardUnavailable, "shard %d: %s", q.shard.number, reason)
 	err.Shards = []int{q.shard.number}
 	return err

@@ -3,6 +3,7 @@ package write
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -213,7 +214,7 @@ func (c *call) failItem(message []byte, sent []sentSpan, index int, reason strin
 	if s == nil {
 		return false
 	}
-	s.request.fail(c.queue.failure(reason))
+	s.request.fail(c.queue.failure(reason).Because(fault.Uncompared))
 	return true
 }
 

@@ -50,6 +50,8 @@ const (
 	Unwithdrawn Reason = "unwithdrawn"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
 	ArchiveUnreadable Reason = "archive_unreadable"
+	// Uncompared means that a shard cannot read the saved samples that a write must be compared with. It takes other writes.
+	Uncompared Reason = "uncompared"
 	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.
 	ObjectLost Reason = "object_lost"
 	// ObjectUnreadable means that a stored object may be sound, but cannot be read as it is, as when it must be thawed.

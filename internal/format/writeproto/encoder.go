@@ -25,6 +25,9 @@ const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
 // ConflictsHeader counts the samples that were refused because another value is saved, if there are any.
 const ConflictsHeader = "X-Sluice-Samples-Conflicting"
 
+// ReasonHeader has the fault.Reason of a failure, where a writer can act on it.
+const ReasonHeader = "X-Sluice-Reason"
+
 // A response has these two headers if samples were refused because they lie before the retention cutoff.
 const (
 	// ExpiredHeader counts those samples.

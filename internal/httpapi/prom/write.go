@@ -110,6 +110,9 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 		w.WriteHeader(status)
 		return
 	}
+	if reason := fault.ReasonOf(err); reason == fault.Uncompared {
+		w.Header().Set(writeproto.ReasonHeader, string(reason))
+	}
 	reader.discard()
 	http.Error(w, err.Error(), status)
 }
@@ -166,7 +169,7 @@ func carryOut(ctx context.Context, save saveFunc, source *messageSource) error {
 	case fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
 		return err
 	default: // whatever its code, the sender must not drop the samples
-		return fault.New(fault.Unavailable, "%v", err)
+		return fault.New(fault.Unavailable, "%v", err).Because(fault.ReasonOf(err))
 	}
 }
 

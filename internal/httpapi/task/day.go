@@ -59,7 +59,7 @@ func (s *server) restore(ctx context.Context, t task.Task, job *daytask.Job) (ta
 	job.Save = func(ctx context.Context, records []byte) (task.Restored, error) {
 		result, err := s.Coordinator.SavePieces(write.WithAttempt(ctx, attempt), kind, records, int64(worker.SavingFactor*job.BatchBytes))
 		if fault.Is(err, fault.ShardUnavailable) { // the driver waits only for what is merely unavailable
-			err = fault.New(fault.Unavailable, "%v", err)
+			err = fault.New(fault.Unavailable, "%v", err).Because(fault.ReasonOf(err))
 		}
 		restored := task.Restored{
 			Saved: int64(result.Saved), Expired: int64(result.Expired),

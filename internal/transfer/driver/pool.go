@@ -200,7 +200,7 @@ func (p *Pool) settle(d *dayAttempt) (hasWon bool, fatal error) {
 		p.schedule.excuse(a)
 		return false, nil
 	case d.err != nil && fault.From(d.err).EarliestStart == nil: // expired time is the caller's to deal with
-		if fatal := p.fail(d.call, d.err); !catalog.IsUnusable(fatal) && fault.ReasonOf(fatal) != fault.ArchiveUnreadable {
+		if fatal := p.fail(d.call, d.err); !endsOnlyItsOrder(fatal) {
 			return false, fatal
 		}
 	}
@@ -211,6 +211,12 @@ func (p *Pool) settle(d *dayAttempt) (hasWon bool, fatal error) {
 	delete(p.orders, a.lane)
 	p.release(p.schedule.won(a, nil, true, time.Now())...)
 	return true, nil
+}
+
+// endsOnlyItsOrder reports whether a failure is about some files, so that the orders for others may succeed.
+func endsOnlyItsOrder(err error) bool {
+	reason := fault.ReasonOf(err)
+	return catalog.IsUnusable(err) || reason == fault.ArchiveUnreadable || reason == fault.Uncompared
 }
 
 // signPart is called by one goroutine, which has ended before the attempt does.

@@ -132,7 +132,11 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	if waited := time.Since(since); waited < patience {
 		a.overdue = 0
 	} else if a.overdue >= len(config.Servers) {
-		return fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
+		last := fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
+		if failure.Reason == fault.Uncompared { // which is about the request, and not about one server
+			return last.Because(failure.Reason)
+		}
+		return last
 	}
 
 	next := "trying " + a.server()

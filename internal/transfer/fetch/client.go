@@ -306,5 +306,5 @@ func plainError(response *http.Response, body []byte) error {
 	case status/100 == 4:
 		code = fault.BadRequest
 	}
-	return fault.New(code, "%s: %.4000s", response.Status, bytes.TrimSpace(body))
+	return fault.New(code, "%s: %.4000s", response.Status, bytes.TrimSpace(body)).Because(fault.Reason(response.Header.Get(writeproto.ReasonHeader)))
 }

@@ -292,6 +292,12 @@ func (r *restoreRun) restorePart(ctx context.Context, order driver.Order, item *
 		item.End(fault.New(fault.Internal, "%s has stopped, and may lack sound files too: %v", order.Name, err))
 		return task.Restored{}, nil
 	}
+	if fault.ReasonOf(err) == fault.Uncompared {
+		err = fault.New(fault.Internal, "%s has stopped: %v", order.Name, err)
+		r.Notify(fmt.Sprintf("warning: %v; going on with the rest", err))
+		item.End(err)
+		return task.Restored{}, nil
+	}
 	// The cluster's other value may be an outdated one, which an earlier restore has saved past a lost patch.
 	r.noteDoubt(order.Day.Start, done.Restored.Conflicts > 0 || slices.ContainsFunc(done.Losses(), catalog.IsLost))
 	return done.Restored, repository.End(item, err, append(done.Losses(), unreplaced)...)
