@@ -53,7 +53,8 @@ func (s *storageNode) log(shards int) result.Log {
 		return result.Log{}
 	}
 	leaps = leaps.AtMost(max(leapsOfCluster/shards, len(raft.FewLeaps{})))
-	log := result.Log{Era: raft.Era(commit.Term), WholeFrom: leaps.Forgot() + 1, LastEdit: s.replica.LastEdit()}
+	log := result.Log{Era: raft.Era(commit.Term), WholeFrom: leaps.Forgot() + 1}
+	log.SetEdits(s.replica.LastEdit(), s.replica.DeletedThrough())
 	for _, e := range leaps.Outline(commit) {
 		log.Entries = append(log.Entries, result.Entry(e))
 	}

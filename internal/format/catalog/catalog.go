@@ -124,8 +124,10 @@ type Manifest struct {
 	// Lineage is the cluster's, at a time after all that the manifest names had been read.
 	Lineage result.Lineage `json:"lineage"`
 	Days    []Day          `json:"days"`
-	// Behind has the dates that are as in the backup before, since the cluster could not read them from its archive.
+	// Behind has the dates that have changed, but are as in the backup before, since the cluster could not read them from its archive.
 	Behind []string `json:"behind,omitempty"`
+	// DeletedThrough has an index of each shard's log. But for the days that are behind, no file has what was deleted up to there.
+	DeletedThrough []uint64 `json:"deleted_through,omitempty"`
 }
 
 // Starts returns the start of each day.

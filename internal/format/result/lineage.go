@@ -51,6 +51,23 @@ type Log struct {
 	WholeFrom uint64 `json:"whole_from,omitempty"`
 	// LastEdit is the index of the last deletion or replacement.
 	LastEdit uint64 `json:"last_edit,omitempty"`
+	// LastDeletion, if set, is an index after which all edits were replacements. Release cbf88cf3 leaves it out.
+	LastDeletion *uint64 `json:"last_deletion,omitempty"`
+}
+
+// DeletedThrough returns an index that no deletion has followed.
+func (l Log) DeletedThrough() uint64 {
+	if l.LastDeletion == nil {
+		return l.LastEdit
+	}
+	return *l.LastDeletion
+}
+
+// SetEdits sets LastEdit, and LastDeletion if that says more.
+func (l *Log) SetEdits(lastEdit, lastDeletion uint64) {
+	if l.LastEdit, l.LastDeletion = lastEdit, nil; lastDeletion < lastEdit {
+		l.LastDeletion = &lastDeletion
+	}
 }
 
 // End returns the index of the last entry, or 0 if it is unknown.

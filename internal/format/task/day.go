@@ -71,6 +71,8 @@ type DayOutcome struct {
 	NeedsWhole bool `json:"needs_whole,omitempty"`
 	// Stale, if set, has the indexes of the part's files that hold deleted samples. Write has then made no patch.
 	Stale []int `json:"stale,omitempty"`
+	// Replaced has the indexes of the files with a series of which the patch changes a value.
+	Replaced []int `json:"replaced,omitempty"`
 
 	Restored Restored `json:"restored,omitzero"`
 	// PassedOver has an error for each file that was not read whole.

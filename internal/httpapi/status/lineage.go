@@ -44,11 +44,13 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 				answers[*n.Shard]++
 			}
 			log := &lineage.Logs[*n.Shard]
+			lastDeletion := max(log.DeletedThrough(), n.Disk.Log.DeletedThrough())
 			lastEdit, overridden := max(log.LastEdit, n.Disk.Log.LastEdit), max(log.Overridden, n.Disk.Log.Overridden)
 			if tellsMore(n.Disk.Log, *log) {
 				*log = n.Disk.Log
 			}
-			log.LastEdit, log.Overridden = lastEdit, overridden
+			log.SetEdits(lastEdit, lastDeletion)
+			log.Overridden = overridden
 		}
 	}
 	lineage.Partial = slices.Min(answers) < 2

@@ -12,3 +12,6 @@ func (r *Replica) Committed() (_ raft.Leaps, commit raft.Position, ok bool) {
 
 // LastEdit returns the index of the last deletion or replacement that the store has applied.
 func (r *Replica) LastEdit() uint64 { return r.session.Load().store.Load().LastEdit() }
+
+// DeletedThrough returns an index after which the store has applied no deletion.
+func (r *Replica) DeletedThrough() uint64 { return r.session.Load().store.Load().DeletedThrough() }

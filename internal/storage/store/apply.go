@@ -144,6 +144,9 @@ func (s *Store) applyDecision(index uint64, cmd []byte) error {
 func (s *state) decide(cmd []byte, left *frozen) error {
 	switch kind := command.KindOf(cmd); kind {
 	case command.Delete, command.Cut:
+		if s.DeletionsEnd = s.deletedThrough() + 1; kind == command.Delete {
+			s.DeletionsEnd = s.Index + 1
+		}
 		s.LastEdit, s.Removed = s.Index, s.Index
 		t, err := newTombstone(s, cmd)
 		if left.tombstone = t; err == nil && t.cut != nil {
@@ -165,6 +168,7 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 		t, err := command.Integer(cmd)
 		t = min(t, s.Cutoff)
 		if t > s.Purged {
+			s.DeletionsEnd = s.deletedThrough() + 1
 			s.Purged, s.Removed = t, s.Index
 		}
 		return err

@@ -25,6 +25,8 @@ type state struct {
 	Generation uint64
 	// Removed is the index of the last deletion or purge, and Swept the last that a Sweep has covered.
 	Removed, Swept uint64
+	// DeletionsEnd is an index after that of the last deletion, whatever cuts and purges have followed. It is 0 until one of the three is applied.
+	DeletionsEnd uint64 `json:",omitzero"`
 	// Marked are the series of the Mark at MarkIndex that have not been written since.
 	MarkIndex uint64
 	Marked    numberSet `json:",omitzero"`
@@ -36,6 +38,14 @@ type state struct {
 	Withdrawals withdrawal.List `json:",omitzero"`
 	Losses      Losses          `json:",omitzero"`
 	Cut         lastCut         `json:",omitzero"`
+}
+
+// deletedThrough returns an index that no deletion has followed.
+func (s state) deletedThrough() uint64 {
+	if s.DeletionsEnd == 0 { // also if an earlier release has applied them
+		return s.Removed
+	}
+	return s.DeletionsEnd - 1
 }
 
 func (s state) clone() state {

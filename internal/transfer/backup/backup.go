@@ -59,7 +59,8 @@ type backupRun struct {
 	cluster *cluster
 	archive archive
 	// began is the cluster's lineage before anything else was read.
-	began result.Lineage
+	began   result.Lineage
+	lineage sharedLineage
 	// latest is the last backup's manifest, and drafted what an interrupted run has added to it. Either may be empty.
 	latest, drafted catalog.Manifest
 
@@ -163,7 +164,9 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	if err != nil {
 		return catalog.Backup{}, err
 	}
-	manifest := catalog.Manifest{Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays(), Behind: r.unread.dates}
+	manifest := catalog.Manifest{
+		Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays(), Behind: r.unread.changed, DeletedThrough: deletedThrough(r.began),
+	}
 	if err := r.review(manifest); err != nil {
 		return catalog.Backup{}, err
 	}

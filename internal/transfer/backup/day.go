@@ -23,12 +23,15 @@ func (r *backupRun) backUpDays(ctx context.Context) error {
 	slices.Reverse(days)
 	atOnce := max(daysAtOnce, 2*r.runner.AtOnce()/r.cluster.Shards)
 	return forEach(ctx, days, atOnce, func(ctx context.Context, start int64) error {
-		entry := catalog.Day{Start: start}
-		err := r.cluster.whileRetained(ctx, start, start, func(q fetch.Query) (err error) {
-			entry, err = dayRun{r, start, q}.backUp(ctx)
+		entry, isUnchanged := catalog.Day{Start: start}, false
+		err := r.cluster.whileRetained(ctx, start, start, func(q fetch.Query) error {
+			tallies, err := r.Client.ShardTallies(ctx, q)
+			if isUnchanged = err == nil && addUpTo(tallies, r.latest.Day(start)); err == nil {
+				entry, err = dayRun{r, start, q}.backUp(ctx, tallies)
+			}
 			return err
 		})
-		if r.unread.note(start, err) {
+		if r.unread.note(start, isUnchanged, err) {
 			entry = r.latest.Day(start)
 		} else if err != nil {
 			return err // which may be that of another day's task
@@ -36,6 +39,12 @@ func (r *backupRun) backUpDays(ctx context.Context) error {
 		r.draft.finishDay(start, entry)
 		return nil
 	})
+}
+
+// addUpTo reports whether the shards' tallies are confirmed, and together that of a backup's day.
+func addUpTo(tallies []*stream.Tally, day catalog.Day) bool {
+	sum, isConfirmed := stream.SumTallies(tallies)
+	return isConfirmed && sum == day.Tally
 }
 
 // A dayRun is a run's work on one day.
@@ -46,11 +55,7 @@ type dayRun struct {
 }
 
 // backUp returns the day's entry for the manifest, which has no samples if the day is empty.
-func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
-	tallies, err := d.Client.ShardTallies(ctx, d.query)
-	if err != nil {
-		return catalog.Day{}, err
-	}
+func (d dayRun) backUp(ctx context.Context, tallies []*stream.Tally) (catalog.Day, error) {
 	latest, err := d.find(ctx, d.latest)
 	if err != nil {
 		return catalog.Day{}, err
@@ -59,9 +64,8 @@ func (d dayRun) backUp(ctx context.Context) (catalog.Day, error) {
 	if err != nil {
 		return catalog.Day{}, err
 	}
-	now, isConfirmed := stream.SumTallies(tallies)
 	for _, was := range []foundDay{latest, drafted, {}} {
-		if isConfirmed && now == was.Tally && was.isWhole() && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
+		if addUpTo(tallies, was.Day) && was.isWhole() && (was.ReadBack || was.Samples == 0 || d.archive.holder == "") {
 			return was.Day, nil
 		}
 	}

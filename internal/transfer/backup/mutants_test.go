@@ -23,8 +23,9 @@ func TestBackupsCatchMutants(t *testing.T) {
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
 		"a patch keeps a deleted series": {tasks, patches, tasks + "/earlier.go", "; e.row != nil && (", "; false && ("},
 		"a doubted series is unchanged":  {tasks, patches, tasks + "/patch.go", "was != now {", "was != now && now != doubted {"},
-		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "hasLost || was.Samples > now.Samples", "false"},
-		"counts show every deletion":     {tasks, "TestNoNewSamplesHideADeletion", tasks + "/earlier.go", "hasLost || ", ""},
+		"a patch hides deleted samples":  {tasks, "TestAPatchFetchesLittleAndHidesNoDeletedSample", tasks + "/earlier.go", "known.hasLost || was.Samples > now.Samples", "false"},
+		"counts show every deletion":     {tasks, "TestNoNewSamplesHideADeletion", tasks + "/earlier.go", "known.hasLost || ", ""},
+		"a new value is a correction":    {folders, "TestValuesThatWereDeletedAndWrittenOverLeaveTheBackups", here + "/deletions.go", "len(patch.Replaced) == 0", "true"},
 		"any earlier shard will do":      {here, "TestPlans", here + "/plan.go", "p.Contains(cluster.Residue(shard))", "true"},
 		"other clusters hold nothing":    {here, "TestWhatKeepRemoves", here + "/prune.go", "runs{through: h.Through}", "runs{}"},
 		"the server's clock is right":    {here, "TestWhatKeepRemoves", here + "/prune.go", "own.Finished, time.Now()}", "own.Finished}"},

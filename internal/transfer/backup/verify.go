@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/outcome"
 	"kestrelgrid.example/sluice/internal/format/catalog"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
@@ -57,7 +56,7 @@ func StaleDays(ctx context.Context, client *fetch.Client, m catalog.Manifest) (s
 	err = forEach(ctx, days, daysAtOnce, func(ctx context.Context, start int64) error {
 		return c.whileRetained(ctx, start, start, func(q fetch.Query) error {
 			tallies, err := client.ShardTallies(ctx, q)
-			if now, isConfirmed := stream.SumTallies(tallies); err == nil && q.Start == start && (!isConfirmed || now != m.Day(start).Tally) {
+			if err == nil && q.Start == start && !addUpTo(tallies, m.Day(start)) {
 				mu.Lock()
 				defer mu.Unlock()
 				stale = append(stale, start)

@@ -37,7 +37,10 @@ func (d dayRun) write(ctx context.Context, part catalog.Part, stale []int) (_ ca
 			return part, err
 		} else if done.NeedsWhole {
 			break
-		} else if stale = done.Stale; len(stale) > 0 {
+		}
+		if stale, err = d.staleFiles(ctx, part.Remainder, done); err != nil {
+			return part, err
+		} else if len(stale) > 0 {
 			continue
 		}
 		if part.Tally, part.Files = done.Tally, append(part.Files, patch...); len(part.Files) <= part.Slices()+maxPatches {

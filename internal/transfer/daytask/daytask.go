@@ -41,7 +41,7 @@ type Job struct {
 // Bytes returns the most that Do holds.
 func (j *Job) Bytes() int64 {
 	bytes := dayfile.IndexBytes + j.Part.ReaderBytes()
-	if j.IsPatch() { // earlierTimes has a second index
+	if j.IsPatch() { // earlierSamples has a second index
 		bytes = 2*bytes + dayfile.PiecesBytes(j.CompareBytes)
 	}
 	if j.Action.MakesFile() {

@@ -18,11 +18,13 @@ type earlier struct {
 	// stale has the files with a series that has lost samples. A patch cannot remove a series. It must not hide
 	// deleted samples either, which would then stay in the earlier file for as long as their day is kept.
 	stale map[int]bool
-	files []int // for filesOfRow
+	// replaced has the files with a series that has another value now. Only the shard's log can tell whether a deletion came between.
+	replaced map[int]bool
+	files    []int // for filesOfRow
 }
 
 func (j *Job) openEarlier() *earlier {
-	e := &earlier{index: dayfile.NewIndex(j.Start, j.Files, nil), stale: make(map[int]bool)}
+	e := &earlier{index: dayfile.NewIndex(j.Start, j.Files, nil), stale: make(map[int]bool), replaced: make(map[int]bool)}
 	e.advance()
 	return e
 }
@@ -37,16 +39,18 @@ func (e *earlier) skipThrough(key series.Key) {
 
 // take returns the files' tally for the scan's next series.
 // It marks the files as stale if the series has fewer samples now, or is known to have lost some.
-func (e *earlier) take(key series.Key, now stream.Tally, hasLost bool) (was stream.Tally, _ error) {
+func (e *earlier) take(key series.Key, now stream.Tally, known difference) (was stream.Tally, _ error) {
 	for ; e.row != nil && bytes.Compare(e.row.Key, key) < 0; e.advance() {
-		e.noteStale(e.filesOfRow())
+		mark(e.stale, e.filesOfRow())
 	}
 	files := e.filesOfRow()
 	for ; e.row != nil && bytes.Equal(e.row.Key, key); e.advance() {
 		was.Add(key, e.row.Summary)
 	}
-	if hasLost || was.Samples > now.Samples {
-		e.noteStale(files)
+	if known.hasLost || was.Samples > now.Samples {
+		mark(e.stale, files)
+	} else if known.hasOtherValue {
+		mark(e.replaced, files)
 	}
 	return was, e.err
 }
@@ -54,7 +58,7 @@ func (e *earlier) take(key series.Key, now stream.Tally, hasLost bool) (was stre
 // endAt says that the scan has no further series up to key. An empty key is the end.
 func (e *earlier) endAt(key series.Key) error {
 	for ; e.row != nil && (len(key) == 0 || bytes.Compare(e.row.Key, key) <= 0); e.advance() {
-		e.noteStale(e.filesOfRow())
+		mark(e.stale, e.filesOfRow())
 	}
 	if e.err == nil && len(e.stale) > 0 {
 		return staleError(slices.Sorted(maps.Keys(e.stale)))
@@ -67,9 +71,9 @@ func (e *earlier) filesOfRow() []int {
 	return e.files
 }
 
-func (e *earlier) noteStale(files []int) {
+func mark(set map[int]bool, files []int) {
 	for _, file := range files {
-		e.stale[file] = true
+		set[file] = true
 	}
 }
 

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -60,7 +62,7 @@ func (j *Job) findChanges(ctx context.Context) (*changes, error) {
 	c, files := new(changes), j.openEarlier()
 	ignore := func(stream.Record) error { return nil }
 	err := j.eachSeries(ctx, stream.Digests, stream.Bounds{}, ignore, func(key series.Key, now stream.Tally) error {
-		was, err := files.take(key, now, false)
+		was, err := files.take(key, now, difference{})
 		if c.note(key, was, now); len(c.hashes) > maxChanged {
 			return errNeedsWhole
 		}
@@ -81,24 +83,24 @@ func (c *changes) has(key series.Key) bool {
 	return found
 }
 
-// patch writes the series that differ from the earlier files, as they are at the second scan. It returns the part's new tally.
-func (j *Job) patch(ctx context.Context, w *fileWriter) (stream.Tally, error) {
+// patch writes the series that differ from the earlier files, as they are at the second scan.
+func (j *Job) patch(ctx context.Context, w *fileWriter) (task.DayOutcome, error) {
 	changed, err := j.findChanges(ctx)
 	if err != nil {
-		return stream.Tally{}, err
+		return task.DayOutcome{}, err
 	} else if len(changed.stretches) == 0 {
-		return changed.before, nil
+		return task.DayOutcome{Tally: changed.before}, nil
 	}
-	tally, files, times := changed.before, j.openEarlier(), j.openTimes(changed.has)
-	defer times.stop()
+	tally, files, samples := changed.before, j.openEarlier(), j.openSamples(changed.has)
+	defer samples.stop()
 	add := func(piece stream.Record) error {
 		if !changed.has(piece.Key()) {
 			return nil
 		}
-		return cmp.Or(times.pass(piece), w.add(piece))
+		return cmp.Or(samples.pass(piece), w.add(piece))
 	}
 	end := func(key series.Key, now stream.Tally) error {
-		was, err := files.take(key, now, times.endSeries(key))
+		was, err := files.take(key, now, samples.endSeries(key))
 		if changed.has(key) {
 			tally = tally.Minus(was).Plus(now)
 		}
@@ -107,8 +109,8 @@ func (j *Job) patch(ctx context.Context, w *fileWriter) (stream.Tally, error) {
 	for _, stretch := range changed.stretches {
 		files.skipThrough(stretch.After.Key)
 		if err := cmp.Or(j.eachSeries(ctx, stream.Samples, stretch, add, end), files.endAt(stretch.Through)); err != nil {
-			return tally, err
+			return task.DayOutcome{}, err
 		}
 	}
-	return tally, nil
+	return task.DayOutcome{Tally: tally, Replaced: slices.Sorted(maps.Keys(files.replaced))}, nil
 }

@@ -22,7 +22,7 @@ func (j *Job) write(ctx context.Context) (outcome task.DayOutcome, err error) {
 	case len(j.Files) == 0:
 		outcome, err = j.slice(ctx, w, stream.Bounds{After: series.After(j.After, nil)}, j.SliceBytes)
 	default:
-		outcome.Tally, err = j.patch(ctx, w)
+		outcome, err = j.patch(ctx, w)
 	}
 	if stale, ok := errors.AsType[staleError](err); ok {
 		return task.DayOutcome{Stale: stale}, nil

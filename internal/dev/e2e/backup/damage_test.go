@@ -232,13 +232,19 @@ func age(t *testing.T, dir string, days ...int) {
 	must(t, err)
 }
 
+// correct replaces the first value of m0.
+func correct(t *testing.T, c *e2e.Cluster, value int) {
+	file := filepath.Join(t.TempDir(), "correction.jsonl")
+	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"metric":{"__name__":"m0"},"values":[%d],"timestamps":[%d]}`+"\n", value, midnight), 0o600))
+	c.Sluice("import", "--replace", "--unchecked", file).Succeeded()
+}
+
 // backUpACorrection makes two backups, of which the second is a patch, and returns the samples of that.
 func backUpACorrection(t *testing.T, c *e2e.Cluster, dir string) e2e.Samples {
-	file, corrected := filepath.Join(t.TempDir(), "correction.jsonl"), meters()
+	corrected := meters()
 	c.Save(meters())
 	c.Sluice("backup", "--to", dir).Succeeded()
-	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"metric":{"__name__":"m0"},"values":[7],"timestamps":[%d]}`+"\n", midnight), 0o600))
-	c.Sluice("import", "--replace", "--unchecked", file).Succeeded()
+	correct(t, c, 7)
 	c.Sluice("backup", "--to", dir).Succeeded()
 	corrected[e2e.Point{Name: "m0", Time: midnight}] = 7
 	return corrected

@@ -228,3 +228,27 @@ func TestABackupWaitsForARootToHearOfAGrowth(t *testing.T) {
 	defer lagging.Close()
 	e2e.Run(t, "backup", "--server", lagging.URL, "--to", dir).Succeeded()
 }
+
+func TestValuesThatWereDeletedAndWrittenOverLeaveTheBackups(t *testing.T) {
+	t.Parallel()
+	c, dir, point := up(t), t.TempDir(), e2e.Point{Name: "m0", Time: midnight}
+	want := backUpACorrection(t, c, dir)
+	before := latestFiles(t, dir)
+	c.Sluice("delete", "--match", "m0", "--day", "2027-01-03", "--yes").Succeeded()
+	want[point] = 8
+	c.Save(want)
+	c.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	if now := objects(t, dir, ".day"); len(now) != 1 || slices.Contains(before, now[0]) {
+		t.Errorf("the folder had %v before the deletion, and has %v", before, now)
+	}
+
+	correct(t, c, 9)
+	want[point] = 9
+	c.Sluice("backup", "--to", dir, "--keep", "0s").Succeeded()
+	if now := latestFiles(t, dir); len(now) != 2 {
+		t.Errorf("a later correction should take only a patch, and the backup has %v", now)
+	}
+	restored := up(t)
+	restored.Sluice("restore", "--from", dir).Succeeded()
+	restored.RequireHolds(0, want)
+}

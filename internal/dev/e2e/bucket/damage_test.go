@@ -98,3 +98,29 @@ func TestRestoringADayThatTheArchiveHasLostDoesNotPassForARepair(t *testing.T) {
 	r.lose(lost)
 	r.run("restore", "--from", second, "--day", catalog.Date(lost), "--retry-for", "2s").Exited(1, "is missing")
 }
+
+func TestADayThatTheArchiveHasLostStopsTheRestoreOfNoOther(t *testing.T) {
+	r, deleted, saved := newArchive(t)
+	places, lost := []string{t.TempDir(), r.url("second")}, deleted+oneDay
+	for _, place := range places {
+		r.run("backup", "--to", place).Succeeded()
+	}
+	r.run("backup", "--to", places[1], "--rewrite", catalog.Date(lost)).Succeeded() // or lose would take that file too
+	r.lose(lost)
+	for _, place := range places {
+		r.run("delete", "--match", "*", "--day", catalog.Date(deleted), "--yes").Succeeded()
+		r.run("restore", "--from", place, "--match", "m1", "--start", moment(deleted), "--end", moment(lost+oneDay-1), "--parallel", "1", "--retry-for", "2s").
+			Exited(1, "restore of "+catalog.Date(lost), "is missing", "going on with the rest")
+	}
+	r.stopIntercepting()
+	r.RequireHolds(0, saved.Only(func(p e2e.Point) bool { return p.Name == "m1" || outside(deleted)(p) }))
+}
+
+func TestABackupOfAnUnchangedDayIsWholeOnceItsFileIsBack(t *testing.T) {
+	r, lost, _ := newArchive(t)
+	r.lose(lost)
+	r.backUp("--rewrite", catalog.Date(lost), "--retry-for", "2s").Exited(1, catalog.Date(lost), "is missing")
+	r.run("verify", r.url("backup")).Exited(1, "the latest backup is damaged")
+	r.stopIntercepting()
+	r.run("verify", r.url("backup")).Succeeded()
+}
