@@ -182,7 +182,11 @@ func listBackups(cmd *cobra.Command, from *repository.Repository) error {
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "RUN\tBEGAN\tFINISHED\tDAYS\tSAMPLES\tSIZE\tWRITTEN\tCLUSTER")
 	for _, b := range head.Backups {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", b.Run, utcText(b.Began.UnixMilli()), utcText(b.Finished.UnixMilli()),
+		began := "unknown"
+		if !b.Began.IsZero() {
+			began = utcText(b.Began.UnixMilli())
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", b.Run, began, utcText(b.Finished.UnixMilli()),
 			b.Days, b.Samples, byteSize(b.Bytes), byteSize(b.Written), fault.Printable(b.Cluster))
 	}
 	for _, holder := range head.Holders {

@@ -130,6 +130,15 @@ type Manifest struct {
 	DeletedThrough []uint64 `json:"deleted_through,omitempty"`
 }
 
+// Backup returns what the manifest tells of its entry in the head.
+func (m Manifest) Backup(run int, name string) Backup {
+	b := Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC(), Days: len(m.Days)}
+	for _, day := range m.Days {
+		b.Samples, b.Bytes = b.Samples+day.Samples, b.Bytes+day.Bytes
+	}
+	return b
+}
+
 // Starts returns the start of each day.
 func (m Manifest) Starts() (starts []int64) {
 	for _, day := range m.Days {

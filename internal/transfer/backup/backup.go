@@ -155,6 +155,10 @@ func (r *backupRun) begin(ctx context.Context) (err error) {
 		}
 		return r.admit(ctx, *head)
 	})
+	if err == nil && r.claim.foundLater {
+		r.Notify(fmt.Sprintf("warning: %s was an older copy, and now lists the later backups too; their files stay until --release %s, "+
+			"so first repeat each --hold that was given since", catalog.HeadName, repository.UnknownHolders))
+	}
 	r.slots, r.draft = semaphore.NewWeighted(int64(r.runner.AtOnce())), newDraft(r.claim, r.drafted)
 	return err
 }
@@ -170,13 +174,8 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	if err := r.review(manifest); err != nil {
 		return catalog.Backup{}, err
 	}
-	b := catalog.Backup{
-		Run: r.claim.run, Manifest: catalog.NewManifestName(r.claim.run), Cluster: r.cluster.Cluster, Days: len(manifest.Days),
-		Began: time.UnixMilli(r.began.Now).UTC(), Finished: time.UnixMilli(ended.Now).UTC(), Written: r.draft.written.Load(),
-	}
-	for _, day := range manifest.Days {
-		b.Samples, b.Bytes = b.Samples+day.Samples, b.Bytes+day.Bytes
-	}
+	b := manifest.Backup(r.claim.run, catalog.NewManifestName(r.claim.run))
+	b.Began, b.Written = time.UnixMilli(r.began.Now).UTC(), r.draft.written.Load()
 	if err := repository.Add(ctx, r.To, b.Manifest, manifest); err != nil {
 		return catalog.Backup{}, err
 	}

@@ -17,11 +17,13 @@ type claim struct {
 	on  *repository.Repository
 	run int
 	id  string
+	// foundLater says that the head lacked some backups.
+	foundLater bool
 }
 
 // newClaim takes the next number, unless admit objects to the head.
 func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalog.Head) error) (*claim, error) {
-	id := rand.Text()
+	id, foundLater := rand.Text(), false
 	head, err := on.Update(ctx, func(head *catalog.Head) error {
 		if head.Run == 0 {
 			if err := checkUnused(ctx, on); err != nil {
@@ -29,6 +31,10 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 			}
 		}
 		if head.RunID != id {
+			var err error
+			if foundLater, err = on.CatchUp(ctx, head); err != nil {
+				return err
+			}
 			head.Run, head.RunID = head.Run+1, id
 		}
 		return admit(head)
@@ -36,7 +42,7 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 	if err != nil {
 		return nil, err
 	}
-	return &claim{on, head.Run, id}, on.CheckConditions(ctx, head)
+	return &claim{on, head.Run, id, foundLater}, on.CheckConditions(ctx, head)
 }
 
 // checkUnused refuses a place that has files but no head. If the head was lost, --keep would remove all those files.

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/objects"
@@ -77,12 +76,17 @@ func blameFile(err error) error {
 var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the backups can still be restored, " +
 	"but new ones need a copy of that file, or another place")
 
-// Backups returns the head, and fails if it lists no backup.
+// Backups returns the head, with the backups that it lacks if it is an older copy. It fails if there is no backup.
 func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	head, tag, err := r.Head(ctx)
 	if tag == "" && (err == nil || catalog.IsUnusable(err)) {
-		if found, err := r.findBackups(ctx); err != nil || len(found) > 0 {
+		if found, err := r.findBackups(ctx, 0); err != nil || len(found) > 0 {
 			return catalog.Head{Backups: found}, cmp.Or(err, ErrHeadLost)
+		}
+	}
+	if err == nil {
+		if _, err = r.CatchUp(ctx, &head); s3.ClassOf(err) == s3.Denied { // a restore needs no right to list
+			err = nil
 		}
 	}
 	if err == nil && len(head.Backups) == 0 {
@@ -91,13 +95,32 @@ func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	return head, err
 }
 
-// findBackups lists the backups from their manifests, for when the head is lost. It cannot tell when a backup began, nor its sizes.
-func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _ error) {
+// UnknownHolders stands for the holders that were lost with a head.
+const UnknownHolders = "unknown"
+
+// CatchUp adds the backups of later runs to a head, and reports whether there were any. Only an older copy that was put back lacks some.
+// Without them a restore would pass over the latest backup, and --keep would remove it.
+func (r *Repository) CatchUp(ctx context.Context, head *catalog.Head) (wasBehind bool, _ error) {
+	later, err := r.findBackups(ctx, head.Run)
+	later = slices.DeleteFunc(later, func(b catalog.Backup) bool { return b.Finished.IsZero() }) // it may be a draft that was just removed
+	if err != nil || len(later) == 0 {
+		return false, err
+	}
+	for _, b := range later {
+		head.Backups, head.Cluster, head.Run = append(head.Backups, b), b.Cluster, max(head.Run, b.Run)
+	}
+	head.Draft, head.Restores = "", nil
+	head.Hold(UnknownHolders, head.Run)
+	return true, nil
+}
+
+// findBackups lists the backups after a run from their manifests. It cannot tell when a backup began, nor what it wrote.
+func (r *Repository) findBackups(ctx context.Context, after int) (found []catalog.Backup, _ error) {
 	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
 	for _, entry := range entries {
 		name := path.Join(catalog.ManifestsFolder, entry)
 		run, isManifest := catalog.RunOf(name)
-		if !isManifest {
+		if !isManifest || run <= after {
 			continue
 		}
 		switch m, err := r.Manifest(ctx, name); {
@@ -106,7 +129,7 @@ func (r *Repository) findBackups(ctx context.Context) (found []catalog.Backup, _
 		case err != nil:
 			return nil, err
 		case m.Cluster != "": // a draft names none
-			found = append(found, catalog.Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC()})
+			found = append(found, m.Backup(run, name))
 		}
 	}
 	slices.SortFunc(found, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })

@@ -205,6 +205,31 @@ func TestBackupsAreRestoredWithoutTheirCatalog(t *testing.T) {
 	restored.Sluice("backup", "--to", dir, "--keep", "0s").Exited(1, "but no catalog.json")
 }
 
+func TestAnOlderCatalogHidesAndRemovesNoLaterBackup(t *testing.T) {
+	t.Parallel()
+	c, dir, later := up(t), t.TempDir(), sample("later", midnight+1)
+	head := filepath.Join(dir, "catalog.json")
+	c.Save(meters())
+	c.Sluice("backup", "--to", dir).Succeeded()
+	older, err := os.ReadFile(head)
+	must(t, err)
+	c.Save(later)
+	c.Sluice("backup", "--to", dir).Succeeded()
+	mistake := time.Now().Format(time.RFC3339Nano)
+	must(t, os.WriteFile(head, older, 0o600))
+
+	c.Sluice("delete", "--match", "later", "--day", "2027-01-03", "--yes").Succeeded()
+	c.Sluice("restore", "--from", dir).Succeeded()
+	c.RequireHolds(0, meters().With(later))
+
+	c.Sluice("delete", "--match", "later", "--day", "2027-01-03", "--yes").Succeeded()
+	c.Sluice("backup", "--to", dir, "--keep", "35d").Exited(0, "was an older copy", "--release unknown")
+	c.Sluice("backup", "--to", dir, "--keep", "35d", "--release", "unknown").Succeeded()
+	c.Sluice("verify", dir).Succeeded()
+	c.Sluice("restore", "--from", dir, "--as-of", mistake).Succeeded()
+	c.RequireHolds(0, meters().With(later))
+}
+
 func TestKeepTakesNoMinutesForMonths(t *testing.T) {
 	e2e.Run(t, "backup", "--to", t.TempDir(), "--keep", "6m").Exited(2, "not months")
 }
