@@ -205,18 +205,24 @@ func (a *Archiver) move(ctx context.Context, s *store.Store, day catalog.Day) er
 		err = s.Archive(ctx, inStore(day), files)
 	}
 	if err != nil && day.List != "" && (catalog.IsUnusable(err) || a.Checks.BadReads.Load() > badReads) {
-		return &badBackupError{day.Start, err}
+		return &badBackupError{day.Start, slices.Contains(slices.Collect(maps.Values(s.Archived().Sources)), day.Start), err}
 	}
 	return err
 }
 
 // A badBackupError keeps a day where it is, until an operator has it backed up anew.
 type badBackupError struct {
-	day   int64
-	cause error
+	day int64
+	// isArchived says that the replica itself reads the day from the bucket, so it may have nothing to write anew.
+	isArchived bool
+	cause      error
 }
 
 func (e *badBackupError) Error() string {
+	if e.isArchived {
+		return fmt.Sprintf("the latest backup is damaged, and %s is archived, so put the file back from a mirror, "+
+			"or see docs/archive.md; --rewrite helps only if the cluster can still read that day: %v", catalog.Date(e.day), e.cause)
+	}
 	return fmt.Sprintf("the latest backup is damaged, so run `sluice backup --rewrite %s`: %v", catalog.Date(e.day), e.cause)
 }
 

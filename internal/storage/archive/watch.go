@@ -13,7 +13,8 @@ import (
 // Package leadership allows for the sum of the two.
 const pollEvery, pollTimeout = 15 * time.Second, 7 * time.Second
 
-var errNotHeld = errors.New("its catalog keeps no files for this cluster; check the URL, or make a backup to it")
+var errNotHeld = errors.New("its catalog keeps no files for this cluster; " +
+	"check the URL, put back a copy of " + catalog.HeadName + " if that is lost, and make a backup to it")
 
 // A sighting is the outcome of reading the head.
 type sighting struct {
