@@ -1,13 +1,19 @@
 # A leader is deposed by chance on uneven links
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
-**Found by** a change that moved the random numbers of `TestALeaderThatSlowsDownIsKept`. Its one seed had been lucky: 8 of 40 fail.
+**Found by** a change that moved the random numbers of `TestALeaderThatSlowsDownIsKept`. Its one seed had been lucky: 8 of 40 failed.
 
 **How it showed.** Every message takes anything from 0.1 ms to several hundred. The shard has an election, though no replica is slower than another.
 
-**Cause.** Each follower holds a few pings of the leader against a few of the other follower. With such a spread, both can find the leader's slow by chance.
+**Cause.** Each follower holds its pings of the leader against those of the other follower. It pings the leader all the time, and so meets its worst. It pings the other only once in doubt, and forgets that after 3 s. So the yardstick was often a ping or two, and quick by chance.
 
-**Fix.** None yet. More pings would make it rarer, and a leader on a slow link would stay for longer.
+**Fix.** A new yardstick takes 16 pings in a row, or as many as begin within 500 ms. Until they have ended, the leader is not blamed. Pairs are unchanged, since their yardstick is a writer.
 
-**Test.** `TestALeaderWhosePingsAreSlowByChanceIsKept` in `internal/storage/replica` is expected to fail.
+The first plan was more pings of the leader, which would have kept a slow one for longer. But the samples were lacking on the other link, and that one is quick whenever the leader really is at fault.
+
+It remains a judgement by samples, so chance cannot be ruled out. 6 of 40 seeds had such an election just before the fix, and 0 of 200 after it.
+
+**Cost.** Up to 256 KiB each way between the followers, for each that begins to doubt. A slow leader can stay for up to 15 of their round trips longer.
+
+**Test.** `TestALeaderThatSlowsDownIsKept` in `internal/storage/replica` forgives no election in 20 seeds.

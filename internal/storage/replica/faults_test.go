@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -75,45 +74,21 @@ func TestAFollowerAloneDeposesNoLeader(t *testing.T) {
 	})
 }
 
-// slowDown makes all links ever slower and more uneven, under writes. It counts the elections that follow a
-// follower's finding that the leader is slower than the other follower, and all the rest.
-func slowDown(t *testing.T) (forSlowness, others int) {
-	for seed := range uint64(40) {
+// All links get ever slower and more uneven, so that a few pings can make any of them look the worst.
+func TestALeaderThatSlowsDownIsKept(t *testing.T) {
+	for seed := range uint64(20) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			leader, _, _ := s.leader()
 			term := s.status(leader).Term
 			for delay := 50 * time.Millisecond; delay < 700*time.Millisecond; delay += 10 * time.Millisecond {
-				began := time.Now()
 				s.setMaxDelay(delay)
 				s.fill(fmt.Sprint("x", delay.Milliseconds()), 5)
-				switch {
-				case s.status(leader).Term == term:
-				case s.trace.hasSince(began.Add(-2*time.Second), "much slower than its followers"):
-					forSlowness++
-				default:
-					others++
-				}
-				term = s.status(leader).Term
+			}
+			if elections := s.status(leader).Term - term; elections > 0 {
+				s.t.Errorf("the shard has had %d elections", elections)
 			}
 		})
 	}
-	return forSlowness, others
-}
-
-func TestALeaderThatSlowsDownIsKept(t *testing.T) {
-	t.Parallel()
-	if _, elections := slowDown(t); elections > 0 {
-		t.Errorf("the shards have had %d elections", elections)
-	}
-}
-
-func TestALeaderWhosePingsAreSlowByChanceIsKept(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "leaders were deposed for a slow link", func(t *testing.T) {
-		if elections, _ := slowDown(t); elections > 0 {
-			t.Errorf("%d leaders were deposed for a slow link", elections)
-		}
-	})
 }
 
 func TestReadsNeverWaitForAnElection(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	pingEvery, recheckEvery = 100 * time.Millisecond, 500 * time.Millisecond
 	// silentAfter is how long a leader counts as heard from. No call is overdue sooner.
 	silentAfter = 250 * time.Millisecond
+	// No ping of a row begins after maxRow, since the link has then shown how slow it is.
+	maxRow = 500 * time.Millisecond
 	// pingBytes travel each way in a padded ping.
 	pingBytes = 16 << 10
 )
@@ -86,7 +88,9 @@ func (p *pinger) startPing(peer int, ping func(peer int)) {
 		p.loop.tell(func() {
 			p.leadership.WasLate(p.loop.now, late)
 			if peer == p.node.Leader() && !p.contacts[peer].isAway() && p.leadership.Doubts() {
-				p.startPing(raft.Third(p.self, peer), p.pingFollower)
+				follower := raft.Third(p.self, peer)
+				pings := p.leadership.PingsWanted(p.loop.now, follower)
+				p.startPing(follower, func(follower int) { p.pingFollower(follower, pings) })
 				p.startPing(peer, p.pingLeader)
 			}
 		})
@@ -142,7 +146,7 @@ func (p *pinger) pingLeader(leader int) {
 }
 
 // pingFollower tries the link that the leader's is held against. If that follower is out, the writer stands in for it.
-func (p *pinger) pingFollower(peer int) {
+func (p *pinger) pingFollower(peer, pings int) {
 	to, request := p.peers.node(peer), pingPadding[:]
 	if p.view.Load().excluded == peer {
 		to, request = p.writer.Load(), nil
@@ -150,13 +154,22 @@ func (p *pinger) pingFollower(peer int) {
 	if to == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(p.loop.ctx, callTimeout)
-	defer cancel()
-	began := time.Now()
-	if _, err := p.peers.network.Call(ctx, to, wire.Echo, request); err == nil || errors.Is(err, context.DeadlineExceeded) {
-		took := time.Since(began)
-		p.loop.tell(func() { p.leadership.Pinged(p.loop.now, peer, took, 0) })
+	var roundTrips []time.Duration
+	for first := time.Now(); len(roundTrips) < pings && time.Since(first) < maxRow; {
+		ctx, cancel := context.WithTimeout(p.loop.ctx, callTimeout)
+		began := time.Now()
+		_, err := p.peers.network.Call(ctx, to, wire.Echo, request)
+		cancel()
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+		roundTrips = append(roundTrips, time.Since(began))
 	}
+	p.loop.tell(func() {
+		for _, took := range roundTrips {
+			p.leadership.Pinged(p.loop.now, peer, took, 0)
+		}
+	})
 }
 
 // checkFollower pings a follower that has yet to answer a large round. That call may take seconds more to fail,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,13 +26,6 @@ func (t *trace) add(event string, details []any) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lines = append(t.lines, traceLine{time.Now(), event, details})
-}
-
-// hasSince reports whether an event with some words has happened from a time on.
-func (t *trace) hasSince(from time.Time, words string) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.lines, func(l traceLine) bool { return !l.at.Before(from) && strings.Contains(l.event, words) })
 }
 
 func (t *trace) String() string {

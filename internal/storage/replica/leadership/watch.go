@@ -28,6 +28,8 @@ const (
 	padAfter = 10 * time.Millisecond
 	// pingLife is how long a ping counts for the next.
 	pingLife = 3 * time.Second
+	// A new yardstick takes yardstickPings of the other follower. On uneven links a few may all be quick by chance.
+	yardstickPings = 16
 )
 
 // watch is what a follower has seen of its leader.
@@ -66,6 +68,14 @@ func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration
 	if peer == m.shard.Leader {
 		m.Served()
 	}
+}
+
+// PingsWanted returns how many pings of the other follower to make in a row, and to report together.
+func (m *Machine) PingsWanted(now time.Time, follower int) int {
+	if m.needsBoth() || now.Sub(m.watch.roundTrips[follower].observed) < pingLife {
+		return 1
+	}
+	return yardstickPings
 }
 
 // Refused reports that the leader has said that it reaches no follower. Its answers to other calls do not change that.
