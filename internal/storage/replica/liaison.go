@@ -75,7 +75,7 @@ func (l *liaison) step() {
 	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
 	// The map must know which seat to fill, also for one of a pair that cannot lead without its partner.
 	isLeftAlone := status.Role != raft.Recovering && l.node.Leader() == raft.None && l.node.Excluded() != raft.None
-	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark {
+	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark && !l.awaitsNewVoter(status) {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
 	req.Upgrades, req.HasOldPeer = l.wantsUpgrade(), l.hasOldPeer()
@@ -99,6 +99,16 @@ func (l *liaison) step() {
 		reply, err := l.placers.Do(l.loop.ctx, req)
 		l.loop.tell(func() { l.hear(q, req, reply, err) })
 	})
+}
+
+// awaitsNewVoter reports whether the roster has added a node that is still recovering, for which it needs both peers.
+// Operators take three voters in the map as leave to stop one.
+func (l *liaison) awaitsNewVoter(own raft.Status) bool {
+	if seat := own.Roster.Seat; !own.Roster.Full || seat == raft.None || seat == l.seat {
+		return false
+	}
+	added, _ := l.node.Peer(own.Roster.Seat)
+	return added.Role == raft.Recovering
 }
 
 func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, err error) {

@@ -77,7 +77,6 @@ func TestAShardOutlivesAllItsFirstMachines(t *testing.T) {
 	awaitEmptied(t, c, "storage-0-a")
 	c.Kill("spare-1")
 	awaitVoters(t, c, 0, "spare-0", "storage-0-a", "spare-2")
-	c.AwaitReady("storage-0-a") // until then, it counts as the shard's one bad disk
 	c.Kill("spare-0")
 	c.RequireHolds(since, all)
 }

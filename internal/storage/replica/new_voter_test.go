@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// addUnrecovered gives G the seat of C, which is dead. G cannot recover until its calls to the follower are let through.
+func (c *cluster) addUnrecovered() (leader, follower int, letThrough func()) {
+	c.crash(G)
+	c.kill(C)
+	c.await("a pair", func() bool { return c.status(A).Fenced != "" && c.status(B).Fenced != "" })
+	leader = slices.IndexFunc(c.machines, func(m *machine) bool { return m.node.Name == c.status(A).Leader })
+	follower = A + B - leader
+	letThrough = c.impose(false, func(r route) bool {
+		return r.method == wire.Raft && r.from == c.machines[G].node && r.to == c.machines[follower].node
+	})
+	c.start(G)
+	c.awaitMoves("added", func() bool {
+		roster := c.live(leader).session.Load().view.Load().Roster
+		return roster.Out() == raft.None && roster.Nodes[C] == raft.NodeID(c.machines[G].node.ID())
+	})
+	return leader, follower, letThrough
+}
+
+func (c *cluster) mapHasThreeVoters() bool {
+	reply, err := c.roots[0].Do(c.t.Context(), placer.Request{})
+	return err == nil && reply.Row.Mark.Out() == raft.None
+}
+
+func TestAShardSurvivesADeathOnceTheMapListsItsNewVoter(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		leader, follower, letThrough := c.addUnrecovered()
+		if c.pass(5 * time.Second); c.mapHasThreeVoters() {
+			c.t.Error("the map lists a voter that cannot vote")
+		}
+		letThrough()
+		c.awaitEvery(time.Millisecond, "listed", c.mapHasThreeVoters)
+		c.kill(leader)
+		c.expect(c.want, follower, G)
+	})
+}
+
+func TestAShardSurvivesADeathBeforeItsNewVoterHasRecovered(t *testing.T) {
+	knownbug.Expect(t, "the new voter waits for the dead leader", func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			leader, follower, letThrough := c.addUnrecovered()
+			c.pass(time.Second)
+			c.kill(leader)
+			letThrough()
+			if c.pass(time.Minute); c.status(G).Blocked {
+				c.t.Fatal("the new voter waits for the dead leader")
+			}
+			c.expect(c.want, follower, G)
+		})
+	})
+}

@@ -1,0 +1,13 @@
+# A death just after an addition stops a shard
+
+**Class:** hang. **State:** open.
+
+**Found by** [restoring an eased test](../restoring-the-eased-tests.md).
+
+**How it showed.** C is dead. A and B add the spare G, whose calls to B are lost for a while. A dies for good. G waits for A, although B is sound and G has caught up. `sluice override` is the way out.
+
+**Cause.** G recovers only after its addition, and needs both peers for that. Before the addition it could have stood in for A, and after its recovery it could have voted. On sound links the gap is a few round trips. G counts as the shard's one bad disk until then, so this takes a second fault.
+
+**Fix.** None yet. [The map no longer invites it](the-map-listed-a-voter-that-could-not-vote.md). G would have to recover while it is still a guest. But a recovery ends a term, and a guest's calls must have no effect, or any retired node could depose leaders. That is a change to the protocol, and was not tried.
+
+**Test.** `TestAShardSurvivesADeathBeforeItsNewVoterHasRecovered` in `internal/storage/replica` is expected to fail.
