@@ -61,6 +61,11 @@ func planExcerpts(c *contents, subjects []*subject, now time.Time) *excerptPlan 
 	return p
 }
 
+// followsClock reports whether time alone may make more due, as it does for samples of the future.
+func (p *excerptPlan) followsClock() bool {
+	return len(p.subjects) > 0 && p.present < timesOf(p.Segments).End
+}
+
 // planFile shares out a file's room. describe completes an order, and reports whether its subject needs the file at all.
 // An excerpt that could be better stays until the new one takes its place.
 func (p *excerptPlan) planFile(f file, describe func(*excerptOrder) bool) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -290,6 +291,23 @@ func TestExcerptsGiveWayToMergesAndWrites(t *testing.T) {
 		n.Full()
 		if synctest.Wait(); n.Full() {
 			n.Errorf("the store is full, with %+v", n.Stats())
+		}
+	})
+}
+
+func TestAnIdleStoreExcerptsAForecastWhenItsDayComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &nights{T: t, disk: newSizedDisk()}
+		n.Store = newStore(t, n.options(n.disk))
+		for i := range 100 {
+			save(t, n.Store, numbered(i), evenly(time.Now().UnixMilli()+3*day, hour, 24, 0))
+		}
+		flush(t, n.Store)
+		n.learn(dailyJob(tenth, oslo, 1))
+		before := len(n.excerptFiles())
+		time.Sleep(3 * 24 * time.Hour)
+		if after := len(n.excerptFiles()); n.ExcerptsDue() > 0 || after == before {
+			t.Errorf("%d excerpts have become %d, and %d are due", before, after, n.ExcerptsDue())
 		}
 	})
 }

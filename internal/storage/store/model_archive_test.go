@@ -13,11 +13,7 @@ import (
 
 // TestModelWithAnArchive mixes a history with backups, of which either replica archives any at any time, and attaches some.
 func TestModelWithAnArchive(t *testing.T) {
-	count := *seeds
-	if testing.Short() {
-		count /= 4
-	}
-	forEachSeed(t, count, func(t *testing.T, seed uint64) {
+	forEachSeed(t, *seeds, func(t *testing.T, seed uint64) {
 		h := newHistory(t, seed, seed%3 == 0)
 		h.days = min(h.days, 20)
 		h.archive = &modelArchive{history: h, testArchive: newTestArchive(pick(h, int64(1<<20), 1<<30))}

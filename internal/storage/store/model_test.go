@@ -362,7 +362,6 @@ func (h *history) finish() {
 	var tables [2][]byte
 	for i, r := range h.replicas {
 		h.catchUp(r)
-		lastBusy := time.Now()
 		time.Sleep(20 * time.Minute)
 		holds(h.t, r.Store, h.model)
 		synctest.Wait() // that scan may have met a damaged excerpt
@@ -370,16 +369,12 @@ func (h *history) finish() {
 		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
 			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
 		}
-		// An idle store does not wake when a border among its future samples comes within a day.
-		lacksExcerpts := r.ExcerptsDue() > 0 && len(planExcerpts(&v.contents, v.subjects, lastBusy).due) > 0
-		if paths, _, _ := r.list(); lacksExcerpts || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
-			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
+		if r.ExcerptsDue() > 0 && len(planExcerpts(&v.contents, v.subjects, time.Now().Add(-tickInterval)).due) == 0 {
+			time.Sleep(tickInterval + time.Second) // the clock has made them due since the last tick
+			v = r.view.Load()
 		}
-		if r.ExcerptsDue() > 0 { // but it must write those when anything wakes it
-			r.Store.jobs.update(nil)
-			if time.Sleep(time.Second); r.ExcerptsDue() > 0 {
-				h.t.Fatalf("replica %d has been woken, and still lacks %d excerpts", i, r.ExcerptsDue())
-			}
+		if paths, _, _ := r.list(); r.ExcerptsDue() > 0 || !h.failing && len(paths) != len(slices.Collect(v.filesAndExcerpts)) {
+			h.t.Fatalf("replica %d lacks %d excerpts, and has the files %q", i, r.ExcerptsDue(), paths)
 		}
 		var samples int64
 		for _, f := range v.Segments {

@@ -135,6 +135,9 @@ func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
 
 func (q *scheduler) startExcerpt(v *view, l *layout) bool {
 	plan := planExcerpts(&v.contents, v.subjects, time.Now())
+	if plan.followsClock() {
+		q.armTimerLocked()
+	}
 	return q.startFirst(v.checkpoint, l, l.excerptJobs(plan, q.store.budget.diskMargin()), &q.excerpting)
 }
 
