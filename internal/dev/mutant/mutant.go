@@ -3,6 +3,7 @@
 package mutant
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -40,22 +41,11 @@ func (m Mutant) In(pkg string) Mutant {
 // it. It fails t if there is none.
 func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (failures []string) {
 	t.Helper()
-	original, err := filepath.Abs(m.file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	broken, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: broken}}) // strings always marshal
-	for path, content := range map[string]string{broken: m.source, overlay: string(replace)} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
 	// The cache of results does not see a mutant in a program that the test builds.
 	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	// In the environment, the overlay also reaches the program of a test of real processes, which must build its own.
-	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "SLUICE_TEST_PROGRAM=")
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+m.overlay(t), "SLUICE_TEST_PROGRAM=")
 	out, _ := cmd.CombinedOutput() // it is meant to fail
 	symptomLine := regexp.MustCompile(".*" + regexp.QuoteMeta(symptom) + ".*")
 	for _, failure := range strings.Split(string(out), "--- FAIL: "+test)[1:] {
@@ -67,4 +57,35 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 		t.Fatalf("no part of %s failed with %q:\n%.2000s", test, symptom, out)
 	}
 	return failures
+}
+
+// Build compiles a command with the mutant in it, and returns the program's path.
+func (m Mutant) Build(t *testing.T, command string) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), filepath.Base(command))
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", m.overlay(t), "-o", program, command).CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", command, err, out)
+	}
+	return program
+}
+
+// overlay writes the file for go's flag of that name. If the test itself runs on a mutant, that one stays in.
+func (m Mutant) overlay(t *testing.T) string {
+	t.Helper()
+	var overlay struct{ Replace map[string]string }
+	overlay.Replace = map[string]string{}
+	if _, outer, ok := strings.Cut(os.Getenv("GOFLAGS"), "-overlay="); ok {
+		text, err := os.ReadFile(outer)
+		if err := cmp.Or(err, json.Unmarshal(text, &overlay)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	original, err := filepath.Abs(m.file)
+	broken, path := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	overlay.Replace[original] = broken
+	text, _ := json.Marshal(overlay) // strings always marshal
+	if err := cmp.Or(err, os.WriteFile(broken, []byte(m.source), 0o600), os.WriteFile(path, text, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }

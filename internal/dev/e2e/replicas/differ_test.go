@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/mutant"
 )
 
 // of returns a series with the given pairs of milliseconds and value.
@@ -34,20 +35,20 @@ func upOneShard(t *testing.T) *e2e.Cluster {
 	return e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1")
 }
 
+// buildWithoutFences returns a program in which a parted replica goes on answering reads.
+// Otherwise that lasts for 2 s, and a busy machine writes nothing in that time.
+func buildWithoutFences(t *testing.T) string {
+	return mutant.New(t, "../../../storage/replica/leadership/election.go", "fenceAfter = 2 * time.Second", "fenceAfter = time.Hour").
+		Build(t, "kestrelgrid.example/sluice/cmd/sluice")
+}
+
 // requireUnited runs exports while one replica of each shard is frozen, and another lags behind the third.
 // It requires that the lag lasts, and that the leaves have met it.
 func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, frozen rune, exports func()) {
 	t.Helper()
 	whole := 'a' + 'b' + 'c' - lagging - frozen
 	c.AwaitReady(append(storage(shards, whole), storage(shards, frozen)...)...)
-	whileFrozen(c, storage(shards, frozen), func() {
-		for _, name := range storage(shards, whole) {
-			if c.Metric(name, "sluice_replica_peer_fenced") == 1 {
-				t.Skipf("this machine has taken so long to write that %s has fenced its peer, which then answers no read", name)
-			}
-		}
-		exports()
-	})
+	whileFrozen(c, storage(shards, frozen), exports)
 	for shard, name := range storage(shards, lagging) {
 		if applied(c, name) >= applied(c, storage(shards, whole)[shard]) {
 			t.Errorf("%s has missed nothing", name)
@@ -71,12 +72,13 @@ func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 		'b': {of("merged", 1*minute, 1, 4*minute, 4), of("rolled", 1000, 5), of("cut", 1000, 1, 3000, 3)},
 		'c': {of("merged", 2*minute, 2, 5*minute, 5), of("rolled", 2000, 7), of("cut", 1000, 1, 2000, 2)},
 	}
+	program := buildWithoutFences(t)
 	// Each replica misses its writes in turn, and the last one still lacks them.
 	for _, order := range [][]rune{[]rune("abc"), []rune("bca"), []rune("cab")} {
 		t.Run(string(order), func(t *testing.T) {
 			t.Parallel()
 			c := upOneShard(t)
-			board := rewire(t, c)
+			board := rewire(t, c, program)
 			for _, replica := range order {
 				board.partOnly(t, c, 1, replica)
 				mustSave(t, c.URL, missed[replica]...)
@@ -99,6 +101,7 @@ func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 						"--start", "0", "--end", "9.999", "--step", "10", "--agg", agg, "--format", "none")
 				}
 			}
+			exports()
 			requireUnited(t, c, 1, order[2], order[0], exports)
 			exports()
 		})
@@ -132,7 +135,7 @@ func TestMissedWritesAreExportedThroughSmallServers(t *testing.T) {
 	t.Parallel()
 	const shards = 4
 	c := e2e.Up(t, "--shards", "4", "--leaves", "4", "--mids", "2", "--memory", "128MiB")
-	board := rewire(t, c)
+	board := rewire(t, c, buildWithoutFences(t))
 	// In a fifth of the series each replica in turn misses an hour of its own, and the last one still lacks it.
 	missing := func(n, m int) rune {
 		if hour := (m + 30) / 60; n%5 == 0 && hour >= 11 && hour <= 13 {

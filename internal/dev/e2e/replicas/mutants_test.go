@@ -22,6 +22,7 @@ func TestFaultTestsCatchMutants(t *testing.T) {
 		edit []string
 	}{
 		"a leaf cannot unite a few samples": {here, "TestReplicasThatMissedWritesGiveOneAnswer", "ends with {", noUnion},
+		"a leaf cannot unite a day":         {here, "TestMissedWritesAreExportedThroughSmallServers", "ends with {", noUnion},
 		"an unanswered request is not withdrawn": {"dev/e2e/edits", "TestACommandThatSucceededHasNoLaterEffect", "_test.go",
 			[]string{"transfer/fetch/change.go", "if err == nil && unanswered {", "if false {"}},
 	} {

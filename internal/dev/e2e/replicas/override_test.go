@@ -115,7 +115,7 @@ func TestAnOverrideGivesUpNoReplicaThatAnswersTheServer(t *testing.T) {
 	t.Parallel()
 	c := upOneShard(t)
 	a, b, parted := replicas[0], replicas[1], replicas[2]
-	board := rewire(t, c)
+	board := rewire(t, c, e2e.Program(t))
 	c.Save(early)
 	board.partOnly(t, c, 1, 'c')
 	for _, name := range []string{a, b} {

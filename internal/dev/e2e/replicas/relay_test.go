@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 // A switchboard carries the connections between replicas, so that it can part one from its peers while query
 // servers still reach it. Only so does a replica lack writes and yet answer: one that was down catches up first.
 type switchboard struct {
+	program string
+
 	mu     sync.Mutex
 	parted []string
 	// hangUp ends the connections of a node, by its name.
@@ -24,8 +27,8 @@ type switchboard struct {
 }
 
 // rewire restarts each storage node with a topology in which its peers are behind a switchboard.
-func rewire(t *testing.T, c *e2e.Cluster) *switchboard {
-	board := &switchboard{hangUp: map[string][]func(){}}
+func rewire(t *testing.T, c *e2e.Cluster, program string) *switchboard {
+	board := &switchboard{program: program, hangUp: map[string][]func(){}}
 	nodes := c.State().Nodes
 	c.Down()
 	for _, node := range nodes {
@@ -50,7 +53,7 @@ func (b *switchboard) start(t *testing.T, c *e2e.Cluster, name string) {
 	// A node takes its peers' new addresses from a file that has its own, so this is spelled in another way.
 	node.Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1)
 	must(t, view.Save(c.TopologyFile()))
-	c.Start(name)
+	e2e.Finish(t, exec.CommandContext(t.Context(), b.program, "start", "--dir", c.Dir, name)).Succeeded()
 	must(t, direct.Save(c.TopologyFile()))
 }
 
