@@ -31,6 +31,8 @@ type bucket struct {
 	barred atomic.Value
 	// onRead, if set, is called before each.
 	onRead atomic.Pointer[func(key string)]
+	// onReadAt is the same for those of a range.
+	onReadAt atomic.Pointer[func(key string, bytes int)]
 }
 
 // A nodesBucket is the bucket as one node sees it.
@@ -57,6 +59,9 @@ func (b nodesBucket) Get(ctx context.Context, key string) (content []byte, tag s
 }
 
 func (b nodesBucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+	if onReadAt := b.onReadAt.Load(); onReadAt != nil {
+		(*onReadAt)(key, len(p))
+	}
 	content, tag, err := b.Get(ctx, key)
 	if tag == "" {
 		return cmp.Or(err, fs.ErrNotExist)

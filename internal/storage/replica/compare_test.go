@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,5 +58,28 @@ func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
 		}
 		heal()
 		s.awaitWhole(want, late)
+	})
+}
+
+// Its tallies count the chunks that it cannot read, so it would vouch for those.
+func TestADamagedReplicaComparesNothing(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.fill("x", 30)
+		s.flush(A, B, C)
+		letMend := s.impose(false, func(r route) bool { return r.method == wire.Supply || r.method == wire.Snapshot })
+		s.damage(A, s.files(A, "store/*.samples")[0], 0, 16)
+		s.await("damaged", func() bool { return s.status(A).DamagedFiles > 0 })
+		var hasCompared atomic.Bool
+		s.impose(false, func(r route) bool {
+			if r.from == s.machines[A].node && r.method == scrub.TallyCall {
+				hasCompared.Store(true)
+			}
+			return false
+		})
+		if time.Sleep(10 * scrub.MinRest); hasCompared.Load() {
+			s.t.Error("it has compared a damaged store")
+		}
+		letMend()
+		s.await("compared", hasCompared.Load)
 	})
 }

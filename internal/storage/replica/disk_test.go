@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -164,22 +165,36 @@ func loseStoredSectors(t *testing.T, offsets ...int) {
 }
 
 func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node, newestVersion) }
-		s.wipe(A, B, C)
-		s.restartRoots() // as if the cluster had never run
-		s.start(A, B, C)
-		s.await("told to run init", func() bool { return strings.Contains(s.status(A).Waiting, "sluice init") })
-		for i := range s.machines {
+	for name, turns := range map[string][][]int{"all at once": {{A, B, C}}, "one by one": {{A}, {B}, {C}}} {
+		for _, pause := range []time.Duration{0, 10 * time.Millisecond, time.Second, time.Minute} {
+			t.Run(fmt.Sprint(name, " ", pause), func(t *testing.T) {
+				inShard(t, options{}, func(s *shard) { s.initialiseLate(turns, pause) })
+			})
+		}
+	}
+}
+
+func (s *shard) initialiseLate(turns [][]int, pause time.Duration) {
+	initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node, newestVersion) }
+	s.wipe(A, B, C)
+	s.restartRoots() // as if the cluster had never run
+	s.start(A, B, C)
+	s.await("told to run init", func() bool { return strings.Contains(s.status(A).Waiting, "sluice init") })
+	for turn, replicas := range turns {
+		for _, i := range replicas {
 			s.stop(i)
-			s.must(initialise(i))
+			if err := initialise(i); turn < 2 || !errors.Is(err, os.ErrExist) { // the third may have joined the first two
+				s.must(err)
+			}
 		}
-		s.start(A, B, C)
-		s.awaitReady(A, B, C)
-		s.save(x.with(1))
-		s.crash(A)
-		if err := initialise(A); !errors.Is(err, os.ErrExist) {
-			s.t.Errorf("init on a disk in use: %v", err)
-		}
-	})
+		s.start(replicas...)
+		time.Sleep(pause)
+	}
+	s.awaitReady(A, B, C)
+	s.save(x.with(1))
+	s.expect(values{x: 1}, A, B, C)
+	s.crash(A)
+	if err := initialise(A); !errors.Is(err, os.ErrExist) {
+		s.t.Errorf("init on a disk in use: %v", err)
+	}
 }

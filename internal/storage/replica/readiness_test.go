@@ -184,3 +184,25 @@ func TestAReplicaThatAnswersStaysFencedAndUnreadyUntilItHasCaughtUp(t *testing.T
 		s.await("ready", func() bool { s.live(frozen).Confirm(s.t.Context()); return s.status(frozen).Ready })
 	})
 }
+
+// A leader of an earlier release lifts a fence before its replica has heard of it.
+func TestAPeerTellsOfAFenceThatHasBeenLifted(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		_, peer, fenced := s.leader()
+		s.crash(fenced)
+		s.save(x.with(1))
+		s.awaitFence(fenced)
+		s.start(fenced)
+		s.awaitReady(A, B, C)
+		s.save(y.with(2))
+		s.expect(values{x: 1, y: 2}, A, B, C)
+		s.live(fenced).Confirm(s.t.Context())
+		lift, running := s.live(peer).session.Load().view.Load().Roster.Index, s.live(fenced).session.Load()
+		for _, commit := range []uint64{lift - 1, lift} {
+			then := *running.view.Load()
+			if then.Commit.Index = commit; running.hasMissedFence(&then) != (commit < lift) {
+				s.t.Errorf("at entry %d it misjudges a fence that was lifted at %d", commit, lift)
+			}
+		}
+	})
+}

@@ -320,7 +320,6 @@ func (h *healing) operate() {
 	h.pass(noticeTime)
 	if h.isBlocked() && h.overrideKeepingMap() {
 		h.note("override")
-		h.pass(noticeTime) // until both have joined and caught up, only the seed's disk and the map have the new history whole
 	}
 }
 
@@ -400,6 +399,10 @@ func (h *healing) finish() {
 	for _, name := range seriesNames {
 		h.insistOn("written to", 1, point{name, daysAgo(0) + timesPerDay + int64(h.newValue())})
 	}
+	for _, attempt := range h.withdrawnAttempts() { // after all the splits, moves and overrides
+		h.release(attempt)
+	}
+	h.clients.Wait()
 	h.check()
 	for shard := range h.shards() {
 		for _, i := range h.holders(shard) {

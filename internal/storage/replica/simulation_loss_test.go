@@ -31,10 +31,10 @@ func (s *schedule) loseASample() {
 		time.Sleep(s.pause())
 	}
 	s.clients.Wait()
-	for i := range paths {
-		if strings.HasPrefix(s.status(i).Waiting, "copying") { // so there may be a fourth copy, which would mend the others
-			return
-		}
+	// A refill may hold a fourth copy, which would mend the others.
+	mayBeMended := slices.ContainsFunc(s.all(), func(i int) bool { return strings.HasPrefix(s.status(i).Waiting, "copying") })
+	if mayBeMended {
+		s.tally("lose a sample beside a refill")
 	}
 	for i, path := range paths {
 		if s.random.IntN(2) == 0 {
@@ -45,7 +45,15 @@ func (s *schedule) loseASample() {
 	s.start(A, B, C)
 
 	isUnmendable := func(i int) bool { return s.status(i).Unmendable != "" }
-	s.await("overridden", func() bool { return isUnmendable(A) && isUnmendable(B) && isUnmendable(C) && s.override() })
+	isMended := false
+	s.await("overridden", func() bool {
+		isMended = mayBeMended && s.allShow(doomed, 1)
+		return isMended || isUnmendable(A) && isUnmendable(B) && isUnmendable(C) && s.override()
+	})
+	if isMended {
+		s.note("a refill's copy mends three")
+		return
+	}
 	s.tally("override")
 	for range s.random.IntN(5) {
 		pick(s.random, s.restart, s.doom, s.doom, s.blackout)()
@@ -58,6 +66,13 @@ func (s *schedule) loseASample() {
 	if value, isShown := s.read(A, 0).values[doomed]; isShown {
 		s.t.Errorf("broken promise: the lost sample shows as %v", value)
 	}
+}
+
+func (s *schedule) allShow(p point, value float64) bool {
+	return !slices.ContainsFunc(s.all(), func(i int) bool {
+		got := s.glance(i)
+		return got == nil || got.values[p] != value || s.status(i).DamagedFiles > 0
+	})
 }
 
 // sealAlone saves a sample, and returns the file that holds nothing else on each replica, if it can tell which.

@@ -21,6 +21,8 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
 		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
 		"a stated order is assumed":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "!j.InOrder && !isRecorded", "false"},
+		"a backup needs no history":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "case !isRecorded:\n\t\ts.doubt =", "case !isRecorded:\n\t\t_ ="},
+		"a backup needs no logs":           {here, "TestALossIsNoDeletionBesideABackupThatCannotShowIt", here + "/order.go", "earlier.hidesLosses() || later.hidesLosses()", "false"},
 		"the logs order nothing":           {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
 		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forks > earlier.forks", "false"},
 		"another value is a correction":    {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},

@@ -118,6 +118,11 @@ func TestWalksCatchMutants(t *testing.T) {
 	}
 }
 
+// Such an entry is in danger long before an election loses it, which few walks get to.
+func TestTheCheckOfLogsCatchesMutants(t *testing.T) {
+	t.Log(plant(t, []string{"replication.go", "matched.Term == n.state.Term && n.Excluded()", "n.Excluded()"}).Failures(t, "TestRandomWalks", "could be elected", "-walks", "100000")[0])
+}
+
 // TestScriptsCatchMutants does the same for the rules that walks leave out, or would need many seeds for.
 func TestScriptsCatchMutants(t *testing.T) {
 	// Each begins with the script that fails.
@@ -223,6 +228,8 @@ func TestScriptsCatchMutants(t *testing.T) {
 			"next = leap(n.state.Term, n.incarnation)", ""},
 		"leaps are not remembered": {"fork", "durable.go",
 			"d.noteLeaps(index)", ""},
+		"a trimmed leap shows no fork": {"fork", "fork.go",
+			"known = d.state.Leaps.through(d.log.base.Index).Outline(d.log.base.Position)", ""},
 		"a refill brings no leaps": {"fork", "replication.go",
 			"d.state.Leaps = m.Leaps.through(m.Base.Index)", ""},
 		"a store that no log explains is no obstacle": {"store_ahead", "recovery.go",

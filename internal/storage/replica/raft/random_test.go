@@ -402,16 +402,31 @@ func (w *walk) restart(r *replica) {
 }
 
 // checkDisks requires that the last committed entry is safe, and not merely still there.
-// One sound disk of its voters may lack it, if there are three.
+// One sound disk of its voters may lack it, if there are three. Neither of the others could then vote for that log.
 func (w *walk) checkDisks() {
-	last, lacking := w.current.end(), 0
+	last := w.current.end()
+	if last.Index == w.current.first {
+		return // no voter has committed it
+	}
+	holders, others := make([]raft.Position, 0, raft.Size), make([]raft.Position, 0, raft.Size) // the ends of their logs
 	for _, id := range votersOf(last.roster) {
-		if id == 0 || !w.spoiled[id] && !w.replica(id).disk.holds(last.Position) {
-			lacking++
+		switch {
+		case id == 0:
+			others = append(others, raft.Position{})
+		case w.spoiled[id]:
+		case w.replica(id).disk.holds(last.Position):
+			holders = append(holders, w.replica(id).disk.last())
+		default:
+			others = append(others, w.replica(id).disk.last())
 		}
 	}
-	if lacking > 1 && last.Index > w.current.first {
+	if len(others) > 1 {
 		breaks("the committed entry %v is on too few disks", last.Position)
+	}
+	for _, holder := range holders {
+		if len(others) == 1 && !others[0].Less(holder) {
+			breaks("a log without %v could be elected", last.Position)
+		}
 	}
 }
 
