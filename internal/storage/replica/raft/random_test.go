@@ -434,7 +434,7 @@ func (w *walk) checkDisks() {
 // have lost their disks, or the seed of an override has, before a second replica had its entries.
 func (w *walk) mayWait() bool {
 	isLost := func(id raft.NodeID) bool { return w.spoiled[id] || w.replica(id).disk.state.Lost }
-	lost := map[raft.NodeID]bool{}
+	lost, counted := map[raft.NodeID]bool{}, w.counted()
 	for _, voter := range votersOf(w.current.end().roster) {
 		if voter == 0 {
 			continue
@@ -442,7 +442,7 @@ func (w *walk) mayWait() bool {
 		status := w.replica(voter).node.Status()
 		committed, last := votersOf(status.Roster), votersOf(status.LastRoster)
 		for _, id := range slices.Concat(committed[:], last[:], []raft.NodeID{voter}) {
-			if id != 0 && isLost(id) {
+			if id != 0 && isLost(id) && (counted[id] || slices.Contains(last[:], id)) { // not if the map knows of its removal
 				lost[id] = true
 			}
 		}
