@@ -10,7 +10,7 @@ The design of [histories and reseeds](histories-and-reseeds.md) was checked on a
 
 A walk has 20 episodes. In each, one group gets on while the others stand still, so that those become very stale. Messages, questions to the map and records arrive at any later time. A voter may start on an old or blank log, store or both, one at a time, and a retired node at any time.
 
-After each step the walk requires one leader a term, equal commits and stores, and no confirmed write lost. Any two streams that a reader may take must show every confirmed write. At the end the shard must save a write on three voters.
+After each step the walk requires one leader a term, equal commits and stores, no confirmed write lost, and no log without it that could be elected. Any two streams that a reader may take must show every confirmed write. At the end the shard must save a write on three voters.
 
 The first version only chose moves at random, and committed 1.5 rosters a walk. Bursts of undelayed calls within the group made that 4.9.
 
