@@ -6,9 +6,7 @@
 
 **How it showed, and why.**
 
-- A growth promises waits under 3 s. [A fleet had 3.3 s](../a-fifth-of-the-night-on-all-shards.md).
 - When many replicas return, [writes wait 2 to 3.4 s](../what-version-5-costs.md). The cause was not traced.
-- Probes share their port with [a herd of senders](../a-herd-waits-for-its-answers.md).
 - Nothing tidies up after [a table's job](../the-nights-as-one-table.md) that is overtaken and then killed.
 
 **Fix.** None was tried. None loses data.

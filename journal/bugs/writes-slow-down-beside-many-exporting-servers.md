@@ -1,6 +1,6 @@
 # Writes and small queries slow down beside many exporting servers
 
-**Class:** promise. **State:** fixed for writes.
+**Class:** promise. **State:** open.
 
 **Found by** the model that ran [the night in a bucket](../the-night-in-a-bucket.md).
 
@@ -10,7 +10,17 @@ others take 1.6 times as long beside one exporting server, 2.5 beside 8, and 4.8
 
 **Cause.** Each server's target for the delay rises as its bound falls, so that servers share a queue evenly. Many servers with small bounds then tolerate a long queue together.
 
-**Fix.** The servers that take writes [say when those are late](../yielding-to-late-writes.md), and all exporting servers then slow down by the same share. Calls take 1.3, 1.5 and 1.6 times as long in those three cases.
-Small queries have no such signal, and [what a night costs them](../../docs/performance.md) is a stated miss.
+**Fix.** Only for calls of 10 ms or so. The servers that take writes [say when those are late](../yielding-to-late-writes.md), and all exporting servers then slow down by the same share. Calls take 1.3, 1.5 and 1.6 times as long in those three cases.
+Small queries have [no such signal](exports-on-full-cores-delay-writes.md).
 
-**Test.** `TestResultsTakeWhatWritesLeaveOfTheCores` in `internal/link/inflight`. Its calls take 10 ms on idle cores, where the old test's took 1: a call that is under 20 ms late now holds nothing back, on purpose.
+The first test had calls of 1 ms, which take 5.6 times as long beside 64 servers, since a call that is under 20 ms late holds nothing back. We tried three rules in the simulation:
+
+| Rule | Result |
+|---|---|
+| A call is late at 1.5 times its usual time | That test passes. But writes then leave links only 0.31 to 0.81 full, and light ones cost an export a third of the cores. |
+| The queue's target is always 2 ms | The calls still take 5.5 times as long, and a path of 150 ms is 0.03 full. |
+| The first rule, with a target of 1 ms | That test passes. Beside writes, four links of five miss their aim for the queue or for the rate. |
+
+Lateness cannot tell a link's queue, which a slightly lower rate would empty, from busy cores.
+
+**Test.** `TestResultsTakeWhatWritesLeaveOfTheCores` has calls of 10 ms. `TestWritesComeFirstBesideManyExportingServers` and `TestBesideWritesTheQueueIsShort` had been removed, and are back with their limits, as expected failures.

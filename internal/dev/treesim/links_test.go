@@ -124,6 +124,21 @@ func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
 	}
 }
 
+// The server that runs the task takes no writes. Only the storage nodes hear that they are late.
+func TestTasksYieldToWritesThatTheirServerNeverSees(t *testing.T) {
+	s := fleet(1)
+	s.task, s.lateWrites = true, true
+	scenario(t, "late writes", s, func(t *testing.T, c *cluster) {
+		yielded := false
+		for range 3 {
+			c.mustRead(allRanges(), func(int) { yielded = yielded || c.yields("root-0") })
+		}
+		if !yielded {
+			t.Error("the task never heard of the writes")
+		}
+	})
+}
+
 // So many tasks share the least pace that each merge waits longer for its grants than for a node that is stuck.
 func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
 	s := fleet(1)

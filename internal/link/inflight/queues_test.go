@@ -24,17 +24,17 @@ type aim struct {
 }
 
 var links = []struct {
-	name      string
-	rate      float64
-	roundTrip time.Duration
-	aim
+	name                string
+	rate                float64
+	roundTrip           time.Duration
+	alone, besideWrites aim
 }{
-	{"100 Mbit/s", 100 * megabit, near, aim{0.95, 80 * ms}}, // one frame takes 10 ms
-	{"1 Gbit/s", gigabit, near, aim{0.95, 30 * ms}},
-	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 15 * ms}},
-	{"1 Gbit/s and 40 ms", gigabit, 40 * ms, aim{0.95, 20 * ms}},
+	{"100 Mbit/s", 100 * megabit, near, aim{0.95, 80 * ms}, aim{0.6, 20 * ms}}, // one frame takes 10 ms
+	{"1 Gbit/s", gigabit, near, aim{0.95, 30 * ms}, aim{0.75, 3 * ms}},
+	{"10 Gbit/s", 10 * gigabit, near, aim{0.95, 15 * ms}, aim{0.75, ms}},
+	{"1 Gbit/s and 40 ms", gigabit, 40 * ms, aim{0.95, 20 * ms}, aim{0.75, 20 * ms}},
 	// Grants leave in bursts, with one probe each, so the bound takes more than ten seconds to find this link.
-	{"1 Gbit/s and 150 ms", gigabit, 150 * ms, aim{0.3, 100 * ms}},
+	{"1 Gbit/s and 150 ms", gigabit, 150 * ms, aim{0.3, 100 * ms}, aim{0.5, 160 * ms}},
 }
 
 // task starts a merge of 200 inputs on the first host, from all the others.
@@ -73,7 +73,7 @@ func TestATaskFillsAnyLink(t *testing.T) {
 			hosts := newHosts(9, link.rate, link.roundTrip)
 			w.task(NewLimiter(), hosts)
 			w.run(settle)
-			w.require(t, &hosts[0].in, link.aim)
+			w.require(t, &hosts[0].in, link.alone)
 		})
 	}
 }

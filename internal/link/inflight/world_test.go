@@ -32,11 +32,15 @@ type event struct {
 	do func()
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs for seconds, and one event at a time")
+	}
+}
+
 func simulate(t *testing.T, name string, run func(t *testing.T, w *world)) {
 	t.Run(name, func(t *testing.T) {
-		if testing.Short() {
-			t.Skip("it runs for seconds, and one event at a time")
-		}
+		skipIfShort(t)
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
 			w := &world{random: rand.New(rand.NewPCG(1, 2)), added: make(chan struct{}, 1)}

@@ -14,15 +14,22 @@ type cluster struct {
 	// service is what a call takes on idle cores, and sick the share of the calls that take a second more.
 	service time.Duration
 	sick    float64
+	// probe is what a probe takes on idle cores. By default that is so short that the bound does not protect the writes.
+	probe time.Duration
 	// load is the results' share of the capacity in the last period, and bytes what they have sent since.
 	load  float64
 	bytes int
 }
 
+func (w *world) startCluster(share float64, service time.Duration) *cluster {
+	c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: share, service: service, probe: ms / 10}
+	c.review()
+	return c
+}
+
 // startWrites returns a cluster that has learnt how long its calls take.
 func (w *world) startWrites(share float64, service time.Duration) *cluster {
-	c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: share, service: service}
-	c.review()
+	c := w.startCluster(share, service)
 	w.call(ms, c.callTime)
 	w.run(settle)
 	return c
@@ -52,14 +59,14 @@ func (c *cluster) vary(mean time.Duration) time.Duration {
 	return time.Duration(float64(mean) * (0.7 + 0.6*c.random.Float64()))
 }
 
-// path is that of each stream. A probe's service is so short that the bound does not protect the writes.
+// path is that of each stream.
 func (c *cluster) path(h *host) path {
 	return path{
 		host: h,
 		down: func(_ int, arrived func()) { c.after(0, arrived) },
 		up: func(bytes int, arrived func()) {
 			c.bytes += bytes
-			c.after(max(c.add(bytes), c.vary(c.delay(ms/10))), arrived)
+			c.after(max(c.add(bytes), c.vary(c.delay(c.probe))), arrived)
 		},
 	}
 }
