@@ -44,9 +44,6 @@ func (k Keep) String() string {
 // MarshalText implements encoding.TextMarshaler.
 func (k Keep) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (k *Keep) UnmarshalText(text []byte) error { return k.Set(string(text)) }
-
 func mayMeanMonths(text string) bool {
 	return strings.Contains(text, "m") && !strings.ContainsAny(text, "hs")
 }

@@ -114,10 +114,15 @@ func (n *Network) identify(node *topology.Node) identity {
 }
 
 // dial makes one connection for l, and has the peer agree to it.
-func (l *link) dial(join bool) (net.Conn, error) {
+func (l *link) dial(join bool) (_ net.Conn, err error) {
 	n := l.network
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
+	defer func() {
+		if errors.Is(err, net.ErrClosed) && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = fmt.Errorf("no answer within %v", handshakeTimeout)
+		}
+	}()
 	dial := n.cfg.Dial
 	if dial == nil {
 		dial = n.dialHTTP

@@ -66,6 +66,20 @@ func TestOnlyACallThatNeverLeftIsUnsent(t *testing.T) {
 	}
 }
 
+func TestAFrozenPeerIsSaidToGiveNoAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		topo := small()
+		root := newTestNetwork(t, topo, "root-0")
+		root.cfg.Dial = func(ctx context.Context, _ *topology.Node) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, &net.OpError{Op: "read", Err: net.ErrClosed} // as from the socket that the timeout closes
+		}
+		if _, err := root.Call(t.Context(), topo.Replicas(0)[0], "any", nil); err == nil || !strings.Contains(err.Error(), "no answer") {
+			t.Errorf("the call ends with %v", err)
+		}
+	})
+}
+
 func TestAPanicEndsOnlyItsCallOrStream(t *testing.T) {
 	root, storage := pair(t)
 	storage.Handle("bug", func(context.Context, *topology.Node, []byte) ([]byte, error) { panic("in a call") })

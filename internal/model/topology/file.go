@@ -24,7 +24,7 @@ type file struct {
 	Cluster    string         `json:"cluster"`
 	Shards     int            `json:"shards"`
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
-	Retention  timing.Keep    `json:"retention,omitempty"`
+	Retention  retention      `json:"retention,omitzero"`
 	Lookback   model.Duration `json:"lookback,omitempty"`
 	HealAfter  model.Duration `json:"heal_after,omitempty"`
 	ShardBy    string         `json:"shard_by,omitempty"`
@@ -69,7 +69,7 @@ func Parse(text []byte) (*Topology, error) {
 	}
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
-		Retention: time.Duration(f.Retention), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
+		Retention: time.Duration(f.Retention.Keep), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
 		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive, Copy: f.Copy,
 		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
@@ -99,7 +99,7 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: timing.Keep(t.Retention), Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
+		Retention: retention{timing.Keep(t.Retention)}, Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive, Copy: t.Copy,
 		NoRacks: t.NoRacks,
 	}, "", "  ")
@@ -123,4 +123,14 @@ func (t *Topology) Save(path string) error {
 		return err
 	}
 	return renameio.WriteFile(path, text, 0o644)
+}
+
+// A retention names itself in its errors, which encoding/json does not.
+type retention struct{ timing.Keep }
+
+func (r *retention) UnmarshalText(text []byte) error {
+	if err := r.Set(string(text)); err != nil {
+		return fmt.Errorf(`"retention" is %.64s, but must be a time of at least 1d: %w`, text, err)
+	}
+	return nil
 }

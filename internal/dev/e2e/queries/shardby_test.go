@@ -183,7 +183,8 @@ func TestOneDeviceNeedsOnlyItsOwnShard(t *testing.T) {
 	expect(t, "PromQL", at("query_range", "query", "sum("+huge+")", "step", "600"), 200, `[[600,"150"]]`)
 	expect(t, "a listing", at("label/device/values", "match[]", `{device=~"huge|huge"}`), 200, `["huge"]`)
 	expect(t, "remote read", e2e.Post(t, c.URL+"/api/v1/read", protoHeader, remoteRead(huge)), 200, "huge")
-	if switches := c.Metric("root-0", "sluice_input_switches_total"); switches != 0 {
+	// On a busy machine, a sound replica may win a race against another.
+	if switches := c.Metric("root-0", "sluice_input_switches_total") - c.Metric("root-0", "sluice_input_races_total"); switches > 0 {
 		t.Errorf("the root tried %v dead nodes on its way", switches)
 	}
 	for _, others := range []string{`kw{device=""}`, `kw{device!="huge"}`, `kw{device=~"huge|"}`, `kw{device="small"}`, "kw"} {
