@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/write"
@@ -50,5 +52,27 @@ func sendDuringSplits(t *testing.T) {
 			}
 		}
 		s.t.Logf("the longest wait is %v", longest)
+	})
+}
+
+func TestASplitOnSlowDisksHoldsNoWriteForLong(t *testing.T) {
+	knownbug.Expect(t, "broken promise: not saved", func(t *testing.T) {
+		inFamily(t, func(f *family) {
+			letCut := f.arm()
+			for _, m := range f.machines {
+				m.intercept(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+						time.Sleep(200 * time.Millisecond)
+					}
+					return nil
+				})
+			}
+			letCut()
+			for range 50 {
+				if took := f.saveMore(); took > 3*time.Second {
+					f.t.Fatalf("broken promise: not saved for %v", took)
+				}
+			}
+		})
 	})
 }
