@@ -187,12 +187,17 @@ func TestARootThatMissesShardsDoesNotNameTheWorkers(t *testing.T) {
 		}
 		return answeringJSON(found).except(trailerPath, missingShards(missed...))
 	}
+	check := func(t *testing.T, client *Client) {
+		if found, err := client.Workers(t.Context(), "http://store.invalid/lake"); err != nil || found.Workers[0].Name != "root-1" {
+			t.Errorf("got %+v, %v", found, err)
+		}
+	}
 	for _, cutOff := range []string{"root-0", "root-0 leaf-0"} {
-		withServers(t, 0, []fakeServer{root(cutOff, 0, 1), root("root-1")}, func(t *testing.T, client *Client) {
-			if found, err := client.Workers(t.Context(), "http://store.invalid/lake"); err != nil || found.Workers[0].Name != "root-1" {
-				t.Errorf("got %+v, %v", found, err)
-			}
-		})
+		slow := root(cutOff).except(trailerPath, frozenServer)
+		withServers(t, 0, []fakeServer{root(cutOff, 0, 1), root("root-1")}, check)
+		withServers(t, opinionLimit, []fakeServer{slow, root("root-1")}, check)
+		withServers(t, opinionLimit, []fakeServer{slow, root("root-1", 0)}, check)
+		withServers(t, opinionLimit, []fakeServer{root("root-1"), slow}, check)
 	}
 }
 

@@ -20,7 +20,11 @@ import (
 
 func TestARootThatFindsOnlyItselfDoesNotNameTheWorkers(t *testing.T) {
 	finding := func(cluster string, count int) string {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == trailerPath { // it misses no shard
+				_ = json.NewEncoder(w).Encode(result.Trailer{})
+				return
+			}
 			_ = json.NewEncoder(w).Encode(task.Workers{Cluster: cluster, Workers: make([]task.Worker, count)})
 		}))
 		t.Cleanup(server.Close)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/url"
 	"slices"
 	"time"
@@ -52,8 +53,10 @@ func (c *Client) workers(ctx context.Context, path, address string) (task.Worker
 		err := route.ask(ctx, path, a.silenceLimit(), task.Search{Address: address}, &s.found)
 		isElsewhere := func(w task.Worker) bool { return w.Machine != s.found.Workers[0].Machine }
 		if err == nil && len(c.config.Servers) > 1 && !slices.ContainsFunc(s.found.Workers, isElsewhere) {
-			trailer, _ := missedShards(ctx, a) // without it, the root is as good as another
-			s.missed = len(trailer.Missing)
+			s.missed = math.MaxInt // unless it says in time: each shard that it misses delays its answer
+			if trailer, err := missedShards(ctx, a); err == nil {
+				s.missed = len(trailer.Missing)
+			}
 		}
 		return s, err
 	}, search.isWhole, search.isBetter)
