@@ -18,6 +18,8 @@ const (
 	relayMethod = "query.relay"
 	// relayFor is how long new runs begin with that stand-in. A run keeps it, or it would wait for each of its shards in turn.
 	relayFor = time.Minute
+	// relaySilence is how long it may be silent before the replicas are pinged again.
+	relaySilence = time.Second
 )
 
 // A relay is a root that was found to reach a shard which this one did not.
@@ -62,7 +64,7 @@ func (s *residueSource) mayRelay(req stream.Request) bool {
 
 // turnToRelay goes on through another root, from where the quorum has got to.
 func (s *residueSource) turnToRelay(missing relayError) {
-	s.run.relay, s.missing = missing.root, missing.error
+	s.run.relay, s.hasTurned = missing.root, true
 	s.run.lastRelay.Store(&relay{missing.root, time.Now()})
 	s.openRelay(s.leaveQuorum())
 }
@@ -72,18 +74,24 @@ func (s *residueSource) openRelay(req stream.Request) {
 	req.AllowPartial = false // a gap is this server's to make
 	req.Modulus, req.KnownEdit, req.ShardWait = 0, 0, r.req.ShardWait
 	s.relayed = r.openInput(req, hedge.Route{Tier: 1, Shard: s.shard, Nodes: []*topology.Node{r.relay}}, dataRole, 0)
+	s.relayed.isObsolete = s.shouldLeaveRelay
 	s.Source = s.relayed
 }
 
-// leaveRelay goes back to the replicas after the other root has failed. If those have been waited for, the shard is missing.
-func (s *residueSource) leaveRelay() (missing error) {
+// shouldLeaveRelay reports whether the relay is silent or another shard has left it, and the replicas answer again.
+// While they don't, the relay is worth waiting for.
+func (s *residueSource) shouldLeaveRelay() bool {
+	r, a := s.run, s.relayed.primary
+	isSilent := a != nil && a.stream.Liveness().Unanswered >= relaySilence
+	return (isSilent || r.relay == nil) && r.countReplicas(r.ctx, r.cfg.Topology.Snapshot(), s.shard) >= quorumSize
+}
+
+// leaveRelay goes back to the replicas after the other root has failed. The cut may have healed since they had their turn.
+func (s *residueSource) leaveRelay() {
 	s.run.relay = nil
 	s.run.lastRelay.Store(nil)
-	if s.missing == nil {
-		rest := s.relayed.rest
-		s.relayed.Close()
-		s.relayed = nil
-		s.openReplicas(rest)
-	}
-	return s.missing
+	rest := s.relayed.rest
+	s.relayed.Close()
+	s.relayed = nil
+	s.openReplicas(rest)
 }

@@ -27,8 +27,8 @@ type residueSource struct {
 	// The Source is one of these until the split.
 	whole   *quorum
 	relayed *input
-	// missing is the failure of the quorum that the relay has replaced.
-	missing error
+	// hasTurned says that no data has come since the last turn to a relay. Further turns might then go on for ever.
+	hasTurned bool
 }
 
 func (r *streamRun) openResidue(residue series.Residue, req stream.Request) stream.Source {
@@ -65,18 +65,18 @@ func (r *streamRun) openHalves(residue series.Residue, req stream.Request) strea
 // Next implements stream.Source.
 func (s *residueSource) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
-	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable)) {
-		if err = s.leaveRelay(); err == nil {
-			return s.Next()
-		}
+	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable) || errors.Is(err, errObsolete)) {
+		s.leaveRelay()
+		return s.Next()
 	}
 	switch {
 	case err == nil:
+		s.hasTurned = s.hasTurned && record.Kind() == stream.Progress
 	case errors.Is(err, errSplit):
 		s.divide()
 		return s.Next()
 	case fault.Is(err, fault.ShardUnavailable):
-		if elsewhere, ok := errors.AsType[relayError](err); ok && s.whole != nil && s.mayRelay(s.whole.req) {
+		if elsewhere, ok := errors.AsType[relayError](err); ok && !s.hasTurned && s.whole != nil && s.mayRelay(s.whole.req) {
 			s.turnToRelay(elsewhere)
 			return s.Next()
 		}

@@ -135,16 +135,7 @@ func TestARootGoesBackToTheReplicasWhenItsRelayFails(t *testing.T) {
 	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze} {
 		scenario(t, name, plain(2000, 2, 2), func(t *testing.T, c *cluster) {
 			req := everything()
-			read := func(each func()) time.Duration {
-				began, got := time.Now(), new(reading)
-				if err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, each); err != nil {
-					t.Fatal(err)
-				}
-				if err := got.check(c.data.expect(req), true); err != nil {
-					t.Errorf("wrong answer: %v", err)
-				}
-				return time.Since(began)
-			}
+			read := func(each func()) time.Duration { return readAllFromRoot1(t, c, each) }
 			mend := cutFrom(topology.Storage)(c, "root-1")
 			read(func() {})
 			if took := read(func() {}); took >= req.ShardWait {
@@ -154,4 +145,42 @@ func TestARootGoesBackToTheReplicasWhenItsRelayFails(t *testing.T) {
 			t.Log(read(sync.OnceFunc(func() { t.Cleanup(afflict(c, "root-0")) })))
 		})
 	}
+}
+
+func TestTheQueryThatFoundARelayOutlivesIt(t *testing.T) {
+	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze} {
+		scenario(t, name, plain(8000, 1, 2), func(t *testing.T, c *cluster) {
+			mend := cutFrom(topology.Storage)(c, "root-1")
+			readAllFromRoot1(t, c, sync.OnceFunc(func() {
+				mend()
+				t.Cleanup(afflict(c, "root-0"))
+			}))
+		})
+	}
+}
+
+func TestAHealedRootDoesNotWaitForItsFrozenRelay(t *testing.T) {
+	scenario(t, "", plain(200, 12, 2), func(t *testing.T, c *cluster) {
+		mend := cutFrom(topology.Storage)(c, "root-1")
+		readAllFromRoot1(t, c, func() {})
+		mend()
+		time.Sleep(6 * time.Second) // for the links to come back
+		t.Cleanup(freeze(c, "root-0"))
+		if took := readAllFromRoot1(t, c, func() {}); took > 3*time.Second {
+			t.Errorf("it took %v on the simulated clock", took)
+		}
+	})
+}
+
+// readAllFromRoot1 requires the whole answer, and returns how long it took. It calls each for every frame.
+func readAllFromRoot1(t *testing.T, c *cluster, each func()) time.Duration {
+	t.Helper()
+	began, got := time.Now(), new(reading)
+	if err := c.readFrom(t.Context(), c.topology.Node("root-1"), everything(), got, each); err != nil {
+		t.Fatal(err)
+	}
+	if err := got.check(c.data.expect(everything()), true); err != nil {
+		t.Errorf("wrong answer: %v", err)
+	}
+	return time.Since(began)
 }
