@@ -11,6 +11,8 @@ import (
 const (
 	// patience is how long a line is waited for. So a sound log has every line, even if the process ends right after it.
 	patience = 250 * time.Millisecond
+	// A log that has taken slowLine for each of the last slowLines lines is not waited for, or it would set the node's pace.
+	slowLine, slowLines = 20 * time.Millisecond, 4
 	// maxBytes is how much may wait for a log that hangs. Further lines are dropped.
 	maxBytes = 256 << 10
 )
@@ -25,6 +27,7 @@ type Writer struct {
 	bytes    int
 	dropped  int
 	isBehind bool
+	slow     int // lines in a row
 }
 
 type line struct {
@@ -62,7 +65,7 @@ func (w *Writer) add(text []byte) (written <-chan struct{}) {
 	if len(w.queue) == 1 {
 		go w.drain(l)
 	}
-	if w.isBehind {
+	if w.isBehind || w.slow >= slowLines {
 		return nil
 	}
 	return l.written
@@ -70,8 +73,13 @@ func (w *Writer) add(text []byte) (written <-chan struct{}) {
 
 func (w *Writer) drain(first line) {
 	for {
+		began := time.Now()
 		_, _ = w.out.Write(first.text)
+		took := time.Since(began)
 		w.mu.Lock()
+		if w.slow++; took < slowLine {
+			w.slow = 0
+		}
 		close(first.written)
 		if w.queue, w.bytes = w.queue[1:], w.bytes-len(first.text); len(w.queue) == 0 {
 			break
