@@ -68,7 +68,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask, Coordinator: q.writer,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
-		Log: n.Log, Metrics: n.metrics})
+		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	service := status.New(status.Config{

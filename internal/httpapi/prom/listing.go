@@ -75,6 +75,9 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err := form.RefuseMisplaced(); err != nil || req.Start > req.End {
 		return err
 	}
+	if err := s.cancelled.Check(r.Header.Get(result.ContinuesHeader)); err != nil {
+		return err
+	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes(), Overrides: &l.overrides}
 	source, err := s.open(ctx, req, who)
 	if err != nil {
@@ -82,6 +85,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	}
 	defer source.Close()
 	defer l.out.Interrupt(source.Context())()
+	w.Header().Set(result.QueryHeader, source.ID())
 	form.Release()
 	if err = l.copy(ctx, source); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/results"
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -33,6 +34,8 @@ type Config struct {
 	Ledger      *flow.Ledger
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
+	// Cancelled may be nil.
+	Cancelled *export.Cancellations
 }
 
 // Register adds the endpoints to mux.
@@ -57,6 +60,7 @@ type server struct {
 	log        *slog.Logger
 	requests   *prometheus.CounterVec
 	queryLog   queryLog
+	cancelled  *export.Cancellations
 
 	writeLimits writeLimits
 }
@@ -65,7 +69,7 @@ func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
 		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics), results: results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics),
-		answers: cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare),
+		answers: cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare), cancelled: cfg.Cancelled,
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"net/url"
 	"slices"
 
@@ -26,7 +27,23 @@ type Item interface{ string | map[string]string }
 // it asks again, and skips the items up to the last that it has passed on.
 func List[T Item](ctx context.Context, c *Client, request Request, yield func(T) bool) error {
 	var last series.Key
-	return c.Read(ctx, request, func(body io.Reader) error {
+	var queryID string
+	a := c.newAttempts(0)
+	send := func(ctx context.Context) (*http.Response, error) {
+		r, err := c.newRequest(ctx, a.server(), request)
+		if err != nil {
+			return nil, err
+		}
+		if queryID != "" {
+			r.Header.Set(result.ContinuesHeader, queryID)
+		}
+		response, err := c.roundTrip(r)
+		if err == nil {
+			queryID = response.Header.Get(result.QueryHeader)
+		}
+		return response, err
+	}
+	read := func(body io.Reader) error {
 		after := last
 		return readList(body, c.Warn, func(item T) bool {
 			key := keyOf(item)
@@ -36,7 +53,8 @@ func List[T Item](ctx context.Context, c *Client, request Request, yield func(T)
 			last = key
 			return yield(item)
 		})
-	})
+	}
+	return a.repeat(ctx, func() error { return a.readFrom(ctx, send, read) })
 }
 
 // keyOf returns what a list is sorted by.
