@@ -11,7 +11,7 @@
 **Fix.** A root that gives up on a shard's replicas asks the other roots too. One that reaches them reads the shard from the cursor on, as a leaf would (`query/relay.go`).
 The first version waited for each shard anew. A sum goes through its shards in turn, so at 800 shards an error after 15 s would have become hours. So a run keeps its relay, and new runs begin with it for a minute. If the relay fails, they go back to the replicas.
 
-**Limit.** A root that reaches no other server still names the shards. It [cannot tell](the-only-node-that-runs-names-no-missing-shard.md) that from their being down. So does one whose leaves are all cut off from storage as well, or whose other roots run cbf88cf3.
+**Limit.** A root that reaches no other server still names the shards. It [cannot tell](the-only-node-that-runs-names-no-missing-shard.md) that from their being down. So does one whose leaves are all cut off from storage as well, or whose other roots run cbf88cf3. That is [still open](a-cut-off-root-can-still-have-the-last-word.md).
 
 **Test.** `TestARootThatReachesOnlyAnotherRootReadsThroughIt` and `TestARootGoesBackToTheReplicasWhenItsRelayFails` in `internal/dev/treesim`.
 

@@ -10,6 +10,6 @@
 
 **Fix.** After a relay fails, the replicas get a whole turn again. The root may then turn to a relay again only if data has come since the last time, so it cannot go back and forth for ever.
 
-**Test.** `TestTheQueryThatFoundARelayOutlivesIt` in `internal/dev/treesim`.
+**Test.** `TestTheQueryThatFoundARelayOutlivesIt` and `TestARelayThatDeliversNothingIsTriedOnce` in `internal/dev/treesim`.
 
 **Cost.** If the relay fails while the cut lasts, the error comes one `shard_wait` later.

@@ -172,6 +172,20 @@ func TestAHealedRootDoesNotWaitForItsFrozenRelay(t *testing.T) {
 	})
 }
 
+func TestARelayThatDeliversNothingIsTriedOnce(t *testing.T) {
+	scenario(t, "", plain(20, 1, 2), func(t *testing.T, c *cluster) {
+		t.Cleanup(cutFrom(topology.Storage)(c, "root-1"))
+		for _, node := range c.topology.Replicas(0) {
+			t.Cleanup(hangDisk(c, node.Name)) // it still answers the other root's pings
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		if err := c.readFrom(ctx, c.topology.Node("root-1"), everything(), new(reading), func() {}); !fault.Is(err, fault.ShardUnavailable) {
+			t.Errorf("the query ends with %v", err)
+		}
+	})
+}
+
 // readAllFromRoot1 requires the whole answer, and returns how long it took. It calls each for every frame.
 func readAllFromRoot1(t *testing.T, c *cluster, each func()) time.Duration {
 	t.Helper()
