@@ -232,6 +232,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 ## Checking
 
+- [Restoring the eased tests](restoring-the-eased-tests.md): what each had stopped asking, and the bugs that showed again.
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
 - [The simulation asks for progress while a fault lasts](progress-while-a-fault-lasts.md): what the replicas' simulation could not see, and what it found once it could.
 - [Walks on five nodes](walks-on-five-nodes.md): the bare state machines under rosters and reseeds, and nine faults that they found.

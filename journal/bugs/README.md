@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 43 are open in whole or in part, and 839 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 46 are open in whole or in part, and 860 are fixed or closed.
 
 ## Open
 
@@ -10,7 +10,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
-- [Import's sixth repair has gaps both ways](imports-sixth-repair-has-gaps.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
@@ -20,6 +19,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
+- [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
@@ -37,16 +37,19 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
 - [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md) (security)
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
-- [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md) (promise)
+- [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
+- [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
+- [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
+- [A sudden herd delays probes](a-sudden-herd-delays-probes.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
-- [Copies of an export are compared in pairs](copies-of-an-export-are-compared-in-pairs.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
+- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
 ## Fixed
 
@@ -100,6 +103,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
 - [A late admin request undoes its successor](a-late-admin-request-undoes-its-successor.md)
 - [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md)
+- [A lone period missed its saved day](a-lone-period-missed-its-saved-day.md)
 - [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
@@ -155,6 +159,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
 - [An old release's record of a restore permitted a take-over](an-old-record-permitted-a-take-over.md)
+- [An older `catalog.json` hid the later backups, and `--keep` removed them](an-older-catalog-hid-later-backups.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
@@ -176,6 +181,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Heirs took their settings from each other](heirs-took-their-settings-from-each-other.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [Import's fifth repair failed both ways](imports-fifth-repair-failed-both-ways.md)
+- [Import's sixth repair has gaps both ways](imports-sixth-repair-has-gaps.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Leaving a seat erased what an override gave up](leaving-a-seat-erased-what-an-override-gave-up.md)
 - [Narrower rules let misreadings back in](narrower-rules-let-misreadings-back-in.md)
@@ -319,6 +325,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A row of units replaced the header](a-row-of-units-replaced-the-header.md)
 - [A run that found a night fresh left an older run to publish deleted readings](a-fresh-verdict-left-an-older-run-to-publish.md)
 - [A second column for the repeated hour was dropped](a-second-column-for-the-repeated-hour-was-dropped.md)
+- [A second settlement counted twice](a-second-settlement-counted-twice.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
 - [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
@@ -476,6 +483,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Hangs and stalls
 
+- [`--keep` failed while an old disk was mended](keep-failed-while-an-old-disk-was-mended.md)
 - [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
 - [A backup failed on a root that had not heard of a growth](a-backup-failed-on-a-root-that-lagged.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
@@ -496,8 +504,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md)
 - [A failing bucket delayed the reads and writes of local days](a-failing-bucket-delayed-local-days.md)
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
+- [A file for each generator was refused](a-file-for-each-generator-was-refused.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A harmless late reading failed the nightly job for days](a-harmless-reading-failed-the-job-for-days.md)
+- [A healed root waited for its frozen relay](a-healed-root-waited-for-its-frozen-relay.md)
 - [A job waited silently for a frozen one's lock](a-job-waited-silently-for-a-frozen-ones-lock.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A late reply to a fetch halted three sound replicas](a-late-fetch-halted-three-sound-replicas.md)
@@ -509,6 +519,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A log that hung stalled its node's tasks](a-hung-log-stalled-its-node.md)
+- [A lost file of the archive stopped the restore of other days](a-lost-archive-file-stopped-the-restore-of-other-days.md)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
@@ -535,6 +546,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
+- [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A start on a full XFS forgot the log's reserve](a-start-on-a-full-xfs-forgot-the-logs-reserve.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
@@ -554,6 +566,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle leader whose store hung stopped reads](an-idle-leader-whose-store-hung-stopped-reads.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
+- [An old client could not restore during an upgrade](an-old-client-could-not-restore-during-an-upgrade.md)
 - [An override failed when empty disks learned their founding](an-override-failed-when-empty-disks-learned-their-founding.md)
 - [An override had to be repeated](an-override-had-to-be-repeated.md)
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
@@ -607,6 +620,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The floor of an undone growth blocked the next](the-floor-of-an-undone-growth-blocked-the-next.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
 - [The manual's nginx had two mistakes](the-manuals-nginx-had-two-mistakes.md)
+- [The map listed a voter that could not vote](the-map-listed-a-voter-that-could-not-vote.md)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
 - [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md)
@@ -614,6 +628,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
 - [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md)
 - [Two placers overtook each other in step](two-placers-overtook-each-other-in-step.md)
+- [Verify failed a whole backup after a file was put back](verify-failed-after-a-file-was-put-back.md)
 - [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
 - [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
 - [Withdrawals used up the room that full disks keep for deletions](withdrawals-used-up-a-full-disks-reserve.md)
@@ -660,6 +675,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup or a restore could fail just because one of its tasks had succeeded](a-losing-attempt-failed-its-backup.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md)
+- [A cancelled list was asked for again](a-cancelled-list-was-asked-for-again.md)
 - [A clock change stopped all nights of --last](a-clock-change-stops-all-nights-of-last.md)
 - [A command that import prints may fit only one table of a folder](a-printed-command-fits-one-table-of-a-folder.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
@@ -667,6 +683,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A count that was cut got 499](a-count-that-was-cut-got-499.md)
 - [A cut, frozen or denied file ended a backup or a restore](a-cut-or-frozen-file-ended-backups-and-restores.md)
 - [A day's third patch stopped all backups on small servers](a-third-patch-stopped-a-small-servers-backups.md)
+- [A dead relay gave up a sound shard](a-dead-relay-gave-up-a-sound-shard.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
@@ -681,6 +698,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
+- [A leader is deposed by chance on uneven links](a-leader-is-deposed-by-chance-on-uneven-links.md)
 - [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
@@ -697,6 +715,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A placer was ready with an old map](a-placer-was-ready-with-an-old-map.md)
 - [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
+- [A probe that timed out counted as missing no shard](a-slow-probe-counted-as-missing-no-shard.md)
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
@@ -765,6 +784,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
+- [An idle store made no excerpt of a forecast](an-idle-store-made-no-excerpt-of-a-forecast.md)
 - [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
 - [An override gives up beside the map that it has rebuilt](an-override-gives-up-beside-its-rebuilt-map.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
@@ -776,8 +796,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Ceph refused an export at its end, since its upload had a part that the list left out](ceph-refused-uploads-with-a-spare-part.md)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
+- [Copies of an export are compared in pairs](copies-of-an-export-are-compared-in-pairs.md)
 - [Deleted samples stayed in the backups after a move and a growth](deleted-samples-stayed-after-a-move-and-a-growth.md)
 - [Deleted samples stayed in the backups if their series had gained as many](new-samples-hid-a-deletion-from-the-backups.md)
+- [Deleted values stayed in the backups if others were written at their times](deleted-values-stayed-beneath-new-ones.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md)
@@ -793,6 +815,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
+- [Lists dropped an override's warning](lists-dropped-an-overrides-warning.md)
 - [Long queries waited for old nodes during an upgrade](long-queries-waited-for-old-nodes.md)
 - [Long tables with text under an unknown name needed a flag](long-tables-needed-a-flag.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
@@ -868,7 +891,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
 - [With TLS, a cancelled export held its memory for 5.5 s](cancellation-took-five-seconds-with-tls.md)
-- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md)
 
 ### Flaky tests
 
@@ -889,6 +911,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
 - [A test sent frames without credit](a-test-sent-frames-without-credit.md)
+- [A test took a won race for a dead node](a-test-took-a-won-race-for-a-dead-node.md)
 - [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
 - [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
@@ -901,6 +924,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The checker summed beyond its record](the-checker-summed-beyond-its-record.md)
 - [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
+- [The status blamed a closed connection for a frozen node](the-status-blamed-a-closed-connection-for-a-frozen-node.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of a crowd waited for a client that had been dropped](a-crowds-test-waited-for-a-dropped-client.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
