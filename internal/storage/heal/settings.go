@@ -226,9 +226,15 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source 
 		}
 	}
 	for i, r := range told {
-		told[i].isGuess = r.isGuess || r.Abstains && len(told) < asked
+		told[i].isGuess = r.isGuess || r.Abstains && len(told) < asked || awaitParent(t, source, told)
 	}
 	return told, len(told) > 0 || slices.Contains(isOld[:], true)
+}
+
+// awaitParent reports whether a shard has been split off, and none of the replicas that have told knows its retention yet.
+func awaitParent(t *topology.Topology, shard int, told []peerSettings) bool {
+	return shard >= t.File().FirstShards() && len(told) >= topology.Replicas-1 &&
+		!slices.ContainsFunc(told, func(r peerSettings) bool { return !r.Abstains })
 }
 
 // takeOverSettings is for a spare. It fails if no replica answers, and so none could supply the seat's data either.
@@ -279,6 +285,7 @@ func (t *Tenant) hearsNews(ctx context.Context, now *topology.Topology) bool {
 	}
 	told, _ := t.askSettings(ctx, now, source)
 	heard := t.takeover.hearing(told)
+	heard.AsksParent = heard.AsksParent || awaitParent(now, source, told)
 	if heard == t.takeover || heard.save(t.Dir) != nil { // a full disk tries again
 		return false
 	}

@@ -136,22 +136,62 @@ func TestANewDiskBesideAStaleFileExpiresNothing(t *testing.T) {
 	}
 }
 
+// splitBesideStaleFiles makes a shard of heirs with a stale retention, who hear only a stale replica of their parent until letAsk.
+func (f *family) splitBesideStaleFiles() (letAsk func()) {
+	f.saveOldDay()
+	f.stop(C)
+	f.machines[C].retention = 7 * day
+	f.start(C)
+	f.restartSparesWith(7 * day)
+	letAsk = f.impose(false, func(r route) bool {
+		return r.method == "node.settings" && (r.to.Is(f.machines[A].node) || r.to.Is(f.machines[B].node))
+	})
+	f.arm()()
+	f.awaitMoves("whole", func() bool { return f.areWhole(2) })
+	return letAsk
+}
+
 func TestHeirsGoOnAskingTheirParentForItsRetention(t *testing.T) {
 	t.Parallel()
 	inFamily(t, func(f *family) {
-		f.saveOldDay()
-		f.stop(C)
-		f.machines[C].retention = 7 * day
-		f.start(C)
-		f.restartSparesWith(7 * day)
-		letAsk := f.impose(false, func(r route) bool {
-			return r.method == "node.settings" && (r.to.Is(f.machines[A].node) || r.to.Is(f.machines[B].node))
-		})
-		f.arm()()
-		f.awaitMoves("whole", func() bool { return f.areWhole(2) })
+		letAsk := f.splitBesideStaleFiles()
 		f.pass(3 * greetEvery)
 		letAsk()
 		f.pass(5*time.Second + 3*greetEvery)
 		f.expectHalves()
 	})
+}
+
+func TestTheSuccessorsOfHeirsDoNotConfirmTheirGuess(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(f *family, seat int){
+		"drained": func(f *family, seat int) {
+			heir := f.holders(1)[seat]
+			f.must(f.give(heal.Drain, heir))
+			f.awaitMoves("drained", func() bool { return f.holders(1)[seat] != heir })
+		},
+		"emptied": func(f *family, seat int) {
+			heir := f.holders(1)[seat]
+			f.wipe(heir)
+			f.start(heir)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inFamily(t, func(f *family) {
+				letAsk := f.splitBesideStaleFiles()
+				for _, seat := range []int{A, B} {
+					replace(f, seat)
+					f.pass(5 * time.Second)
+					f.awaitMoves("whole", func() bool { return f.areWhole(2) })
+				}
+				f.pass(3 * greetEvery)
+				letAsk()
+				f.pass(5*time.Second + 3*greetEvery)
+				f.expectHalves()
+				if f.live(f.holders(1)[A]).Abstains() {
+					f.t.Error("the successor never gets a vote")
+				}
+			})
+		})
+	}
 }
