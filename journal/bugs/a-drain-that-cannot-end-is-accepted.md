@@ -10,6 +10,8 @@
 
 **Fix.** Each drained heir is given a spare first, by the rule that appoints heirs. The voters must do with the rest. A growth had the same mistake the other way round, and is now refused if it would take the spares that a drain awaits.
 
-**Test.** `TestADrainOfAnHeirNeedsASpare` and `TestAGrowthLeavesADrainItsSpare`.
+A second tester found what that left: with six spares and a growth from one shard to three, a drain took the spares of the split that had yet to begin. It now counts those too. Our first try exempted the drain of any silent node, and so failed the tester's script: a query server lists all voters as silent.
+
+**Test.** `TestADrainOfAnHeirNeedsASpare`, `TestADrainLeavesAGrowthTheSparesOfItsLaterSplits` and `TestAGrowthLeavesADrainItsSpare`.
 
 **Cost.** None.

@@ -12,8 +12,8 @@
 
 **Cause.** A node was silent only if it failed to answer `map.layout`, which touches no disk. A drain waits for a node that answers to empty its disk, and `--keep` for it to list what it has set aside.
 
-**Fix.** A node whose disk fails counts as silent, so all the rules against storms apply to it too. `heal.DiskWatch` syncs one byte to the file `probe`, and asks the replica whether its log and store open and respond. The disk fails once no probe has passed for 10 s. A full disk passes, and a slow one passes now and then, which starts `heal_after` anew. [Judging a move](../judging-a-move.md) has the alternatives.
+**Fix.** A node whose disk fails counts as silent, so all the rules against storms apply to it too. `heal.DiskWatch` syncs one byte to the file `probe`, and asks the replica whether its log and store open and respond. A second tester noticed that a store can do both and still not write, so a failed seal counts too, as does EIO or EROFS when it applies an entry. The disk fails once no probe has passed for 10 s. A full disk passes, and a slow one passes now and then, which starts `heal_after` anew. [Judging a move](../judging-a-move.md) has the alternatives.
 
-**Test.** `TestAHungDiskIsReplacedByASpare`, `TestALearnerWhoseDiskFailsIsReplaced`, `TestAFullOrSlowDiskKeepsItsSeat` and `TestOnlyASpareWhoseWholeDiskFailsIsPassedOver`, with mutants.
+**Test.** `TestAHungDiskIsReplacedByASpare`, `TestALearnerWhoseDiskFailsIsReplaced`, `TestAFullOrSlowDiskKeepsItsSeat`, `TestAStoreThatCannotWriteIsADiskFailure` and `TestOnlyASpareWhoseWholeDiskFailsIsPassedOver`, with mutants.
 
 **Cost.** A spare, a fenced replica and each node of a move sync at most every 2 s. `--keep` may remove files that only an overridden store on a spare's dead disk points to, as it may for a spare that is down.

@@ -64,3 +64,19 @@ func TestAReplacedHeirCanTakeAnotherSeat(t *testing.T) {
 		t.Error("the dead heir keeps its seat, though three nodes are sound")
 	}
 }
+
+func TestADrainLeavesAGrowthTheSparesOfItsLaterSplits(t *testing.T) {
+	for _, drained := range []string{"storage-0-a", "spare-0", "spare-5"} {
+		for spares, isAccepted := range map[int]bool{6: false, 7: true} {
+			f := newFleet(1, spares)
+			f.Map.IsOpen = true
+			if err := f.give(Grow(nil, 3)); err != nil || len(f.appoint()) != 1 {
+				t.Fatalf("the growth does not begin: %v", err)
+			}
+			voters := f.Topology.Replicas(0) // a query server calls only spares, and lists all others as silent
+			if err := f.give(DrainDespite(voters[:], []string{drained})); (err == nil) != isAccepted {
+				t.Errorf("with %d spares, the drain of %s gives %v", spares, drained, err)
+			}
+		}
+	}
+}

@@ -34,13 +34,11 @@ func Grow(silent []*topology.Node, shards int) Order {
 		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
 			return slices.Contains(m.Drained, n.Name) || slices.ContainsFunc(silent, n.Is)
 		})
-		free, needed := newStock(t, spares), shards-t.Shards-len(m.Layout.Heirs)
-		for possible := range needed {
-			if len(free.complete(nil)) < topology.Replicas {
-				return fault.New(fault.BadRequest, "too few spares answer: each new shard needs three on different machines, "+
-					"and the %d that answer make %d of %d; add some with `sluice machine add` or `sluice up --add-spares`",
-					len(spares), possible, needed)
-			}
+		free, needed := newStock(t, spares), unappointed(t, shards)
+		if possible := free.takeShards(needed); possible < needed {
+			return fault.New(fault.BadRequest, "too few spares answer: each new shard needs three on different machines, "+
+				"and the %d that answer make %d of %d; add some with `sluice machine add` or `sluice up --add-spares`",
+				len(spares), possible, needed)
 		}
 		if stuck := Irreplaceable(t, awaitingSpares(t, m), free.spares()); stuck != nil {
 			return fault.New(fault.BadRequest, "too few spares answer: none would be left for the drain of %s; "+
@@ -51,6 +49,9 @@ func Grow(silent []*topology.Node, shards int) Order {
 	}
 }
 
+// unappointed returns how many shards of a growth have no heirs yet.
+func unappointed(t *topology.Topology, goal int) int { return goal - t.Shards - len(t.Layout().Heirs) }
+
 // Appointments names the heirs of some shards that are yet to be split off.
 type Appointments map[int][topology.Replicas]string
 
@@ -58,9 +59,9 @@ type Appointments map[int][topology.Replicas]string
 func (s Scene) Appointments() Appointments {
 	t, due := s.Topology, Appointments{}
 	var (
-		spares []*topology.Node
-		free   *stock
-		credit map[string]int
+		spares           []*topology.Node
+		free, lastResort *stock
+		credit           map[string]int
 	)
 	wave, begun := max(minCopies, t.Shards/growShare), len(t.Layout().Heirs)
 	end := min(t.Layout().Goal, t.Shards+wave)
@@ -74,7 +75,8 @@ func (s Scene) Appointments() Appointments {
 		}
 		if free == nil {
 			spares = slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
-			free, credit = newStock(t, s.holding(topology.NoSeat, spares)), leadership.Credit(t)
+			fresh, failed := s.empty(spares)
+			free, lastResort, credit = newStock(t, fresh), newStock(t, failed), leadership.Credit(t)
 		}
 		// One that has been an heir keeps its copy, and so is the first choice for its seat, and the last for another.
 		var unseated []*topology.Node
@@ -89,7 +91,7 @@ func (s Scene) Appointments() Appointments {
 				}
 			}
 		}
-		if heirs = newStock(t, unseated).complete(free.complete(heirs)); len(heirs) < topology.Replicas {
+		if heirs = lastResort.complete(newStock(t, unseated).complete(free.complete(heirs))); len(heirs) < topology.Replicas {
 			break // no later shard could be split before this one
 		}
 		due[child] = seatHeirs(child, heirs, credit)
@@ -98,7 +100,8 @@ func (s Scene) Appointments() Appointments {
 }
 
 func (s Scene) isUselessHeir(n *topology.Node) bool {
-	return s.lacksRoom(n.Name) || s.isDrained(n) || s.Seen[n.Name].SilentFor > s.healAfter() && !s.isHeld(n)
+	return s.lacksRoom(n.Name) || s.isDrained(n) || s.Seen[n.Name].SilentFor > s.healAfter() && !s.isHeld(n) ||
+		s.Seen[n.Name].CutOffFor > cutOffPatience(s.Topology)
 }
 
 // seatHeirs gives the spares among three nodes the seats that are left. That of the leader goes to the machine with the
@@ -156,6 +159,14 @@ func (s *stock) spares() (left []*topology.Node) {
 		left = append(left, m.spares...)
 	}
 	return left
+}
+
+// takeShards takes the spares for up to so many new shards, and returns for how many they have sufficed.
+func (s *stock) takeShards(wanted int) (taken int) {
+	for taken < wanted && len(s.complete(nil)) == topology.Replicas {
+		taken++
+	}
+	return taken
 }
 
 // complete adds spares to some nodes until there are three, or none is left on another machine. They share no rack if

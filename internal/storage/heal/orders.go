@@ -131,8 +131,19 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
 				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
 		}
+		costsSpares := slices.ContainsFunc(nodes, func(n *topology.Node) bool { return !n.IsSpare() || !slices.ContainsFunc(silent, n.Is) })
+		if costsSpares && starvesGrowth(t, m, spares) {
+			return fault.New(fault.BadRequest, "too few spares answer for both this drain and the growth to %d shards; "+
+				"add or start some first", m.Layout.Goal)
+		}
 		return nil
 	}
+}
+
+// starvesGrowth reports whether a growth has splits to begin, and some spares will not do for both those and the drains.
+func starvesGrowth(t *topology.Topology, m *placer.Map, spares []*topology.Node) bool {
+	free, needed := newStock(t, spares), unappointed(t, m.Layout.Goal)
+	return needed > 0 && (free.takeShards(needed) < needed || Irreplaceable(t, awaitingSpares(t, m), free.spares()) != nil)
 }
 
 // awaitingSpares returns the drained voters that have no successor yet.

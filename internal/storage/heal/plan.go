@@ -37,8 +37,10 @@ const (
 type Sighting struct {
 	// SilentFor is how long it has not answered, or 0 if it has answered the last call. A disk that fails is no answer.
 	SilentFor time.Duration
-	// CutOffFor is how long a broken link has kept it from the seat that it has copied.
+	// CutOffFor is how long it has been unable to get to the seat that it was given, as when a link is broken.
 	CutOffFor time.Duration
+	// FailedAt is when that had last gone on for too long, if ever.
+	FailedAt time.Time
 	// Holds is the seat whose data it has, if it has answered and has room.
 	Holds *topology.Seat
 	// DropsCopy says that as an heir it would give up that data for another seat, although a cut may count on it.
@@ -114,7 +116,7 @@ func (s Scene) Plan() Plan {
 		}
 		// One that has been copying this seat cannot empty its disk until the seat is filled.
 		spare := Successor(t, leaver, s.holding(leaver.Seat(), spares), incoming)
-		spare = cmp.Or(spare, Successor(t, leaver, s.holding(topology.NoSeat, spares), incoming))
+		spare = cmp.Or(spare, s.emptySuccessor(leaver, spares, incoming))
 		if spare != nil && s.shouldReplace(spare, leaver) {
 			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica, Source: source.Name}
 			spares = slices.DeleteFunc(spares, spare.Is)
@@ -130,10 +132,28 @@ func (s Scene) Plan() Plan {
 func (s Scene) betterLinked(shard int, spares []*topology.Node, incoming map[string]int) *topology.Node {
 	l := s.Topology.Layout().Learners[shard]
 	leaver := s.Topology.Replicas(shard)[l.Seat]
-	if s.Seen[l.Node].CutOffFor <= min(s.healAfter(), learnerPatience)+linkPatience || len(s.holding(leaver.Seat(), spares)) >= maxCutOff {
+	if s.Seen[l.Node].CutOffFor <= cutOffPatience(s.Topology) || len(s.holding(leaver.Seat(), spares)) >= maxCutOff {
 		return nil
 	}
-	return Successor(s.Topology, leaver, s.holding(topology.NoSeat, spares), incoming)
+	return s.emptySuccessor(leaver, spares, incoming)
+}
+
+func (s Scene) emptySuccessor(leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
+	fresh, failed := s.empty(spares)
+	return cmp.Or(Successor(s.Topology, leaver, fresh, incoming), Successor(s.Topology, leaver, failed, incoming))
+}
+
+// empty returns the spares that hold nothing. Those that have failed to get to a seat are the last resort, the latest last.
+func (s Scene) empty(spares []*topology.Node) (fresh, failed []*topology.Node) {
+	for _, n := range s.holding(topology.NoSeat, spares) {
+		if s.Seen[n.Name].FailedAt.IsZero() {
+			fresh = append(fresh, n)
+		} else {
+			failed = append(failed, n)
+		}
+	}
+	slices.SortStableFunc(failed, func(a, b *topology.Node) int { return s.Seen[a.Name].FailedAt.Compare(s.Seen[b.Name].FailedAt) })
+	return fresh, failed
 }
 
 func (s Scene) healAfter() time.Duration { return cmp.Or(s.Topology.HealAfter, DefaultAfter) }

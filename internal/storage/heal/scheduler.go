@@ -24,10 +24,9 @@ type Scheduler struct {
 	// silent holds since when each watched node has not answered, or its disk has failed. A placer that comes to lead counts anew.
 	silent map[string]time.Time
 	// full holds when nodes last lacked room. One that has emptied its disk since would only fill it again.
-	full map[string]time.Time
-	// cutOff holds since when a broken link has kept each learner from its seat.
-	cutOff map[string]time.Time
-	relay  relay
+	full    map[string]time.Time
+	cutOffs cutOffs
+	relay   relay
 	// told is the last layout that the scheduler has sent out.
 	told topology.Layout
 	// seen is what the last of so many looks has found.
@@ -40,7 +39,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for s.Placer.AwaitLead(ctx) {
 		leading, resign := context.WithCancel(ctx)
 		go s.usher(leading)
-		s.silent, s.full, s.cutOff, s.seen = map[string]time.Time{}, map[string]time.Time{}, nil, nil
+		s.silent, s.full, s.cutOffs, s.seen = map[string]time.Time{}, map[string]time.Time{}, cutOffs{failed: map[string]time.Time{}}, nil
 		for s.Placer.Leads() && ctx.Err() == nil {
 			changed := s.Placers.Topology.Changed()
 			var next <-chan time.Time
@@ -165,20 +164,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		}
 		silent[n.Name], seen[n.Name] = since, Sighting{SilentFor: max(time.Since(since), 1)}
 	}
-	s.noteCutOffLearners(t, answers, seen)
+	s.cutOffs.note(t, answers, seen)
 	s.silent, s.told, s.seen, s.looks = silent, layout, seen, s.looks+1
 	return seen
-}
-
-func (s *Scheduler) noteCutOffLearners(t *topology.Topology, answers map[string]Standing, seen map[string]Sighting) {
-	cutOff := map[string]time.Time{}
-	for shard, l := range t.Layout().Learners {
-		if voters := t.Replicas(shard); slices.ContainsFunc(voters[:], func(n *topology.Node) bool { return answers[n.Name].HasCutOffLearner }) {
-			cutOff[l.Node] = cmp.Or(s.cutOff[l.Node], time.Now())
-			sighting := seen[l.Node]
-			sighting.CutOffFor = time.Since(cutOff[l.Node])
-			seen[l.Node] = sighting
-		}
-	}
-	s.cutOff = cutOff
 }

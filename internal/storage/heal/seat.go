@@ -2,6 +2,7 @@ package heal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // The notes in a storage node's folder.
@@ -103,12 +105,19 @@ type Tenant struct {
 func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 	holder := t.Placers.Topology
 	t.takeover = readTakeover(t.Dir, settingsOf(holder.Snapshot()))
-	for saved := holder.Snapshot().Layout().Revision; ; {
+	saved := holder.Snapshot().Layout().Revision
+	if self := holder.Snapshot().Node(t.Self.Name); t.Self.IsSpare() && self != nil && !self.IsSpare() {
+		saved = 0 // its disk may have filled since
+	}
+	for {
 		changed := holder.Changed()
 		hasAsked := t.HasAsked() || t.askMap(ctx)
 		now, wanted := holder.Snapshot(), topology.NoSeat
-		if layout := now.Layout(); layout.Revision > saved && t.Dir.SaveNote(layoutNote, savedLayout{now.Cluster, layout}) == nil {
-			saved = layout.Revision
+		var unsaved error
+		if layout := now.Layout(); layout.Revision > saved {
+			if unsaved = t.Dir.SaveNote(layoutNote, savedLayout{now.Cluster, layout}); unsaved == nil {
+				saved = layout.Revision
+			}
 		}
 		if self := now.Node(t.Self.Name); self != nil {
 			wanted = self.Seat()
@@ -119,7 +128,8 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 				return wanted, true
 			}
 		case t.Self.IsSpare():
-			if t.takeOverSettings(ctx, now, wanted) {
+			// A disk that has no room for the layout has none for the notes of Move.
+			if !errors.Is(disk.WriteError(unsaved), disk.ErrFull) && t.takeOverSettings(ctx, now, wanted) {
 				return wanted, true
 			}
 		case hasAsked && t.mayLeave(ctx, now, wanted):
@@ -176,7 +186,7 @@ func (t *Tenant) Awaits() string {
 		return "waits for the map, which may have a seat for it"
 	}
 	if self := t.Placers.Topology.Snapshot().Node(t.Self.Name); self != nil && !self.IsSpare() {
-		return fmt.Sprintf("is to take a seat in shard %d, once a replica has told it the shard's settings", self.Shard)
+		return fmt.Sprintf("is to take a seat in shard %d, once its disk has room and a replica has told it the shard's settings", self.Shard)
 	}
 	return ""
 }

@@ -54,8 +54,9 @@ type Standing struct {
 	Holds *topology.Seat `json:",omitzero"`
 	// DiskFails makes it count as silent.
 	DiskFails bool `json:",omitzero"`
-	// HasCutOffLearner is as in a Replica.
-	HasCutOffLearner bool `json:",omitzero"`
+	// HasCutOffLearner and Unreached are as in a Replica.
+	HasCutOffLearner bool   `json:",omitzero"`
+	Unreached        string `json:",omitzero"`
 	// GuardsCopy says that as an heir it takes another seat only on its parent's word. Release cbf88cf3 does not ask.
 	GuardsCopy bool `json:",omitzero"`
 }
@@ -78,6 +79,8 @@ type Replica interface {
 	DiskFailure() error
 	// HasCutOffLearner reports whether a broken link keeps its shard's learner from the seat.
 	HasCutOffLearner() bool
+	// Unreached names a node that it needs for a move and cannot reach, if there is one.
+	Unreached() string
 	// RetentionVotes returns nil if it cannot tell.
 	RetentionVotes(context.Context) *retention.Votes
 	// Abstains reports whether it has no vote on the cutoff, which lasts until EndAbstention.
@@ -94,10 +97,12 @@ func (s Spreader) standing() Standing {
 		return Standing{}
 	case s.Disk.Check() != nil:
 		return Standing{DiskFails: true}
-	case s.Replica != nil && s.Replica.IsFull():
+	case s.Replica == nil:
+		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true}
+	case s.Replica.IsFull():
 		return Standing{}
 	default:
-		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true, HasCutOffLearner: s.Replica != nil && s.Replica.HasCutOffLearner()}
+		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true, HasCutOffLearner: s.Replica.HasCutOffLearner(), Unreached: s.Replica.Unreached()}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -155,6 +154,8 @@ type releaseRequest struct {
 	Founding raft.Founding
 	// ServesSince is the time of the caller's last override, if it still serves, and beside none of the nodes that it asks.
 	ServesSince int64 `json:",omitzero"`
+	// Leaver is the node that asks, if the caller only passes that on.
+	Leaver raft.NodeID `json:",omitzero"`
 }
 
 // answerRelease consents only if this replica is whole, and the map has a roster with another voter in the caller's seat.
@@ -169,7 +170,7 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 		s.guests.step()
 		s.liaison.wantedMark = s.node.Roster().Index
 		return func() bool {
-			return s.node.CanDoWithout(raft.NodeID(from.ID())) && s.liaison.mark >= s.node.Roster().Index
+			return s.node.CanDoWithout(cmp.Or(req.Leaver, raft.NodeID(from.ID()))) && s.liaison.mark >= s.node.Roster().Index
 		}
 	})
 	switch v := s.view.Load(); {
@@ -243,10 +244,15 @@ func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (datadi
 		named     [][raft.Size]raft.NodeID
 		failures  error
 	)
+	r.leavingSince = cmp.Or(r.leavingSince, time.Now())
 	for seat, node := range seated {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		voters, err := wire.CallJSON[[raft.Size]raft.NodeID](ctx, r.cfg.Network, node, releaseCall, req)
-		if cancel(); err != nil {
+		voters, err := r.askRelease(ctx, node, req)
+		if err != nil && time.Since(r.leavingSince) > relayReleaseAfter {
+			if relayed, failure := r.askReleaseThrough(ctx, seated[(seat+1)%raft.Size], node, req); failure == nil {
+				voters, err = relayed, nil
+			}
+		}
+		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %s", node.Name, fault.From(err).Message))
 			continue
 		}

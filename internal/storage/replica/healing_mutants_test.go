@@ -12,8 +12,16 @@ func TestMovesCatchMutants(t *testing.T) {
 		"the scrub only rests":        {"TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests", "scrub/scrub.go", "f.store.Load().Peek()", ""},
 		"a dead spare holds files":    {"../archive/TestOnlyASpareWhoseWholeDiskFailsIsPassedOver", "../archive/overridden.go", "probeDisk() != nil", "false"},
 		"a cut-off leader stays":      {"TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth", "lead.go", " || r.links.isCutOff.Load()", ""},
-		"a cut-off learner is seated": {"TestALearnerThatIsCutOffFromAPeerIsReplaced", "guests.go", "e.Refills || isCutOff", "e.Refills"},
+		"a cut-off learner is seated": {"TestNoVoterMakesWayForALearnerThatIsCutOff", "guests.go", "e.Refills || isCutOff", "e.Refills"},
 		"nobody relays a call":        {"TestASpareThatIsCutOffFromTheSchedulerTakesASeat", "../heal/scheduler.go", "maps.Copy(answers, <-relayed)", "<-relayed"},
+
+		"only voters report a link":      {"TestASpareThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "peersAnswer := true", "peersAnswer := false"},
+		"a failed spare is chosen again": {"TestASpareThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "c.failed[name] = now", ""},
+		"a cut-off heir stays":           {"TestAnHeirThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "len(working) > 0", "false"},
+		"a full spare takes a seat":      {"TestASpareOnAFullDiskTakesNoSeat", "../heal/seat.go", "disk.WriteError(unsaved)", "nil"},
+		"a relay asks for itself":        {"TestADrainedNodeLeavesWithoutALinkToItsSuccessor", "release_relay.go", "raft.NodeID(from.ID())", "0"},
+		"a failed seal is no fault":      {"TestAStoreThatCannotWriteIsADiskFailure", "status.go", "return s.store.Load().SealFailure()", "return nil"},
+		"a successor confirms a guess":   {"TestTheSuccessorsOfHeirsDoNotConfirmTheirGuess", "../heal/settings.go", "shard >= t.File().FirstShards()", "false"},
 
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
 		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},

@@ -110,3 +110,27 @@ func TestAnIdleLeaderNoticesItsHungStoreWhileTheScrubRests(t *testing.T) {
 		s.await("handed over", func() bool { return s.status(second).Leader != s.machines[leader].node.Name })
 	})
 }
+
+func TestAStoreThatCannotWriteIsADiskFailure(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		time.Sleep(time.Second)
+		for failure, counts := range map[error]bool{syscall.EIO: true, syscall.ENOSPC: false, syscall.ECONNRESET: false} {
+			if s.live(B).session.Load().applier.Fail(failure); (s.live(B).DiskFailure() != nil) != counts {
+				s.t.Errorf("after %v, the disk's failure is %v", failure, s.live(B).DiskFailure())
+			}
+		}
+		s.save(x.with(1))
+		s.machines[C].intercept(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/"+datadir.StoreDir) {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		if s.live(C).session.Load().store.Load().Flush(s.t.Context()) == nil || s.live(C).DiskFailure() == nil {
+			s.t.Error("a store that cannot seal counts as sound")
+		}
+		s.machines[C].intercept(func(errorfs.Op) error { return nil })
+		s.await("sound", func() bool { return s.live(C).DiskFailure() == nil })
+	})
+}

@@ -24,6 +24,8 @@ type linkWatch struct {
 	self     *topology.Node
 	network  wire.Network
 	isCutOff atomic.Bool
+	// unreached is the first node that failed the last round of calls, or nil.
+	unreached atomic.Pointer[topology.Node]
 }
 
 func newLinkWatch(cfg Config) *linkWatch {
@@ -36,12 +38,29 @@ func (w *linkWatch) isLearner() bool { return w.self.Is(w.nodes.Snapshot().Learn
 
 func (w *linkWatch) run(ctx context.Context, onChange func()) {
 	for ctx.Err() == nil {
-		isCutOff := slices.ContainsFunc(w.needed(), func(n *topology.Node) bool { return w.call(ctx, n, []byte{1}) != nil })
-		if w.isCutOff.Swap(isCutOff) != isCutOff {
+		w.unreached.Store(w.findUnreached(ctx))
+		if isCutOff := w.unreached.Load() != nil; w.isCutOff.Swap(isCutOff) != isCutOff {
 			onChange()
 		}
 		timing.Sleep(ctx, reachEvery)
 	}
+}
+
+func (w *linkWatch) findUnreached(ctx context.Context) *topology.Node {
+	for _, n := range w.needed() {
+		if w.call(ctx, n, []byte{1}) != nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// Unreached names a learner's peer, or a voter's heir, that the replica cannot reach, if there is one.
+func (r *Replica) Unreached() string {
+	if n := r.links.unreached.Load(); n != nil {
+		return n.Name
+	}
+	return ""
 }
 
 // needed returns a learner's peers, or a voter's heirs.

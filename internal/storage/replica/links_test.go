@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,5 +62,62 @@ func TestALeaderThatIsCutOffFromAnHeirStopsNoGrowth(t *testing.T) {
 		defer f.sever(leader, f.heirs[0])()
 		letCut()
 		f.expectHalves()
+	})
+}
+
+func TestASpareThatOnlyARootReachesIsReplaced(t *testing.T) {
+	for name, begin := range map[string]func(*cluster){
+		"healing": func(c *cluster) { c.kill(C) },
+		"a drain": func(c *cluster) { c.must(c.give(heal.Drain, C)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				for _, spare := range []int{G, H} {
+					defer c.sever(A, spare)()
+					defer c.sever(B, spare)()
+				}
+				begin(c)
+				for _, next := range []int{H, I} {
+					c.pass(20 * time.Second)
+					c.machines[next].isGone = false
+					c.start(next)
+				}
+				c.awaitHealedWithout(C, G, H)
+			})
+		})
+	}
+}
+
+func TestASpareOnAFullDiskTakesNoSeat(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.machines[G].fill(true)
+		c.kill(C)
+		if c.pass(time.Minute); c.seatOf(G).Shard == 0 {
+			c.t.Fatal("it has ended its run for a seat that it cannot note")
+		}
+		c.machines[G].repair()
+		c.awaitHealedWithout(C)
+	})
+}
+
+func TestAnHeirThatOnlyARootReachesIsReplaced(t *testing.T) {
+	t.Parallel()
+	inFamily(t, func(f *family) {
+		letCut := f.arm()
+		cutOff := f.heirs[0]
+		for _, voter := range []int{A, B, C} {
+			defer f.sever(voter, cutOff)()
+		}
+		letCut()
+		f.pass(3 * time.Minute)
+		f.awaitMoves("split", func() bool { return f.areWhole(2) && !slices.Contains(f.holders(1), cutOff) })
+	})
+}
+
+func TestADrainedNodeLeavesWithoutALinkToItsSuccessor(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		defer c.sever(C, G)()
+		c.replace(C)
+		c.awaitHolders(A, B, G)
 	})
 }

@@ -114,9 +114,11 @@ type Replica struct {
 	frozenFor raft.HistoryID
 	// pairSince is when AskToLeave began to get the consent of only a pair.
 	pairSince time.Time
-	opened    time.Time
-	wasUnused bool
-	abstains  atomic.Bool
+	// leavingSince is when it first asked the voters to release it.
+	leavingSince time.Time
+	opened       time.Time
+	wasUnused    bool
+	abstains     atomic.Bool
 	// lacksArchive and links are for leadership.Report.
 	lacksArchive atomic.Bool
 	links        *linkWatch
@@ -165,6 +167,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	cfg.Network.Handle(wire.Raft, r.answerRaft)
 	wire.HandleJSON(cfg.Network, releaseCall, r.answerRelease)
+	wire.HandleJSON(cfg.Network, relayReleaseCall, r.relayRelease)
 	wire.HandleJSON(cfg.Network, holdsCall, r.answerHolds)
 	wire.HandleJSON(cfg.Network, wire.HoldsSaved, r.answerHoldsSaved)
 	wire.HandleJSON(cfg.Network, wire.EditedSince, r.answerEdited)

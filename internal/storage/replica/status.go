@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -272,10 +273,15 @@ func (r *Replica) DiskFailure() error {
 	if err := r.mountFailure.Load(); err != nil && *err != nil && !errors.Is(disk.WriteError(*err), store.ErrFull) {
 		return *err
 	}
-	if s := r.session.Load(); s.isStalled() || s.stuckReads.Load() > 0 {
+	s := r.session.Load()
+	if s.isStalled() || s.stuckReads.Load() > 0 {
 		return errors.New("a read or a write has not finished")
 	}
-	return nil
+	// The applier also fails for what peers or the archive do, and keeps a refill's failure throughout the next.
+	if err := s.applier.Failure(); s.refiller.Progress() == nil && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)) {
+		return err
+	}
+	return s.store.Load().SealFailure()
 }
 
 // IsFull reports whether the disk lacks room for the log or the store.
