@@ -8,7 +8,9 @@
 
 **Cause.** A retired node empties its disk only on the word of all three voters, and asked each directly.
 
-**Fix.** It still needs all three. After 10 s it also asks each voter that has not consented through another. Choosing another spare would not help with a link that breaks later.
+**Fix.** It still needs all three. After 10 s it also asks its successor through another voter. Choosing another spare would not help with a link that breaks later.
+
+We first relayed to any voter. But `TestARetiredDiskIsEmptiedOnlyOnTheWordOfThreeWholeVoters` requires that a node which is cut off from a former peer keeps its disk, so that drain still waits for the link.
 
 **Test.** `TestADrainedNodeLeavesWithoutALinkToItsSuccessor`, with a mutant.
 

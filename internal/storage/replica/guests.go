@@ -247,7 +247,7 @@ func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (datadi
 	r.leavingSince = cmp.Or(r.leavingSince, time.Now())
 	for seat, node := range seated {
 		voters, err := r.askRelease(ctx, node, req)
-		if err != nil && time.Since(r.leavingSince) > relayReleaseAfter {
+		if err != nil && seat == r.self && time.Since(r.leavingSince) > relayReleaseAfter {
 			if relayed, failure := r.askReleaseThrough(ctx, seated[(seat+1)%raft.Size], node, req); failure == nil {
 				voters, err = relayed, nil
 			}

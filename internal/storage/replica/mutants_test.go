@@ -381,7 +381,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"if a.cfg.HasMissedLoss(e) {", "if false {"},
 		"a hold outlasts a retreat that its replica missed": {"TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat", "../store/apply.go",
 			"s.Retreat = s.Index", ""},
-		"one read error is damage": {"TestAPassingReadErrorLosesNothing", "datadir/store.go",
+		"one read error is damage": {"TestDamageThatPassesBetweenTwoOpensIsNone", "datadir/store.go",
 			"openAttempts = 3", "openAttempts = 1"},
 		"a damaged log is erased": {"TestALogThatCannotBeReadIsKept", "wal/salvage.go",
 			"return found, l.copyAside()", "return found, nil"},

@@ -159,6 +159,9 @@ func TestHeirsGoOnAskingTheirParentForItsRetention(t *testing.T) {
 		letAsk()
 		f.pass(5*time.Second + 3*greetEvery)
 		f.expectHalves()
+		if f.live(f.holders(1)[A]).Abstains() {
+			f.t.Error("the heir never gets a vote")
+		}
 	})
 }
 
