@@ -385,7 +385,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"openAttempts = 3", "openAttempts = 1"},
 		"a damaged log is erased": {"TestALogThatCannotBeReadIsKept", "wal/salvage.go",
 			"return found, l.copyAside()", "return found, nil"},
-		"a log needs the entries that its store holds": {"TestBadSectorsInEntriesThatTheStoresHoldCostNothing",
+		"a log needs the entries that its store holds": {"TestLogsWithoutOutlinesBeginAfterWhatTheirStoresHold",
 			"wal/salvage.go", "stored.Base.Index > l.state.Raft.Base.Index", "false"},
 		"the log is not scrubbed": {"TestBadSectorsInEntriesThatTheStoresHoldCostNothing", "session.go",
 			"	s.logScrub.Step(s.now, s.entries)\n", ""},

@@ -32,3 +32,20 @@ func TestDamageThatPassesBetweenTwoOpensIsNone(t *testing.T) {
 		}
 	}
 }
+
+// Without its outline, a log cannot bridge a gap that has a roster.
+func TestLogsWithoutOutlinesBeginAfterWhatTheirStoresHold(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		written := s.fill("x", 100)
+		s.flush(A, B, C)
+		s.save(y.with(1)) // only the logs have this
+		written[y] = 1
+		for i := range s.machines {
+			s.end(i, 100)
+			s.damage(i, s.files(i, "log/*.log")[0], 0, 512)
+			s.must(s.machines[i].disk.RemoveAll("/data/log/outline"))
+		}
+		s.start(A, B, C)
+		s.expect(written, A, B, C)
+	})
+}
