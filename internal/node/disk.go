@@ -35,7 +35,7 @@ func (s *storageNode) disk(dataDir string) *status.Disk {
 
 // setAside returns the folders in which a replica keeps anything that it no longer uses.
 func setAside(dataDir string) (folders []string) {
-	for _, name := range []string{datadir.DamagedDir, datadir.OverriddenDir} {
+	for _, name := range []string{datadir.DamagedDir, datadir.OverriddenDir, datadir.UndeletableDir} {
 		folder := filepath.Join(dataDir, name)
 		if entries, _ := os.ReadDir(folder); len(entries) > 0 { // usually there is no such folder
 			folders = append(folders, folder)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
+	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -130,6 +131,38 @@ func (f *files) scrub() (wereDamaged bool, _ error) {
 }
 
 func (f *files) write(state register.State) error {
+	if _, err := f.fs.Stat(f.path(f.last.Sequence + 1)); disk.IsUnreadable(err) {
+		return f.replaceFolder(state)
+	}
+	return f.overwrite(state)
+}
+
+// replaceFolder saves a state in a new folder, since a file with a damaged inode can be neither written nor replaced.
+func (f *files) replaceFolder(state register.State) error {
+	fresh, root := &files{fs: f.fs, dir: f.dir + ".new", last: f.last}, f.fs.PathDir(f.dir)
+	if err := disk.MakeDir(f.fs, fresh.dir); err != nil {
+		return err
+	}
+	for range 2 {
+		if err := fresh.overwrite(state); err != nil {
+			return err
+		}
+	}
+	if err := disk.SetAside(f.fs, f.dir, f.fs.PathJoin(root, datadir.UndeletableDir)); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(fresh.dir, f.dir); err != nil {
+		return disk.WriteError(err)
+	}
+	f.last = fresh.last // even if the sync fails, the next state must get a higher number than both files have
+	if err := disk.SyncDir(f.fs, root); err != nil {
+		return err
+	}
+	f.failingSince.Store(nil)
+	return nil
+}
+
+func (f *files) overwrite(state register.State) error {
 	next := saved{fileVersion, f.last.Cluster, f.last.Sequence + 1, state}
 	text, err := json.Marshal(next)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
@@ -151,6 +152,27 @@ func TestFormattingRefusesACopyOfTheClustersOwnMap(t *testing.T) {
 		err := Format(f.fs, "", cluster)
 		if _, isKept := f.read(0); isKept != (cluster == "ours") || isKept != (err != nil) {
 			t.Errorf("formatting for %s gives %v, and keeps the map: %t", cluster, err, isKept)
+		}
+	}
+}
+
+func TestAFileWithADamagedInodeIsLeftBehind(t *testing.T) {
+	for _, name := range []string{"map/0", "map/1"} {
+		mem := vfs.NewMem()
+		save(t, newFiles(mem, "ours"), 1, 2)
+		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if _, err := mem.Stat("undeletable/map"); op.Path == name && err != nil {
+				return syscall.EBADMSG
+			}
+			return nil
+		}))
+		f := newFiles(fs, "ours")
+		if _, found, err := f.load(); !found {
+			t.Fatalf("the other file is not read: %v", err)
+		}
+		for number := uint64(3); number < 6; number++ {
+			save(t, f, number)
+			reopen(t, fs, number)
 		}
 	}
 }
