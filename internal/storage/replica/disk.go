@@ -100,6 +100,9 @@ func (r *Replica) mount(ctx context.Context) error {
 		}
 		return r.mountWithout(ctx, err)
 	}
+	if !contents.State.Lost {
+		s.store.BoundSetAside(contents.Log.Last().Index)
+	}
 	s.noteUpgrade(contents)
 	contents.State.Version = max(contents.State.Version, version4)
 	s.begin(log, contents)

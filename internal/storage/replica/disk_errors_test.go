@@ -17,10 +17,10 @@ import (
 )
 
 // failFiles fails every call with a file whose name matches, wherever its folder moves.
-func (m *machine) failFiles(pattern string, err error) {
+func (m *machine) failFiles(pattern string) {
 	m.intercept(func(op errorfs.Op) error {
 		if matches, _ := path.Match(pattern, path.Base(op.Path)); matches {
-			return err
+			return syscall.EIO
 		}
 		return nil
 	})
@@ -86,7 +86,7 @@ func TestAReadErrorAtEveryStartCostsNothingOnceItHasPassed(t *testing.T) {
 				s.write("trimmed", 200, A, B, C)
 				s.crash(A, B, C)
 				for _, m := range s.machines {
-					m.failFiles(pattern, syscall.EIO)
+					m.failFiles(pattern)
 					_ = s.boot(m) // a store without any manifest stops its node
 				}
 				time.Sleep(5 * time.Second)
@@ -104,7 +104,7 @@ func TestALeaderThatCannotSealHandsOver(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		time.Sleep(time.Minute) // until the preferred replica leads
 		leader, _, _ := s.leader()
-		s.machines[leader].failFiles("MANIFEST.new", syscall.EIO)
+		s.machines[leader].failFiles("MANIFEST.new")
 		for i := range int64(40) {
 			s.must(s.writers[0].Delete(s.t.Context(), deletion("other", i, i)))
 			time.Sleep(100 * time.Millisecond)
@@ -143,7 +143,7 @@ func TestARefilledStoreKeepsItsBranchInACrash(t *testing.T) {
 func TestAStoreGetsItsBranchOnceAnErrorHasPassed(t *testing.T) {
 	t.Parallel()
 	inStory(t, options{}, func(s *story) {
-		s.machines[C].failFiles("BRANCH-*", syscall.EIO)
+		s.machines[C].failFiles("BRANCH-*")
 		s.restartAll(1)
 		s.settle(A, B, C)
 		s.machines[C].intercept(nil)

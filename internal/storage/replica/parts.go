@@ -114,9 +114,10 @@ func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Le
 		Store: held, Peers: storePeers{s.peers}, Ledger: s.cfg.Ledger, Log: s.cfg.Log,
 		BatchBytes: s.cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: s.cfg.random,
 		Guard:      func(attempt func(context.Context) error) error { return s.borrowers.run(&s.borrowers.refill, attempt) },
-		Replicated: s.replicated, HasLost: s.hasHadLoss,
-		IsUrgent: func() bool { return !s.view.Load().peersSuffice },
-		OnCopied: s.nameCopy,
+		Replicated: s.replicated,
+		IsHeld:     func(ctx context.Context, folder string, source int) bool { return isHeldByPeer(ctx, s, folder, source) },
+		IsUrgent:   func() bool { return !s.view.Load().peersSuffice },
+		OnCopied:   s.nameCopy,
 		OnReplaced: func(err error) {
 			if err == nil { // an empty store has no name yet
 				err = s.nameStore(s.view.Load().History)

@@ -36,6 +36,8 @@ type Store struct {
 
 	current atomic.Pointer[store.Store]
 	named   naming
+	// setAsideAs is where Open has moved a store.
+	setAsideAs string
 }
 
 // Load returns the store that was last opened. While it is being replaced, it fails with store.ErrClosed.
@@ -59,6 +61,7 @@ func (s *Store) Open() error {
 	}
 	err := store.Format(s.Dir.FS, path, s.Identity)
 	if errors.Is(err, os.ErrExist) || errors.Is(err, store.ErrCorrupt) { // files without a manifest that can be read
+		s.setAsideAs, _ = disk.FreePath(s.Dir.FS, s.Dir.Path(DamagedDir), StoreDir) // SetAside reports a failure
 		if err = s.Dir.SetAside(DamagedDir, StoreDir); err == nil {
 			err = store.Format(s.Dir.FS, path, s.Identity)
 		}

@@ -109,7 +109,7 @@ func New(ctx context.Context, cfg Config) *Heir {
 		Random:     cfg.Random,
 		Guard:      func(attempt func(context.Context) error) error { return attempt(h.ctx) },
 		IsUrgent:   func() bool { return false },
-		HasLost:    func() bool { return h.parents.line.History.LostAt > 0 },
+		IsHeld:     func(context.Context, string, int) bool { return false }, // its stores name no branch
 		Replicated: func() uint64 { return h.parents.line.Last.Index },
 		OnCopied: func(_ context.Context, dir string, _ int) error {
 			return h.folder(dir).SaveNote(lineNote, h.parents.line)

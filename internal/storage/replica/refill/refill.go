@@ -48,8 +48,8 @@ type Config struct {
 	IsUrgent func() bool
 	// Replicated returns the last entry that two other replicas are known to have.
 	Replicated func() uint64
-	// HasLost reports whether the shard has ever given up data, which a store that was set aside may still hold.
-	HasLost func() bool
+	// IsHeld reports whether a peer is known to have every write of the store that was set aside in a folder.
+	IsHeld func(ctx context.Context, folder string, source int) bool
 	// OnCopied is called with a complete copy, before that becomes the store.
 	OnCopied func(ctx context.Context, dir string, source int) error
 	// OnReplaced is called with the result of datadir.Store.Replace.
@@ -191,8 +191,11 @@ func (r *Refiller) replaceStore(path string) error {
 // makeRoom deletes a store that could not be opened, or else the one that is to be replaced.
 // Either may hold the last good copy of something, so it first reads the peer's whole snapshot.
 func (r *Refiller) makeRoom(from *download) error {
-	setAside := r.damagedStores()
+	setAside, kept := r.damagedStores(from)
 	if len(setAside) == 0 && !r.storeIsInTheWay(from.size-r.copy.bytes) {
+		if len(kept) > 0 {
+			return fmt.Errorf("the folder %s may hold what the shard has lost, so only an operator may delete it to make room", kept[0])
+		}
 		return nil
 	}
 	if len(setAside) == 0 && r.cfg.Replicated() < r.cfg.Store.Load().Applied() {
@@ -212,15 +215,19 @@ func (r *Refiller) makeRoom(from *download) error {
 	return r.replaceStore("")
 }
 
-// damagedStores lists the stores that could not be opened. After a loss they may hold what no peer has, so they don't count.
-func (r *Refiller) damagedStores() (folders []string) {
+// damagedStores lists the stores that could not be opened: those that the source holds, and the others.
+func (r *Refiller) damagedStores(from *download) (held, kept []string) {
 	names, _ := r.dir.FS.List(r.dir.Path(datadir.DamagedDir)) // usually there is no such folder
 	for _, name := range names {
-		if strings.HasPrefix(name, datadir.StoreDir) && !r.cfg.HasLost() {
-			folders = append(folders, r.dir.FS.PathJoin(datadir.DamagedDir, name))
+		switch folder := r.dir.FS.PathJoin(datadir.DamagedDir, name); {
+		case !strings.HasPrefix(name, datadir.StoreDir):
+		case r.cfg.IsHeld(from.ctx, folder, from.source):
+			held = append(held, folder)
+		default:
+			kept = append(kept, folder)
 		}
 	}
-	return folders
+	return held, kept
 }
 
 // storeIsInTheWay reports whether so many more bytes would fit the disk without the store.

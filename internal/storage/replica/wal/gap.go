@@ -28,7 +28,8 @@ func (l *Log) scanPastGaps(s *segment, offset int64, log *raft.Log) (joined bool
 // bridgeGap adds the entries that are missing before the next record of s, and returns the place of that.
 func (l *Log) bridgeGap(s *segment, log *raft.Log) (_ place, ok bool) {
 	last := log.Last()
-	for at, h := range headersIn(s.readRest(), s.place()) {
+	data, _ := s.readRest()
+	for at, h := range headersIn(data, s.place()) {
 		end := h.before()
 		if end.Index <= last.Index {
 			continue

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 )
 
 // LastRemaining returns the last entry whose header can still be read in the folder of a damaged log, or zero.
+// With an error, later ones may follow it.
 func LastRemaining(fs vfs.FS, dir string) (last raft.Position, _ error) {
 	names, err := fs.List(dir)
 	slices.Sort(names)
@@ -21,17 +23,25 @@ func LastRemaining(fs vfs.FS, dir string) (last raft.Position, _ error) {
 			continue
 		}
 		s, err := openSegment(Options{FS: fs, Dir: dir}, uint32(number))
-		if disk.IsUnreadable(err) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return last, err
 		}
-		for _, h := range headersIn(s.readRest(), s.place()) {
-			last = h.Position
-		}
-		if err := s.file.Close(); err != nil || last.Index > 0 {
+		last, err = s.lastRemaining()
+		if err := errors.Join(err, s.file.Close()); err != nil || last.Index > 0 {
 			return last, err
 		}
 	}
 	return last, err
+}
+
+func (s *segment) lastRemaining() (last raft.Position, _ error) {
+	data, unreadEnd := s.readRest()
+	var offset int64
+	for at, h := range headersIn(data, s.place()) {
+		last, offset = h.Position, int64(at.Offset)
+	}
+	if unreadEnd > offset {
+		return last, disk.Corrupt(s.path, "a block after offset %d cannot be read", offset)
+	}
+	return last, nil
 }

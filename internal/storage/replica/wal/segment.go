@@ -60,15 +60,18 @@ func (s *segment) read(start, end int64) ([]byte, error) {
 }
 
 // readRest returns what follows the records that are known, with zeros for the blocks that cannot be read.
-func (s *segment) readRest() []byte {
-	data := make([]byte, max(0, s.size-s.end))
+// The last of those begins before unreadEnd, which is 0 if there is none.
+func (s *segment) readRest() (data []byte, unreadEnd int64) {
+	data = make([]byte, max(0, s.size-s.end))
 	for at := s.end; at < s.size; at += pageBytes - at%pageBytes {
 		rest := data[at-s.end:]
 		n, _ := s.file.ReadAt(rest, at)
 		clear(rest[n:])
-		at += int64(n)
+		if at += int64(n); n < len(rest) {
+			unreadEnd = at + 1
+		}
 	}
-	return data
+	return data, unreadEnd
 }
 
 // allocate makes sure of space for bytes more, and reports whether there was any.

@@ -47,7 +47,7 @@ func (l *Log) readRemainder(log *raft.Log) (r remainder) {
 
 // add searches a file for headers, from the end of its records on.
 func (r *remainder) add(s *segment, log *raft.Log) {
-	data := s.readRest() // scan has failed already if the first record cannot be read
+	data, _ := s.readRest() // scan has failed already if the first record cannot be read
 	r.isDamaged = r.isDamaged || !mayBeTorn(data, s.place(), log)
 	for at, h := range headersIn(data, s.place()) {
 		r.isDamaged = r.isDamaged || at != s.place() && h.mark != unmarked
