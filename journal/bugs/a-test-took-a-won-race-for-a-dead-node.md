@@ -8,6 +8,6 @@
 
 **Cause.** By reading: it counted switches of inputs, and a sound replica that wins a race against a slow one is a switch too.
 
-**Fix.** It subtracts the races. A dead node's refusal begins none.
+**Fix.** A switch passes only if a race accounts for it, and the root suspects no dead node. A tester showed that the count of races alone could hide one.
 
 **Test.** The same.

@@ -8,7 +8,9 @@
 
 **Cause.** A list recorded its job's query, but not its range of keys.
 
-**Fix.** A part's list records its start and its range. A part refuses to replace a list of the same time that shares no series with it. It looks before the export, and again as the last step of writing, since parts begin together. On a disk that is under the folder's lock. In a bucket, two parts that end within one round trip can still both pass.
+**Fix.** Before its export, a part claims the folder by a conditional write of `.part.json`, with its start and its range. It is refused if a part of the same time, which shares no series with it, has done so.
+
+My first fix kept that in the list's footer, and looked again just before publishing. I took the race that this left in a bucket for narrow. A tester hit it in 7 of 16 tries, since equal parts also end together.
 
 Putting the range into the job's description would have been one line, but a new plan moves the borders, and every night would then have asked for `--overwrite`.
 

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/objects"
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
@@ -54,7 +55,7 @@ func (l *Lake) NewDraft(ctx context.Context, night Night) (*Draft, error) {
 	// A table names its file only at the commit, and a local folder is locked while it is written.
 	if !objects.IsDisk(at) && night.Table == "" {
 		d.uploaded = make(chan error, 1)
-		go d.upload(ctx, night, at)
+		go d.upload(ctx, at)
 	}
 	return d, nil
 }
@@ -79,11 +80,14 @@ func (d *Draft) Close() {
 	_ = d.spool.Close() // nobody reads it again
 }
 
-func (d *Draft) upload(ctx context.Context, night Night, at folder) {
+func (d *Draft) upload(ctx context.Context, at folder) {
 	defer close(d.uploaded)
 	list, _, err := d.await(ctx, 0) // so that a fresh night costs no request
 	if list != nil {
-		err = seriesFolder{at}.replace(ctx, night, func(w io.Writer) (*parquet.Writer, error) { return d.write(ctx, w) })
+		err = at.Replace(ctx, files.SeriesList, func(w io.Writer) error {
+			_, err := d.write(ctx, w)
+			return err
+		})
 	}
 	d.uploaded <- err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,65 +24,47 @@ const (
 )
 
 // A seriesFolder lists the series of one export. It has one file, which can be replaced in one step.
+// Its footer has the export's digest, a space, and its job.
 type seriesFolder struct{ folder }
 
 func (f seriesFolder) check(ctx context.Context, night Night) error {
-	has, err := f.listing(ctx)
+	_, job, err := f.source(ctx)
 	if err != nil && night.Overwrite && fault.Is(err, fault.BadRequest) {
 		err = nil
 	}
-	if err == nil && has.job == "" {
+	if err == nil && job == "" {
 		err = checkOnly(ctx, f, "a list of series", files.SeriesList)
 	}
-	return errors.Join(err, night.checkSameJob(f, has.job), f.checkSamePart(night, has))
-}
-
-func (f seriesFolder) checkSamePart(night Night, has listing) error {
-	if night.Overwrite || !has.isBeside(listingOf("", night.Asked)) {
-		return nil
+	if err := errors.Join(err, night.checkSameJob(f, job)); err != nil {
+		return err
 	}
-	return fault.New(fault.BadRequest, "%v lists another part of this job; give each part its own --series-out, or add --overwrite", f)
+	return f.claim(ctx, night)
 }
 
-// listing returns that of the folder's file, if there is one.
-func (f seriesFolder) listing(ctx context.Context) (has listing, _ error) {
+// source returns what the folder's file was made from, if there is one.
+func (f seriesFolder) source(ctx context.Context) (digest, job string, _ error) {
 	size, err := f.Size(ctx, files.SeriesList)
 	if errors.Is(err, fs.ErrNotExist) {
-		return has, nil
+		return "", "", nil
 	} else if err != nil {
-		return has, err
+		return "", "", err
 	}
 	footer, err := readFooter(ctx, f, files.SeriesList, size)
 	if fault.Is(err, fault.Unavailable) {
-		return has, err
+		return "", "", err
 	}
 	if err == nil {
-		has = parseListing(footer.SeriesOf())
+		digest, job, _ = strings.Cut(footer.SeriesOf(), " ")
 	}
-	if has.job == "" {
-		return listing{}, fault.New(fault.BadRequest, "%v/%s is damaged, or not Sluice's; choose another path, or add --overwrite", f, files.SeriesList)
+	if job == "" {
+		return "", "", fault.New(fault.BadRequest, "%v/%s is damaged, or not Sluice's; choose another path, or add --overwrite", f, files.SeriesList)
 	}
-	return has, nil
-}
-
-// replace looks for another part's list at the last moment, since the parts of a job begin together.
-func (f seriesFolder) replace(ctx context.Context, night Night, write func(io.Writer) (*parquet.Writer, error)) error {
-	return f.Replace(ctx, files.SeriesList, func(w io.Writer) error {
-		if _, err := write(w); err != nil || !listingOf("", night.Asked).isPart() {
-			return err
-		}
-		has, err := f.listing(ctx)
-		if fault.Is(err, fault.Unavailable) {
-			return err
-		}
-		return f.checkSamePart(night, has)
-	})
+	return digest, job, nil
 }
 
 // update looks at the export again after each write. So of two jobs, the one that writes last leaves the newest list.
 func (f seriesFolder) update(ctx context.Context, night Night, from folder) error {
-	listed, _ := f.listing(ctx) // check has passed, so what cannot be read is to be replaced
-	has := listed.digest
+	has, _, _ := f.source(ctx) // check has passed, so what cannot be read is to be replaced
 	var failure error
 	var tried string
 	for range contests {
@@ -93,19 +76,21 @@ func (f seriesFolder) update(ctx context.Context, night Night, from folder) erro
 			return failure
 		}
 		has, tried = "", s.digest
-		if failure = f.write(ctx, night, s); failure == nil {
+		if failure = f.write(ctx, s, night.Draft); failure == nil {
 			has = s.digest
 		}
 	}
 	return errRestless(from)
 }
 
-func (f seriesFolder) write(ctx context.Context, night Night, from source) error {
-	draft := night.Draft
+func (f seriesFolder) write(ctx context.Context, from source, draft *Draft) error {
 	if draft != nil && draft.uploaded != nil && draft.settle(from) && <-draft.uploaded == nil {
 		return nil
 	}
-	return f.replace(ctx, night, func(w io.Writer) (*parquet.Writer, error) { return writeSeries(ctx, w, from, draft) })
+	return f.Replace(ctx, files.SeriesList, func(w io.Writer) error {
+		_, err := writeSeries(ctx, w, from, draft)
+		return err
+	})
 }
 
 func readFooter(ctx context.Context, at folder, name string, size int64) (*parquet.Footer, error) {
@@ -133,7 +118,7 @@ func finishSeries(file *parquet.Writer, from source) error {
 	if file.Rows() != from.Trailer.Series {
 		return fmt.Errorf("the files of %v hold %d series, but its manifest says %d", from.folder, file.Rows(), from.Trailer.Series)
 	}
-	return file.FinishSeries(listingOf(from.digest, from.Manifest).String())
+	return file.FinishSeries(from.digest + " " + describeJob(from.Manifest))
 }
 
 // A seriesWriter reads and encodes stretches of an export side by side, and writes them in order.

@@ -80,14 +80,19 @@ func TestNoTimeToKeepIsTakenForMinutes(t *testing.T) {
 
 func TestThePartsOfAJobShareNoListOfSeries(t *testing.T) {
 	t.Parallel()
-	c, dir := up(t, "--synthetic-series", "200"), t.TempDir()
-	c.Sluice("export", generated("--plan", dir+"/plan.json", "--parts", "2")...).Succeeded()
+	c, dir, plan := up(t, "--synthetic-series", "200"), t.TempDir(), t.TempDir()+"/plan.json"
+	c.Sluice("export", generated("--plan", plan, "--parts", "2")...).Succeeded()
 	part := func(number, list string) e2e.Outcome {
-		return c.Sluice("export", "--plan", dir+"/plan.json", "--part", number, "--out", dir+"/"+number, "--series-out", dir+"/"+list)
+		return c.Sluice("export", "--plan", plan, "--part", number, "--out", dir+"/"+number, "--series-out", dir+"/"+list)
 	}
 	part("0", "first").Succeeded()
 	part("1", "first").Exited(1, "another part")
 	part("0", "first").Succeeded()
 	part("1", "second").Succeeded()
 	part("0", "second").Exited(1, "another part")
+	e2e.Run(t, "verify", dir).Succeeded()
+
+	must(t, os.Remove(dir+"/first/series.parquet")) // as if that part had yet to publish
+	part("1", "first").Exited(1, "another part")
+	part("0", "first").Succeeded()
 }

@@ -2,11 +2,13 @@ package queries_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -183,9 +186,13 @@ func TestOneDeviceNeedsOnlyItsOwnShard(t *testing.T) {
 	expect(t, "PromQL", at("query_range", "query", "sum("+huge+")", "step", "600"), 200, `[[600,"150"]]`)
 	expect(t, "a listing", at("label/device/values", "match[]", `{device=~"huge|huge"}`), 200, `["huge"]`)
 	expect(t, "remote read", e2e.Post(t, c.URL+"/api/v1/read", protoHeader, remoteRead(huge)), 200, "huge")
-	// On a busy machine, a sound replica may win a race against another.
-	if switches := c.Metric("root-0", "sluice_input_switches_total") - c.Metric("root-0", "sluice_input_races_total"); switches > 0 {
-		t.Errorf("the root tried %v dead nodes on its way", switches)
+	if switches := c.Metric("root-0", "sluice_input_switches_total"); switches != 0 { // a sound replica may have won a race
+		var report status.Cluster
+		err := json.Unmarshal([]byte(c.Sluice("status", "--json").Succeeded().Stdout), &report)
+		isDead := func(s status.Suspect) bool { return !strings.HasPrefix(s.Node, fmt.Sprintf("storage-%d-", own)) }
+		if err != nil || switches > c.Metric("root-0", "sluice_input_races_total") || slices.ContainsFunc(report.Suspects, isDead) {
+			t.Errorf("the root tried %v dead nodes on its way: %v, %v", switches, report.Suspects, err)
+		}
 	}
 	for _, others := range []string{`kw{device=""}`, `kw{device!="huge"}`, `kw{device=~"huge|"}`, `kw{device="small"}`, "kw"} {
 		expect(t, others, at("export", "match[]", huge, "match[]", others, "shard_wait", "0.01"), 503, "shard_unavailable")
