@@ -18,7 +18,7 @@
 
 **Fix.** In part. Numbered columns and the lone midnight are read as by cbf88cf3, unless [the saved samples](../saved-samples-choose-between-readings.md) speak against that. An upper line is a title if it is wider than the rows, or begins with a setting or a word like "export". Titles are compared without their periods. `fuel`, `scenario` and the codes of states are known names, and `voltage_level` is no dead twin of `water_level`. A row of units no longer makes a steady id change.
 
-**What stays open.** These second files ask, with commands that work: `time,kw` under `Line Losses`, which has the shape of `Substation North`; another `fuel` or `direction` beside a meter, or after the readings of a device; another `state` under `--replace`, or by its whole name after a region or the readings. A daily `H2` or `P1` with a `__name__` reads 35 days back, and so needs the archive's bucket.
+**What stays open.** These second files ask, with commands that work: `time,kw` under `Line Losses`, which has the shape of `Substation North`, or under any title with an unknown word; `--replace` over other values of `time,feeder,kw` under `Acme Energy`, which has the shape of `Umspannwerk Mill`, so that passing it over could overwrite another substation; another `fuel` or `direction` beside a meter, or after the readings of a device; another `state` under `--replace`, or by its whole name after a region or the readings. A daily `H2` or `P1` with a `__name__` reads 35 days back, and so needs the archive's bucket.
 
 **Test.** `TestSoundTablesNeedNoFlag` in `internal/transfer/upload`, and `TestSoundFeedsNeedNoFlag` in `internal/dev/e2e/planners`. `TestASoundSecondFileNeedsNoFlag` is expected to fail.
 

@@ -124,17 +124,17 @@ func (roles *Roles) checkSubject(table string, l *layout) error {
 	if len(subjects) == 0 {
 		return nil
 	}
-	labels := l.firstLabels()
+	labels, title := l.firstLabels(), l.comparedTitle()
 	for _, c := range l.values {
 		key := fmt.Sprintf("%q%q", c.name, labels)
-		if other, ok := roles.titled[key]; ok && !other.title.equals(l.title) {
+		if other, ok := roles.titled[key]; ok && !other.title.equals(title) {
 			return &Question{
 				Reason: fmt.Sprintf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-					"if they are of different things, import each by itself, with its own --label", l.title, other.table, other.title),
-				Choices: []Choice{asOneThing("all as readings of one thing", slices.Concat(subjects, other.subjects))},
+					"if they are of different things, import each by itself, with its own --label", title, other.table, other.title),
+				Choices: []Choice{l.asOneThing("all as readings of one thing", slices.Concat(subjects, other.subjects))},
 			}
 		}
-		roles.titled[key] = titledTable{table, l.title, subjects}
+		roles.titled[key] = titledTable{table, title, subjects}
 	}
 	return nil
 }

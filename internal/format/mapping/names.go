@@ -25,6 +25,8 @@ const (
 		"district town province utility company supplier fuel technology product commodity sector direction " +
 		"abgang anlage standort filiale kunde richtung scenario"
 	equipment = "pump fan motor compressor boiler chiller generator engine tank valve oven furnace trafo pumpe"
+	// parties are the kinds that a device may change.
+	parties = "tenant supplier"
 	// versions name readings that stand beside the measured ones.
 	versions = "scenario forecast"
 	// deliveries number the times that the same readings were sent.
@@ -62,6 +64,11 @@ const (
 	reportWords = "reading readings values data report export profile log history overview summary statement details portal system management monitoring " +
 		"measurements loading output production generation performance interval hourly daily weekly monthly annual " +
 		"utc gmt for of from to until in on at and lastgang werte daten bericht vom von bis"
+	// topics say in a title what is measured. They tell apart only tables of the same times.
+	topics = "active reactive apparent electricity electric electrical half halfhourly quarterhourly scada forecast"
+	// dateParts and reportNumbers mark what differs between the issues of one report.
+	dateParts     = "mon tue wed thu fri sat sun am pm"
+	reportNumbers = "reportid reportno reportnumber exportid exportno exportnumber"
 	// captions stand in a title before a date or a unit.
 	captions   = events + " " + plainTimeWords + " exported generated printed downloaded start end period unit units"
 	monthWords = "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july august " +

@@ -259,18 +259,13 @@ func (r rules) rolesOfNumbers(c *column) []role {
 }
 
 // standsForDevice reports whether whole floats may say whose the readings of a known unit are:
-// under a name like pump, they are one or two, or recur before the readings. Under another name, one number stands
-// before the readings in every row, and is not round, as a schedule of 500.0 is.
+// under a name like pump, they are one or two, or recur before the readings.
 func (r rules) standsForDevice(c *column) bool {
 	at := slices.IndexFunc(r.columns, func(other *column) bool { return other.isNumeric() && other.word.has(units+" "+table.Value) })
 	if at < 0 || !c.holdsWholeFloats(1) || c.word.has(statistics) {
 		return false
 	}
-	if !c.namesKind() {
-		number, _ := c.bounds()
-		return c.index < at && c.recurs() && c.distinct() == 1 && (number < 100 || number%10 != 0)
-	}
-	return c.distinct() <= 2 || c.index < at && c.recurs() && c.word.is(kinds)
+	return c.namesKind() && (c.distinct() <= 2 || c.index < at && c.recurs() && c.word.is(kinds))
 }
 
 // numbersThings reports whether whole numbers under a name like meter are ids, and not what the meter shows.

@@ -37,16 +37,18 @@ func (a *assigner) seriesColumns() (found []*column) {
 func (l *layout) saysWhose(c *column) bool {
 	others := without(l.labels, c)
 	isDescribed := func(other *column) bool {
-		return other.namesMeter() || other.namesDevice() && !l.leads(c) || other.word.is(equipment) && other.index < c.index
+		return other.namesMeter() || other.namesDevice() && (!l.leads(c) || c.word.is(parties)) ||
+			other.word.is(equipment) && other.index < c.index
 	}
 	mayBeDevice := func(other *column) bool { return !other.namesPlace() }
 	isSwitch := func(text string) bool { return nameOf(text).is("on off") }
+	isVariant := func(text string) bool { return hasDigit(text) && !nameOf(text).has("v rev "+deliveries) } // P50, not v2
 	switch {
 	case c.word.has("read reading") || c.content == boolean || c.word.endsIn(equipment) && c.all(isSwitch):
 		return false
 	case c.holdsStates || c.word == "scenario":
 		return true
-	case c.namesKind() || c.word.is(versions) && c.all(hasDigit):
+	case c.namesKind() || c.word.is(versions) && c.all(isVariant):
 		return !slices.ContainsFunc(others, isDescribed)
 	case c.word.isStatus() || c.word.has(deliveries) || slices.ContainsFunc(others, mayBeDevice):
 		return false

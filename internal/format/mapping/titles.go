@@ -197,7 +197,7 @@ func (l *layout) unlabelled() []subject {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(l.subjects), func(s subject) bool {
-		return l.drops(s.kind) || slices.ContainsFunc(l.labels, s.isImpliedBy)
+		return l.drops(s.kind) || l.drops(l.nameInFlags(s)) || slices.ContainsFunc(l.labels, s.isImpliedBy)
 	})
 }
 
@@ -219,12 +219,20 @@ func (l *layout) firstLabels() map[string]string {
 	return labels
 }
 
+// nameInFlags returns the name by which to drop s. Its kind won't do if a column or a label would go with it.
+func (l *layout) nameInFlags(s subject) string {
+	if l.Labels[s.kind] != "" || slices.ContainsFunc(l.columns, func(c *column) bool { return string(c.word) == s.kind }) {
+		return titleKind
+	}
+	return s.kind
+}
+
 // asOneThing is the choice that passes some subjects over.
-func asOneThing(meaning string, subjects []subject) Choice {
+func (l *layout) asOneThing(meaning string, subjects []subject) Choice {
 	choice := Choice{Meaning: meaning}
 	for _, s := range subjects {
-		if !slices.Contains(choice.Flags, s.kind) {
-			choice.Flags = append(choice.Flags, dropFlag, s.kind)
+		if label := l.nameInFlags(s); !slices.Contains(choice.Flags, label) {
+			choice.Flags = append(choice.Flags, dropFlag, label)
 		}
 	}
 	return choice
@@ -236,19 +244,33 @@ func asOneThing(meaning string, subjects []subject) Choice {
 func (a *assigner) rivalSubjects() {
 	subjects := slices.DeleteFunc(a.unlabelled(), func(s subject) bool { return a.takesForTopic(s) || a.hasLabelFor(s) })
 	saysNotWhose := func(c *column) bool { return !c.word.has(meters+" feeder") || c.word.has(units+" reading value") }
-	if !slices.ContainsFunc(a.values, saysNotWhose) {
+	// Columns like "Feeder 1" say whose they are, but unlike meters they recur in each substation.
+	hasDevices := !slices.ContainsFunc(a.values, saysNotWhose)
+	if hasDevices && (a.values[0].word.has(meters) || !nameOf(a.title.String()).has(places+" substation")) {
 		return
 	}
-	// A device's channels come for the same times, so only those can show another.
-	namesOwner := slices.ContainsFunc(subjects, func(s subject) bool { return !name(s.kind).is(sides) })
+	// A known device's channels come for the same times, so only those can show another.
+	namesOwner := slices.ContainsFunc(subjects, func(s subject) bool { return !name(s.kind).is(sides) || a.isAnonymous() })
 	if a.heedsTitle() {
 		if names := a.unreadNames(subjects); len(names) > 0 {
-			subjects, namesOwner = append(subjects, subject{kind: titleKind, full: names.String()}), namesOwner || a.isAnonymous()
+			mayBeOwner := func(word string) bool { return !nameOf(word).is(topics) }
+			subjects = append(subjects, subject{kind: titleKind, full: a.titleLabel})
+			namesOwner = namesOwner || a.isAnonymous() && slices.ContainsFunc(names, mayBeOwner)
 		}
 	}
+	namesOwner = namesOwner && !hasDevices
 	if len(subjects) == 0 || !namesOwner && !a.Replaces {
 		return
 	}
+	r := Rival{id: fmt.Sprint("title ", namesOwner), Overwrites: namesOwner, ask: func() *Question { return a.askWhose(subjects) }}
+	if namesOwner {
+		r.Reach = series.MaxTime - series.MinTime
+	}
+	a.addRival(r, a.values...)
+}
+
+// askWhose asks whether a table with some subjects belongs to the saved series.
+func (a *assigner) askWhose(subjects []subject) *Question {
 	own := Choice{Meaning: "as series of its own"}
 	for _, s := range subjects {
 		own.Flags = append(own.Flags, "--label", s.kind+"="+s.full)
@@ -258,16 +280,14 @@ func (a *assigner) rivalSubjects() {
 	}
 	q := &Question{
 		Reason:  fmt.Sprintf("only the title names %.60q, and the cluster has other readings in the table's series, which may be another's", subjects[0]),
-		Choices: []Choice{own, asOneThing("into the saved series", subjects)},
+		Choices: []Choice{own, a.asOneThing("into the saved series", subjects)},
 	}
 	if a.AmongOthers { // a label would hold for those too
 		q.Choices, q.Hint = q.Choices[1:], "For series of its own, import that table by itself."
+	} else if !a.isAnonymous() && !slices.ContainsFunc(a.title, isKindOfThing) && !nameOf(a.title.String()).has(kinds+" "+versions) {
+		slices.Reverse(q.Choices) // the title is likely a vendor's, and a label would count a correction twice
 	}
-	r := Rival{id: fmt.Sprint("title ", namesOwner), Overwrites: namesOwner, ask: func() *Question { return q }}
-	if namesOwner {
-		r.Reach = series.MaxTime - series.MinTime
-	}
-	a.addRival(r, a.values...)
+	return q
 }
 
 // takesForTopic reports whether mere words say what is measured, since the table says whose that is.

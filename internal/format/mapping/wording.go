@@ -18,12 +18,12 @@ type wording []string
 
 func wordingOf(lines ...string) (w wording) {
 	for _, line := range lines {
-		if strings.HasPrefix(line, "sep=") { // a spreadsheet's note of the delimiter
+		if notesDelimiter(line) {
 			continue
 		}
 		// withoutPeriods takes its first word for a name, so each part begins after the word for a thing.
 		fields := append([]string{""}, titleWords(line)...)
-		hasFigures := nameOf(line).has(statistics) && !slices.ContainsFunc(fields, isKindOfThing)
+		hasFigures, isZone := givesFigures(line), false
 		for len(fields) > 0 {
 			end := slices.IndexFunc(fields, isKindOfThing) + 1
 			if end == 0 {
@@ -31,15 +31,62 @@ func wordingOf(lines ...string) (w wording) {
 			}
 			for _, word := range withoutPeriods(fields[:end]) {
 				word = strings.Trim(word, ",;:#")
-				isZone := len(w) > 0 && nameOf(strings.Join(w[max(len(w)-2, 0):], " ")).is("timezone")
-				if nameOf(word) != "" && !isZone && (!hasFigures || !cell.IsNumber(word)) {
+				switch {
+				case nameOf(word) == "", hasFigures && cell.IsNumber(word):
+				case isZone: // it changes with summer time
+					isZone = false
+				default:
 					w = append(w, word)
+					isZone = w.endsIn("timezone")
 				}
 			}
 			fields = afterKind(fields, end-1)
 		}
 	}
 	return w
+}
+
+// notesDelimiter recognises the line that tells a spreadsheet how cells are parted.
+func notesDelimiter(line string) bool { return strings.HasPrefix(line, "sep=") }
+
+// givesFigures recognises a line like "Total, 1.5".
+func givesFigures(line string) bool {
+	return nameOf(line).has(statistics) && !slices.ContainsFunc(titleWords(line), isKindOfThing)
+}
+
+// titleLabel spells a title as a label. Unlike a wording it keeps 2035 and Q2, which may be names.
+// It drops only dates, times of day and totals.
+func titleLabel(lines []string) string {
+	var words []string
+	for _, line := range slices.DeleteFunc(slices.Clone(lines), notesDelimiter) {
+		hasFigures := givesFigures(line)
+		for word := range strings.FieldsSeq(line) {
+			word = strings.Trim(word, ",;:#")
+			isClock := strings.Contains(word, ":") && strings.Trim(word, "0123456789:") == ""
+			if nameOf(word) != "" && !isFullDate(word) && !isClock && (!hasFigures || !cell.IsNumber(word)) {
+				words = append(words, word)
+			}
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// endsIn reports whether the last word, or the last two as one, are in a list.
+func (w wording) endsIn(list string) bool {
+	return nameOf(w[max(len(w)-1, 0):].String()).is(list) || nameOf(w[max(len(w)-2, 0):].String()).is(list)
+}
+
+// withoutStamps drops what dates or numbers a report, but might be an id in a table that had no other.
+func (w wording) withoutStamps() (kept wording) {
+	for i, word := range w {
+		from, to, _ := strings.Cut(word, "-")
+		isStamp := cell.IsPackedDate(word) || isFullDate(from) && isFullDate(to) || nameOf(word).is(dateParts) ||
+			hasDigit(word) && w[:i].endsIn(reportNumbers)
+		if !isStamp || slices.ContainsFunc(w[max(i-1, 0):i], isKindOfThing) {
+			kept = append(kept, word)
+		}
+	}
+	return kept
 }
 
 func (w wording) String() string { return strings.Join(w, " ") }
@@ -72,8 +119,21 @@ func (l *layout) unreadNames(subjects []subject) wording {
 	for _, c := range l.columns {
 		known = append(known, c.name)
 	}
-	known = slices.AppendSeq(known, maps.Values(l.firstLabels()))
-	return l.title.names(slices.AppendSeq(known, maps.Values(l.Labels))...)
+	for _, c := range l.labels {
+		// The first of the feeders 1, 2 and 3 does not account for "Substation 1".
+		if first := c.cells[l.firstTimedRow()]; !cell.IsNumber(first) || c.distinct() <= 1 {
+			known = append(known, first)
+		}
+	}
+	return l.comparedTitle().names(slices.AppendSeq(known, maps.Values(l.Labels))...)
+}
+
+// comparedTitle returns the part of the title that may tell the table from others.
+func (l *layout) comparedTitle() wording {
+	if l.isAnonymous() {
+		return l.title
+	}
+	return l.title.withoutStamps()
 }
 
 // heedsTitle reports whether the title's wording may tell the table from others. It cannot if a meter does,

@@ -85,7 +85,7 @@ func TestEverySelectorOfANamelessSeriesIsLimitedToItsMeter(t *testing.T) {
 	var s selection
 	s.add(map[string]string{"area": "north", "meter": "m1"})
 	for _, selector := range s.selectors(func(string) strictness { return mayLack }) {
-		if !strings.Contains(selector, `meter=~"m1|"`) {
+		if !strings.Contains(selector, `meter=~"M1|m1|"`) {
 			t.Errorf("%s matches other meters", selector)
 		}
 	}

@@ -48,8 +48,17 @@ func (s *selection) shared(strictnessOf func(label string) strictness) []string 
 	})
 }
 
-// A label with at most fewWords values, such as kWh, is looked for in any case. That would scan all values of an id.
+// A label with at most fewWords values, such as kWh, is looked for in any case. That would scan all values of an id,
+// so one like F1 is looked for only in upper and lower case.
 const fewWords = 16
+
+func inOtherCases(value string) (pattern string) {
+	if !strings.ContainsAny(value, "0123456789") {
+		return "(?i:" + regexp.QuoteMeta(value) + ")"
+	}
+	pattern = regexp.QuoteMeta(value)
+	return strings.Join(slices.Compact([]string{strings.ToUpper(pattern), pattern, strings.ToLower(pattern)}), "|")
+}
 
 // selectors returns the selectors, each with some more matchers.
 func (s *selection) selectors(strictnessOf func(label string) strictness, more ...string) []string {
@@ -64,8 +73,8 @@ func (s *selection) selectors(strictnessOf func(label string) strictness, more .
 		var values []string
 		for _, value := range slices.Sorted(maps.Keys(label.values)) {
 			pattern := regexp.QuoteMeta(value)
-			if name != "__name__" && len(label.values) <= fewWords && !strings.ContainsAny(value, "0123456789") {
-				pattern = "(?i:" + pattern + ")"
+			if name != "__name__" && len(label.values) <= fewWords {
+				pattern = inOtherCases(value)
 			}
 			values = append(values, pattern)
 		}

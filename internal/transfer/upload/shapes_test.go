@@ -13,7 +13,6 @@ func TestNoColumnGetsAWrongRoleInSilence(t *testing.T) {
 	for table, column := range map[string]string{
 		"time,pump,kw|2027-05-14,2.0,1.5|2027-05-15,2.0,2.5":         "pump",
 		"time,pump,kw|2027-05-14,2.0,1.5|2027-05-15,3.0,2.5":         "pump",
-		"time,Strang,kw|2027-05-14,7.0,1.5|2027-05-15,7.0,2.5":       "Strang",
 		"time,site,kw|2027-05-14,running,1.5|2027-05-15,stopped,2.5": "site",
 		"date,interval,kw|2027-05-14,07-08,1.5":                      "interval",
 		"date,Zeitraum,kw|2027-05-14,0700-0730,1.5":                  "Zeitraum",
@@ -27,7 +26,7 @@ func TestATableThatOnlyLooksPlainIsNotMisread(t *testing.T) {
 	for name, test := range map[string]struct{ table, wrong string }{
 		"an unknown word for an outage": {"time,Harbour,Mill|2027-05-14,1.5,Stillstand", "Mill="},
 		"an unknown status":             {"time,site,kw|2027-05-14,läuft,1.5|2027-05-15,steht,2.5", `site="steht"`},
-		"a device as a round float":     {"time,Strang,kw|2027-05-14,100.0,1.5|2027-05-15,100.0,2.5", `__name__="Strang"`},
+		"a device as a float":           {"time,Strang,kw|2027-05-14,7.0,1.5|2027-05-15,7.0,2.5", `__name__="Strang"`},
 		"a state that is no place":      {"time,state,kw|2027-05-14,Charging,1.5", `state="Charging"`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,6 +118,7 @@ func TestSoundTablesNeedNoFlag(t *testing.T) {
 		"one midnight in New York":      {"time,meter,kwh|2027-05-14T00:00-04:00,a,1.5"},
 		"whole floats":                  {"time,feeder,forecast,load|2027-05-14,f,1200.0,1.5|2027-05-15,f,1213.0,2.5"},
 		"a steady schedule":             {"time,scheduled,flow_mw|2027-05-14,500.0,1.5|2027-05-15,500.0,2.5"},
+		"a steady power factor":         {"time,pf,kw|2027-05-14,1.0,1.5|2027-05-15,1.0,2.5"},
 		"a wind farm":                   {"time,load_mw,Wind farm|2027-05-14,1.5,20.0|2027-05-15,2.5,23.0|2027-05-16,2.5,29.0"},
 		"a season":                      {"date,feeder,season,mw|2027-01-04,a,2026-2027,1.5"},
 		"short dates in titles":         underTitles("Daily Feeder Report 04/01/27", "Daily Feeder Report 05/01/27"),

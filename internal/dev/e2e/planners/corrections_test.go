@@ -85,6 +85,9 @@ func TestACorrectionReplacesWhatItCorrectsOrStops(t *testing.T) {
 		{"time,site,type,kw|T1,s,Est,10", "time,site,type,kw|T1,s,Act,12", "", "", "--label type=Est --replace", "[12]"},
 		{"time,feeder_id,feeder_name,kw|T1,7,Mill,10", "time,feeder_id,feeder_name,kw|T1,7,Quay,12", "", "--replace", "--label feeder_name=Mill", "[12]"},
 		{"time,meter,value,unit|T1,m,10,kWh", "time,meter,value,unit|T1,m,12,KWH", "", "--replace", "--label unit=kWh", "[12]"},
+		{"time,feeder,kw|T1,f1,10", "time,feeder,kw|T1,F1,12", "", "--replace", "--label feeder=f1", "[12]"},
+		{"time,feeder,forecast,kw|T1,f,v1,10", "time,feeder,forecast,kw|T1,f,v2,12", "", "--replace", "--label forecast=v1", "[12]"},
+		{"time,building,tenant,kw|T1,B1,Acme,10", "time,building,tenant,kw|T1,B1,Beta,12", "", "", "--label tenant=Acme --replace", "[12]"},
 		// These correct nothing, and so need no answer.
 		{"time,plant_id,generator_id,kw|T1,301,GT1,10", "time,plant_id,generator_id,kw|T1,301,GT2,12", "", "", "", "[10][12]"},
 		{"time,country,fuel,kw|T1,DE,Solar,10", "time,country,fuel,kw|T1,DE,Wind,12", "", "", "", "[10][12]"},

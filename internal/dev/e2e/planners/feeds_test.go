@@ -243,7 +243,7 @@ func (f *feed) rangeOfHours() {
 
 // floatedDevice sends a file for each device, with its number as a float.
 func (f *feed) floatedDevice() {
-	name := oneOf(f, "pump", "store", "Strang")
+	name := oneOf(f, "pump", "store")
 	for _, id := range []string{"2.0", "3.0"} {
 		file := f.add("time,"+name+",kw", "", "--label-column "+name)
 		for hour := range 2 {

@@ -48,12 +48,19 @@ func TestASecondFileThatOnlyLooksPlainStops(t *testing.T) {
 
 func TestASoundSecondFileNeedsNoFlag(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "only the title names", func(t *testing.T) {
-		c := up(t, 1)
-		for _, row := range []string{"T1,1.5", "T2,2.5"} {
-			c.Sluice("import", sheet(t, "Line Losses|time,kw|"+row)).Succeeded()
-		}
-	})
+	for name, tables := range map[string][2]string{
+		"the next day": {"Line Losses|time,kw|T1,1.5", "Line Losses|time,kw|T2,2.5"},
+		"a correction": {"Acme Energy|time,feeder,kw|T1,F1,1.5", "Acme Energy|time,feeder,kw|T1,F1,2.5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "only the title names", func(t *testing.T) {
+				c := up(t, 1)
+				for _, table := range tables {
+					c.Sluice("import", "--replace", sheet(t, table)).Succeeded()
+				}
+			})
+		})
+	}
 }
 
 func TestACorrectedHourFindsItsDayUnderOtherLabels(t *testing.T) {
