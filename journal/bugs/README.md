@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 46 are open in whole or in part, and 860 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 53 are open in whole or in part, and 871 are fixed or closed.
 
 ## Open
 
@@ -8,17 +8,20 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
+- [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [Bare names and years in titles merge in one run](bare-names-and-years-in-titles-merge.md) (wrong answer)
 - [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
+- [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md) (hang)
 - [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
@@ -27,8 +30,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
+- [A store without a branch is not taken back](a-store-without-a-branch-is-not-taken-back.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
+- [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
+- [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
@@ -46,6 +52,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
+- [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
 - [Short stalls and stray files remain](short-stalls-and-stray-files-remain.md) (promise)
 - [Small frames overfill a slow link](small-frames-overfill-a-slow-link.md) (promise)
 - [Too few spares leave a shard weaker](too-few-spares-leave-a-shard-weaker.md) (promise)
@@ -82,6 +89,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy that got newer disks lost its archived days](a-refreshed-copy-lost-its-archived-days.md)
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
 - [A damaged log with lost writes was deleted](a-damaged-log-with-lost-writes-was-deleted.md)
+- [A damaged store with lost writes was deleted](a-damaged-store-with-lost-writes-was-deleted.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md)
@@ -142,6 +150,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A store without its log is refilled unseen](a-store-without-its-log-is-refilled-unseen.md)
 - [A store without its log overwrote two sound disks](a-store-without-its-log-overwrote-two-sound-disks.md)
 - [A table took a night from after a loss](a-table-took-a-night-from-after-a-loss.md)
+- [A time zone hid the rest of a title](a-time-zone-hid-the-rest-of-a-title.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
 - [Added machines got stale settings](added-machines-got-stale-settings.md)
@@ -168,6 +177,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override of damage dropped sound samples](an-override-of-damage-drops-sound-samples.md)
 - [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
+- [An unreadable log with lost writes was deleted](an-unreadable-log-with-lost-writes-was-deleted.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
 - [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
@@ -199,11 +209,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
 - [Retention took months for minutes](retention-took-months-for-minutes.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
+- [Some second files merged or counted twice](some-second-files-merged-or-counted-twice.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
 - [Stale settings could still reach a shard](stale-settings-can-still-reach-a-shard.md)
+- [Successors confirmed the retention that heirs had guessed](successors-confirmed-the-heirs-guess.md)
 - [Telegraf lost samples with the manual's settings](telegraf-lost-samples-with-the-manuals-settings.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The archive was known by its spelling](the-archive-was-known-by-its-spelling.md)
+- [The commands printed for a title did harm](the-commands-printed-for-a-title-did-harm.md)
 - [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -486,11 +499,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`--keep` failed while an old disk was mended](keep-failed-while-an-old-disk-was-mended.md)
 - [A backlog on a full link saved a seventh of what the link carried](a-backlog-on-a-full-link-collapsed.md)
 - [A backup failed on a root that had not heard of a growth](a-backup-failed-on-a-root-that-lagged.md)
+- [A broken link to its successor stopped a drain](a-broken-link-to-its-successor-stopped-a-drain.md)
 - [A call whose items cut one another stopped its shard](a-call-whose-items-cut-one-another-stopped-its-shard.md)
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
 - [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
 - [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
+- [A damaged inode of the map stopped a cold start](a-damaged-inode-of-the-map-stopped-a-cold-start.md)
 - [A damaged inode stopped its node](a-damaged-inode-stopped-its-node.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
@@ -548,6 +563,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
 - [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
+- [A spare on a full disk exited when it was given a seat](a-spare-on-a-full-disk-exited.md)
+- [A spare that only a root reached stopped healing](a-spare-that-only-a-root-reached-stopped-healing.md)
 - [A start on a full XFS forgot the log's reserve](a-start-on-a-full-xfs-forgot-the-logs-reserve.md)
 - [A start read all the log that was kept for a dead peer](a-start-read-all-the-log-that-was-kept-for-a-dead-peer.md)
 - [A stop beside a dead peer stopped reads seconds early](a-stop-beside-a-dead-peer-stopped-reads-early.md)
@@ -605,6 +622,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
 - [One sick leader stopped a restore from the archive](one-sick-leader-stopped-an-attaching-restore.md)
 - [Other rounds starved a rebuild of the map](other-rounds-starved-a-rebuild-of-the-map.md)
+- [Plain titles and steady numbers were refused](plain-titles-and-steady-numbers-were-refused.md)
 - [Printed commands failed, or went in circles](printed-commands-failed-or-went-in-circles.md)
 - [Renewing machines can cost the map](renewing-machines-can-cost-the-map.md)
 - [Replicas missed an added machine](replicas-missed-an-added-machine.md)

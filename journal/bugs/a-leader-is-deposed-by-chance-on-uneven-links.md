@@ -14,6 +14,6 @@ The first plan was more pings of the leader, which would have kept a slow one fo
 
 It remains a judgement by samples, so chance cannot be ruled out. 6 of 40 seeds had such an election just before the fix, and 0 of 200 after it.
 
-**Cost.** Up to 256 KiB each way between the followers, for each that begins to doubt. A slow leader can stay for up to 15 of their round trips longer.
+**Cost.** Up to 256 KiB each way between the followers, for each that begins to doubt. We expected a slow leader to stay for 15 of their round trips longer, but [it can be far more](one-late-ping-keeps-a-slow-leader.md).
 
 **Test.** `TestALeaderThatSlowsDownIsKept` in `internal/storage/replica` forgives no election in 20 seeds.
