@@ -57,6 +57,8 @@ type Backup struct {
 	// Bytes is the size of its day files, and Written that of those which the run has added.
 	Bytes   int64 `json:"bytes"`
 	Written int64 `json:"written_bytes"`
+	// TookOver is known only from the manifest.
+	TookOver bool `json:"-"`
 }
 
 // A Holder is a cluster whose archive may read any day file of the runs up to Through.
@@ -128,11 +130,13 @@ type Manifest struct {
 	Behind []string `json:"behind,omitempty"`
 	// DeletedThrough has an index of each shard's log. But for the days that are behind, no file has what was deleted up to there.
 	DeletedThrough []uint64 `json:"deleted_through,omitempty"`
+	// TookOver says that the run was a take-over, which may have added gaps to the head.
+	TookOver bool `json:"took_over,omitempty"`
 }
 
 // Backup returns what the manifest tells of its entry in the head.
 func (m Manifest) Backup(run int, name string) Backup {
-	b := Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC(), Days: len(m.Days)}
+	b := Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC(), Days: len(m.Days), TookOver: m.TookOver}
 	for _, day := range m.Days {
 		b.Samples, b.Bytes = b.Samples+day.Samples, b.Bytes+day.Bytes
 	}

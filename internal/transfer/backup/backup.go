@@ -141,7 +141,9 @@ func (r *backupRun) meet(ctx context.Context, isEnough func(result.Lineage) bool
 
 // begin claims the repository, if this cluster may add to it.
 func (r *backupRun) begin(ctx context.Context) (err error) {
+	var wasOlder bool
 	r.claim, err = newClaim(ctx, r.To, func(head *catalog.Head) (err error) {
+		wasOlder = head.Holds(repository.UnknownHolders, 0)
 		head.Cluster = cmp.Or(head.Cluster, r.cluster.Cluster)
 		if r.drafted = (catalog.Manifest{}); head.Draft != "" {
 			r.drafted, _ = r.To.Manifest(ctx, head.Draft) // without it, its work is done again
@@ -152,12 +154,15 @@ func (r *backupRun) begin(ctx context.Context) (err error) {
 			} else if err != nil && !r.TakeOver {
 				return fmt.Errorf("%w; put back a copy of that file, or add --take-over once to write every day anew", err)
 			}
+		} else {
+			head.Copy, head.Hosts = r.cluster.Copy, r.cluster.Hosts // in case another run has to publish this backup
 		}
 		return r.admit(ctx, *head)
 	})
-	if err == nil && r.claim.foundLater {
-		r.Notify(fmt.Sprintf("warning: %s was an older copy, and now lists the later backups too; their files stay until --release %s, "+
-			"so first repeat each --hold that was given since", catalog.HeadName, repository.UnknownHolders))
+	if err == nil && wasOlder && !slices.Contains(r.Release, repository.UnknownHolders) {
+		r.Notify(fmt.Sprintf("warning: %s was an older copy, and may have lost holders and gaps, so all backups up to then stay until --release %s; "+
+			"first repeat each --hold, and each restore by which another cluster has attached days, "+
+			"and restore any day that a take-over lacked", catalog.HeadName, repository.UnknownHolders))
 	}
 	r.slots, r.draft = semaphore.NewWeighted(int64(r.runner.AtOnce())), newDraft(r.claim, r.drafted)
 	return err
@@ -170,6 +175,7 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	}
 	manifest := catalog.Manifest{
 		Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays(), Behind: r.unread.changed, DeletedThrough: deletedThrough(r.began),
+		TookOver: r.TakeOver,
 	}
 	if err := r.review(manifest); err != nil {
 		return catalog.Backup{}, err
@@ -184,10 +190,10 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 		return catalog.Backup{}, err
 	}
 	head, err := r.claim.update(ctx, func(head *catalog.Head) {
-		if last, _ := head.Latest(); last.Manifest != b.Manifest {
-			head.Backups = append(head.Backups, b)
-			head.Gaps = slices.DeleteFunc(append(head.Gaps, gaps...), func(gap catalog.Gap) bool { return r.closes(manifest, gap) })
-		}
+		// An earlier try may have added both, and a restore or a hold may have found the manifest.
+		head.Backups = append(slices.DeleteFunc(head.Backups, func(other catalog.Backup) bool { return other.Manifest == b.Manifest }), b)
+		head.Gaps = slices.DeleteFunc(head.Gaps, func(gap catalog.Gap) bool { return slices.Contains(gaps, gap) })
+		head.Gaps = slices.DeleteFunc(append(head.Gaps, gaps...), func(gap catalog.Gap) bool { return r.closes(manifest, gap) })
 		head.Cluster, head.Copy, head.Hosts, head.Draft = b.Cluster, r.cluster.Copy, r.cluster.Hosts, ""
 		head.Restores = nil // none has this backup
 		for _, id := range r.Release {

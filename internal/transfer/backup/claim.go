@@ -17,22 +17,19 @@ type claim struct {
 	on  *repository.Repository
 	run int
 	id  string
-	// foundLater says that the head lacked some backups.
-	foundLater bool
 }
 
 // newClaim takes the next number, unless admit objects to the head.
 func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalog.Head) error) (*claim, error) {
-	id, foundLater := rand.Text(), false
-	head, err := on.Update(ctx, func(head *catalog.Head) error {
+	id := rand.Text()
+	head, err := on.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if head.Run == 0 {
 			if err := checkUnused(ctx, on); err != nil {
 				return err
 			}
 		}
 		if head.RunID != id {
-			var err error
-			if foundLater, err = on.CatchUp(ctx, head); err != nil {
+			if _, err := on.CatchUp(ctx, head); err != nil {
 				return err
 			}
 			head.Run, head.RunID = head.Run+1, id
@@ -42,7 +39,7 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 	if err != nil {
 		return nil, err
 	}
-	return &claim{on, head.Run, id, foundLater}, on.CheckConditions(ctx, head)
+	return &claim{on, head.Run, id}, on.CheckConditions(ctx, head)
 }
 
 // checkUnused refuses a place that has files but no head. If the head was lost, --keep would remove all those files.
@@ -61,7 +58,7 @@ func checkUnused(ctx context.Context, place *repository.Repository) error {
 
 // update changes the head if the run still has the claim. change may be called twice.
 func (c *claim) update(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
-	return c.on.Update(ctx, func(head *catalog.Head) error {
+	return c.on.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if head.RunID != c.id {
 			return fault.New(fault.Cancelled, "a newer backup has begun in %v, and this one gives way", c.on)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/outcome"
 	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
 // A retirement decides which backups --keep may take out of the head.
@@ -31,7 +32,9 @@ func newRetirement(r *backupRun) *retirement {
 }
 
 func isHeld(head catalog.Head, b catalog.Backup) bool {
-	return slices.ContainsFunc(head.Holders, func(h catalog.Holder) bool { return h.Through == b.Run })
+	return slices.ContainsFunc(head.Holders, func(h catalog.Holder) bool {
+		return h.Through == b.Run || h.ID == repository.UnknownHolders && h.Through > b.Run // any may fill a forgotten gap
+	})
 }
 
 // choose returns the runs of the backups that no time since oldest needs.

@@ -77,6 +77,7 @@ var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the bac
 	"but new ones need a copy of that file, or another place")
 
 // Backups returns the head, with the backups that it lacks if it is an older copy. It fails if there is no backup.
+// Of those that it lacks, the ones with unusable manifests come first, as with ErrHeadLost.
 func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	head, tag, err := r.Head(ctx)
 	if tag == "" && (err == nil || catalog.IsUnusable(err)) {
@@ -85,33 +86,14 @@ func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 		}
 	}
 	if err == nil {
-		if _, err = r.CatchUp(ctx, &head); s3.ClassOf(err) == s3.Denied { // a restore needs no right to list
-			err = nil
-		}
+		var unusable []catalog.Backup
+		unusable, err = r.catchUpIfAllowed(ctx, &head)
+		head.Backups = append(unusable, head.Backups...)
 	}
 	if err == nil && len(head.Backups) == 0 {
 		err = fault.New(fault.BadRequest, "%v holds no finished backup; exports go in with `sluice import`", r)
 	}
 	return head, err
-}
-
-// UnknownHolders stands for the holders that were lost with a head.
-const UnknownHolders = "unknown"
-
-// CatchUp adds the backups of later runs to a head, and reports whether there were any. Only an older copy that was put back lacks some.
-// Without them a restore would pass over the latest backup, and --keep would remove it.
-func (r *Repository) CatchUp(ctx context.Context, head *catalog.Head) (wasBehind bool, _ error) {
-	later, err := r.findBackups(ctx, head.Run)
-	later = slices.DeleteFunc(later, func(b catalog.Backup) bool { return b.Finished.IsZero() }) // it may be a draft that was just removed
-	if err != nil || len(later) == 0 {
-		return false, err
-	}
-	for _, b := range later {
-		head.Backups, head.Cluster, head.Run = append(head.Backups, b), b.Cluster, max(head.Run, b.Run)
-	}
-	head.Draft, head.Restores = "", nil
-	head.Hold(UnknownHolders, head.Run)
-	return true, nil
 }
 
 // findBackups lists the backups after a run from their manifests. It cannot tell when a backup began, nor what it wrote.
@@ -138,7 +120,18 @@ func (r *Repository) findBackups(ctx context.Context, after int) (found []catalo
 
 // Update changes the head in one step, and returns the result. change is called again if another write
 // has come between. That write may be Update's own, whose answer was lost, so change must be idempotent.
+// It is given a head that has caught up.
 func (r *Repository) Update(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
+	return r.UpdateAsStored(ctx, func(head *catalog.Head) error {
+		if _, err := r.catchUpIfAllowed(ctx, head); err != nil {
+			return err
+		}
+		return change(head)
+	})
+}
+
+// UpdateAsStored is Update for a backup's run, which catches up only as it begins.
+func (r *Repository) UpdateAsStored(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	for range contests {
 		head, tag, err := r.Head(ctx)
 		if err == nil {

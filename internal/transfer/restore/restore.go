@@ -144,7 +144,7 @@ func (r *restoreRun) choose(ctx context.Context) (catalog.Backup, error) {
 	}
 	for _, b := range head.Backups[:len(head.Backups)-len(dated)] {
 		if _, err := r.From.Manifest(ctx, b.Manifest); b.Run > chosen.Run {
-			r.asked.Fail(fault.New(fault.Internal, "run %d may have made the backup that was asked for: %v", b.Run, err))
+			r.asked.Fail(fmt.Errorf("run %d may have made the backup that was asked for: %w", b.Run, err))
 		} else {
 			r.Notify(fmt.Sprintf("warning: an earlier backup is damaged: %v", err))
 		}

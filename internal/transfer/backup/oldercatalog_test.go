@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/catalog"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
+)
+
+// A history is a folder of empty backups from long ago, whose head can be put back.
+type history struct {
+	*testing.T
+	dir   string
+	to    *repository.Repository
+	claim *claim
+	now   int64
+}
+
+func newHistory(t *testing.T) *history {
+	dir := t.TempDir()
+	to, err := repository.Open(t.Context(), dir, s3.Link{})
+	must(t, err)
+	return &history{T: t, dir: dir, to: to}
+}
+
+func (h *history) begin() {
+	var err error
+	h.claim, err = newClaim(h.Context(), h.to, func(head *catalog.Head) error { head.Cluster = "cluster"; return nil })
+	must(h.T, err)
+}
+
+// publish returns the manifest's name.
+func (h *history) publish() string {
+	h.now += 1000
+	m, name := catalog.Manifest{Cluster: "cluster", Lineage: result.Lineage{Now: h.now}}, catalog.NewManifestName(h.claim.run)
+	must(h.T, repository.Add(h.Context(), h.to, name, m))
+	_, err := h.claim.update(h.Context(), func(head *catalog.Head) { head.Backups = append(head.Backups, m.Backup(h.claim.run, name)) })
+	must(h.T, err)
+	return name
+}
+
+func (h *history) backUp() string {
+	h.begin()
+	return h.publish()
+}
+
+func (h *history) copyHead() (putBack func()) {
+	path := filepath.Join(h.dir, catalog.HeadName)
+	text, err := os.ReadFile(path)
+	must(h.T, err)
+	return func() { must(h.T, os.WriteFile(path, text, 0o600)) }
+}
+
+func (h *history) head() catalog.Head {
+	head, err := h.to.Backups(h.Context())
+	must(h.T, err)
+	return head
+}
+
+func (h *history) prune() {
+	r := &backupRun{Job: Job{To: h.to, Keep: new(time.Duration), Notify: func(string) {}}, claim: h.claim}
+	own, _ := h.head().Latest()
+	_, err := r.prune(h.Context(), own)
+	must(h.T, err)
+}
+
+func (h *history) requireListed(want ...string) {
+	h.Helper()
+	if got := h.head().Backups; !slices.EqualFunc(got, want, func(b catalog.Backup, name string) bool { return b.Manifest == name }) {
+		h.Fatalf("the backups are %v, want %v", got, want)
+	}
+}
+
+// supersede makes three backups, puts back the head of the first, and makes a fourth as release cbf88cf3 does.
+func (h *history) supersede() []string {
+	first, putBack := h.backUp(), h.copyHead()
+	second, third := h.backUp(), h.backUp()
+	putBack()
+	h.claim = &claim{on: h.to, run: 2, id: "old"}
+	text, err := catalog.Encode(catalog.Head{Cluster: "cluster", Run: 2, RunID: "old", Backups: h.head().Backups[:1]})
+	must(h.T, err)
+	must(h.T, os.WriteFile(filepath.Join(h.dir, catalog.HeadName), text, 0o600))
+	return []string{first, second, third, h.publish()}
+}
+
+func TestAHiddenBackupIsNotTakenForTheLatest(t *testing.T) {
+	h := newHistory(t)
+	want := h.supersede()[3]
+	if got, _ := h.head().Latest(); got.Manifest != want {
+		t.Errorf("the latest is %s, want %s", got.Manifest, want)
+	}
+}
+
+// A run that is killed just before it publishes leaves the same head, so nothing may need a --release.
+func TestACatalogFromTheMidstOfARunHidesNoBackup(t *testing.T) {
+	h := newHistory(t)
+	first := h.backUp()
+	h.begin()
+	putBack, second := h.copyHead(), h.publish()
+	putBack()
+	h.requireListed(first, second)
+	third := h.backUp()
+	h.requireListed(first, second, third)
+	h.prune()
+	h.requireListed(third)
+}
+
+func TestAnOlderCatalogHidesNoDamagedBackup(t *testing.T) {
+	h := newHistory(t)
+	first, putBack, second := h.backUp(), h.copyHead(), h.backUp()
+	putBack()
+	must(t, os.Truncate(filepath.Join(h.dir, second), 10))
+	h.requireListed(second, first)
+}
+
+func TestAHoldOnAnOlderCatalogCoversLaterBackups(t *testing.T) {
+	h := newHistory(t)
+	h.backUp()
+	putBack := h.copyHead()
+	h.backUp()
+	putBack()
+	must(t, h.to.Hold(t.Context(), "copy"))
+	if head := h.head(); !head.Holds("copy", 2) {
+		t.Errorf("the holders are %v", head.Holders)
+	}
+}
+
+func TestKeepSparesBackupsThatMayFillAForgottenGap(t *testing.T) {
+	h := newHistory(t)
+	first, putBack, second := h.backUp(), h.copyHead(), h.backUp()
+	putBack()
+	third := h.backUp()
+	h.prune()
+	h.requireListed(first, second, third)
+}
