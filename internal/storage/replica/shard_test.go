@@ -344,7 +344,11 @@ func (s *shard) describe() string {
 		fmt.Fprintf(&text, "%c %+v\n", 'A'+i, s.status(i))
 		if r := s.live(i); r != nil {
 			fmt.Fprintf(&text, "  %+v\n", r.session.Load().view.Load().Status)
+			fmt.Fprintf(&text, "  in seat %v of %+v\n", s.seatOf(i), r.cfg.Nodes.Snapshot().Layout())
 		}
+	}
+	for i, known := range s.layouts {
+		fmt.Fprintf(&text, "root %d has %+v\n", i, known.Snapshot().Layout())
 	}
 	return text.String()
 }
