@@ -40,10 +40,10 @@ func TestNodesThatNeverAskHearOfNewPlacersAndMachines(t *testing.T) {
 		spare := &topology.Node{Name: "added", Role: topology.Storage, Shard: topology.NoShard, Address: "added:9400"}
 		_, err := f.placers["root-0"].Do(f.t.Context(), Request{Spare: spare})
 		f.must(err)
-		time.Sleep(2 * moveAfter)
+		time.Sleep(moveAfter)
 		for _, name := range append(slices.Clone(placers), bystander) {
 			p := f.placers[name]
-			if !containsAll(p.order(), placers) || p.Topology.Snapshot().Node(spare.Name) == nil {
+			if !slices.Equal(p.Placers(), placers) || p.Topology.Snapshot().Node(spare.Name) == nil {
 				f.t.Errorf("%s knows the placers %v, and the layout %+v", name, p.Placers(), p.Topology.Snapshot().Layout())
 			}
 		}
