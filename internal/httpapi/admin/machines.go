@@ -77,7 +77,7 @@ func (cfg Config) join(ctx context.Context, servers []*topology.Node) (struct{},
 func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
 	var nodes []*topology.Node
 	_, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
-		nodes = t.NodesOn(req.Host)
+		nodes = t.StorageOn(req.Host)
 		return heal.Vacate(req.Host)(t, m)
 	})
 	if err != nil {
@@ -86,10 +86,11 @@ func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, erro
 	if awaited := cfg.awaited(ctx, nodes); len(awaited.WaitsFor) > 0 {
 		return awaited, nil
 	}
-	if _, err = cfg.change(ctx, heal.Remove(req.Host)); err == nil {
-		cfg.Log.Info("an operator has removed a machine", "host", req.Host)
+	if _, err = cfg.change(ctx, heal.Remove(req.Host)); err != nil {
+		return Awaited{}, err
 	}
-	return Awaited{}, err
+	cfg.Log.Info("an operator has removed a machine", "host", req.Host)
+	return cfg.awaited(ctx, nil), nil // a root of the first file may keep the map until now
 }
 
 func (cfg Config) hold(ctx context.Context, req Hold) (struct{}, error) {
@@ -121,8 +122,8 @@ func (cfg Config) unusable(ctx context.Context) []*topology.Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return answers[n.Name].Holds != nil })
 }
 
-// awaited says what keeps nodes in use. One that has lost its seat is needed until it has emptied its disk,
-// unless it is silent or that disk fails.
+// awaited says what keeps storage nodes, or removed roots, in use. A node that has lost its seat is needed until it has
+// emptied its disk, unless it is silent or that disk fails.
 func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaited) {
 	answers, t := cfg.Spreader.ExchangeAll(ctx, nodes), cfg.Topology.Snapshot()
 	reasonOf := cfg.reasons(ctx)
@@ -130,16 +131,12 @@ func (cfg Config) awaited(ctx context.Context, nodes []*topology.Node) (a Awaite
 	if err != nil || view.Lack != nil {
 		a.WaitsFor = append(a.WaitsFor, "the map does not answer")
 	}
-	vacated := view.VacatedHosts(t)
-	for _, root := range t.Tier(t.Height()) { // it is switched off with its machine
-		isBeside := func(n *topology.Node) bool { return n.Host() == root.Host() }
-		if vacated[root.Host()] && slices.ContainsFunc(nodes, isBeside) && !slices.ContainsFunc(nodes, root.Is) {
-			nodes = append(nodes, root)
-		}
+	for _, root := range cfg.Placer.DismissRoots(ctx, view) {
+		a.WaitsFor = append(a.WaitsFor, root+" still keeps the map")
 	}
 	for _, n := range nodes {
 		var waits string
-		switch held, hasSeat := answers[n.Name].Holds, n.Role == topology.Storage && !n.IsSpare(); {
+		switch held, hasSeat := answers[n.Name].Holds, !n.IsSpare(); {
 		case hasSeat && t.Learner(n.Shard) != nil:
 			waits = " waits for " + t.Learner(n.Shard).Name + ", which is " + reasonOf(t.Learner(n.Shard))
 		case hasSeat:

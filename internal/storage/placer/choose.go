@@ -26,13 +26,12 @@ func choose(t *topology.Topology, current []string, isUsable func(name string) b
 	case 2, 3:
 		disks := s.chosen
 		// A spare that cannot be used is not awaited: it may have been drained or replaced.
-		// Nor is a root: three disks outlast a fault alone, but not beside an absent fourth.
-		isAwaited := func(n *topology.Node) bool {
-			return slices.Contains(current, n.Name) && n.Role == topology.Storage && !n.IsSpare()
-		}
+		isCurrent := func(n *topology.Node) bool { return slices.Contains(current, n.Name) && !n.IsSpare() }
 		s.add(len(disks)+1, func(n *topology.Node) bool { return n.Role == topology.Root && isUsable(n.Name) })
 		if len(s.chosen) > 2 { // those may as well go on counting the one that is away
-			s.add(4, isAwaited)
+			s.add(4, func(n *topology.Node) bool {
+				return isCurrent(n) && (n.Role == topology.Storage || len(s.chosen) == len(disks))
+			})
 		}
 		if len(s.chosen) < 4 { // the disks alone must suffice after a power cut
 			s.chosen = disks
@@ -77,9 +76,14 @@ func removedHosts(t *topology.Topology, l topology.Layout) map[string]bool {
 	return hosts
 }
 
-// VacatedHosts returns the machines that an operator may switch off: those that are removed, and those whose storage
-// nodes are all drained. No root on one keeps the map.
-func (m *Map) VacatedHosts(t *topology.Topology) map[string]bool {
+// bars reports whether an operator has taken a node out of use, so that it may not keep the map.
+func (m *Map) bars(t *topology.Topology, n *topology.Node) bool {
+	return slices.Contains(m.Drained, n.Name) || n.Role == topology.Root && removedHosts(t, m.Layout)[n.Host()]
+}
+
+// vacatedHosts returns the machines that an operator may switch off: those that are removed, and those whose storage
+// nodes are all drained.
+func (m *Map) vacatedHosts(t *topology.Topology) map[string]bool {
 	hosts := removedHosts(t, m.Layout)
 	for _, name := range m.Drained {
 		if n := t.Node(name); n != nil {

@@ -288,23 +288,27 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 	default:
 		patience = pairAfter
 	}
-	chosen := t.findSuccessors(ctx, current, patience)
-	if slices.Equal(chosen, current) {
-		return
+	if chosen := t.findSuccessors(ctx, current, patience); !slices.Equal(chosen, current) {
+		t.moveTo(ctx, current, chosen)
 	}
+}
+
+// moveTo reports whether it has moved the map.
+func (p *Placer) moveTo(ctx context.Context, current, chosen []string) bool {
 	move := register.Change{From: current, Members: chosen}
-	o, err := t.change(ctx, move, nil)
+	o, err := p.change(ctx, move, nil)
 	if err == nil && !slices.Equal(o.placers, chosen) { // that round has only filled the newcomers' disks
-		o, err = t.change(ctx, move, nil)
+		o, err = p.change(ctx, move, nil)
 	}
 	if err == nil {
-		_, err = t.change(ctx, register.Change{}, nil)
+		_, err = p.change(ctx, register.Change{}, nil)
 	}
 	if err != nil || !slices.Equal(o.placers, chosen) {
-		t.cfg.Log.Info("the map will be moved again", "to", chosen, "error", err)
-		return
+		p.cfg.Log.Info("the map will be moved again", "to", chosen, "error", err)
+		return false
 	}
-	t.cfg.Log.Info("the map has moved", "placers", chosen)
+	p.cfg.Log.Info("the map has moved", "placers", chosen)
+	return true
 }
 
 // findSuccessors returns who should keep the map and has answered, or else the current placers.
@@ -312,20 +316,30 @@ func (t *tender) move(ctx context.Context, current []string, isLeaving bool) {
 func (t *tender) findSuccessors(ctx context.Context, current []string, patience time.Duration) []string {
 	cluster := t.cfg.Topology.Snapshot()
 	accepted, _ := t.Accepted()
-	vacated := accepted.VacatedHosts(cluster)
+	// A root on a vacated machine may be switched off for good. So it is the last choice, and is not awaited.
+	vacated := accepted.vacatedHosts(cluster)
+	mayGo := func(name string) bool {
+		n := cluster.Node(name)
+		return n != nil && n.Role == topology.Root && (vacated[n.Host()] || accepted.bars(cluster, n))
+	}
+	staying := slices.DeleteFunc(slices.Clone(current), mayGo)
 	for search := range searches {
-		chosen := choose(cluster, current, func(name string) bool {
-			if slices.Contains(accepted.Drained, name) || vacated[cluster.Node(name).Host()] {
+		isUsable := func(name string) bool {
+			if accepted.bars(cluster, cluster.Node(name)) {
 				return false
 			}
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			s, isSilent := t.silent[name]
 			if slices.Contains(current, name) {
-				return !isSilent || s.lasted < patience
+				return !isSilent || s.lasted < patience && !mayGo(name)
 			}
 			return !isSilent || search == 0 && time.Since(s.called) > retryAfter
-		})
+		}
+		chosen := choose(cluster, staying, func(name string) bool { return isUsable(name) && !mayGo(name) })
+		if len(chosen) <= topology.Replicas {
+			chosen = choose(cluster, staying, isUsable)
+		}
 		newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
 		answered := t.call(ctx, neighbours(cluster, newcomers), noValue) // so a dead machine costs one timeout
 		if !slices.ContainsFunc(newcomers, func(name string) bool { _, ok := answered[name]; return !ok }) {
@@ -334,4 +348,20 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 	}
 	flow.Signal(t.wake)
 	return current
+}
+
+// DismissRoots moves the map off the roots that an operator is removing, and returns those that still keep it.
+// Any node may call it, since a first placer of release cbf88cf3 would keep them for ever.
+func (p *Placer) DismissRoots(ctx context.Context, view View) []string {
+	t := p.Topology.Snapshot()
+	isDismissed := func(name string) bool {
+		n := t.Node(name)
+		return n != nil && n.Role == topology.Root && view.bars(t, n)
+	}
+	if rest := slices.DeleteFunc(slices.Clone(view.Placers), isDismissed); len(rest) < len(view.Placers) && view.Lack == nil {
+		if p.moveTo(ctx, view.Placers, rest) {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(view.Placers, view.Former), func(name string) bool { return !isDismissed(name) })
 }
