@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -48,10 +49,17 @@ func (p *Placer) Holdouts() map[string]error {
 	t := p.Topology.Snapshot()
 	removed := removedHosts(t, t.Layout())
 	servers := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool { return n.Role == topology.Storage || n.Is(p.cfg.Self) })
+	if p.cfg.LinkedRoots != nil {
+		for _, root := range p.cfg.LinkedRoots() {
+			if !slices.ContainsFunc(servers, root.Is) {
+				servers = append(servers, root)
+			}
+		}
+	}
 	return p.callEach(servers, func(n *topology.Node) error {
 		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
 		defer cancel()
-		_, err := call[struct{}](ctx, p.Network, p.Topology, n.Name, pingCall, struct{}{})
+		_, err := wire.CallJSON[struct{}](ctx, p.Network, n, pingCall, struct{}{})
 		if mayBeOff := removed[n.Host()] || slices.Contains(t.Layout().Pending, n.Name); mayBeOff && fault.ReasonOf(err) != fault.Unserved {
 			return nil
 		}

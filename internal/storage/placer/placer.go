@@ -44,6 +44,8 @@ type Config struct {
 	// IsUnused reports whether a storage node's disk is sound, and from before its shard had a map.
 	// Any other disk without a map has lost it.
 	IsUnused func() bool
+	// LinkedRoots, if set, returns the roots that have a link to the node. Its topology may lack them.
+	LinkedRoots func() []*topology.Node
 
 	// A simulation sets these. By default they are the real disk and randomness, and tendEvery.
 	TendEvery time.Duration
