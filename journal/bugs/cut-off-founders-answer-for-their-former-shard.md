@@ -17,7 +17,8 @@ The wait at first held empty disks too. They then missed what the roots knew, an
 
 **What is left.** Founders whose topology lacks the nodes that replaced them, or that are cut off with most nodes, [still go on](former-placers-can-form-a-quorum.md). So do all three, even among few nodes, if their files list no spare and one runs the program of fd531f7c again.
 That is just what every upgrade looks like. To tell them apart, each replica that is upgraded would have to canvass all nodes twice, which is 11 million calls on the fleet.
+A third tester showed that it is enough if only the old program and one peer have the old file. The founder that knows of spares holds back its own cold start, but still talks to them. Having it refuse their Raft requests changed nothing on real processes, and was taken back. It probably must not send any either, which would make each such upgrade wait for the map, and was not tried.
 
 **Cost.** A new cluster serves only once most of its storage nodes run. A shard whose first cold start after fd531f7c finds the map without a quorum waits, like any other.
 
-**Test.** `TestOneOldProgramShowsNothingWhileMostShardsAreSilent` is expected to fail. The part that is fixed has `TestOneOldProgramDoesNotShowThatThereIsNoMap`, `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.
+**Test.** `TestOneOldProgramShowsNothingWhileMostShardsAreSilent` and `TestAFounderThatWaitsForTheMapTellsItsPeersNothing` are expected to fail. The part that is fixed has `TestOneOldProgramDoesNotShowThatThereIsNoMap`, `TestRetiredFoundersFromBeforeVersion5WaitForASilentMap`, `TestFormerPlacersThatAreCutOffWaitForMostNodes`, and on real processes the first steps of `TestAnOperatorChoosesBetweenTwoFoundings`.
