@@ -36,7 +36,7 @@ func TestModelCatchesMutants(t *testing.T) {
 		"a mark keeps only its first claim":         {"verdict/marks.go", "s.first, s.last = min(s.first, c.first), max(s.last, c.last)", ""},
 		"an item overtakes a deferred one":          {"verdict/sheet.go", "\t\ts.deferOvertakers()\n", ""},
 		"values are compared as numbers":            {"verdict/case.go", "math.Float64bits(c.samples.Values[i]) == math.Float64bits(saved)", "c.samples.Values[i] == saved"},
-		"a deleted sample is in a file's way":       {"compare_files.go", "c.deletedAfter(f.Deleted)", "nil"},
+		"a deleted sample is in a file's way":       {"compare_files.go", "c.deletedAfter(f.Deleted)", "[]piece.Range(nil)"},
 		"an older segment comes first":              {"compare_files.go", "slices.Backward(", "slices.All("},
 		"a deleted series is spared":                {"compare_files.go", "len(c.matched) == 0 {", "true {"},
 		"old entries do not settle their own items": {"version4.go", "err = v.SettleAlone()", ""},
