@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 53 are open in whole or in part, and 871 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 59 are open in whole or in part, and 872 are fixed or closed.
 
 ## Open
 
@@ -8,8 +8,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
+- [An older catalog forgets holders and gaps](an-older-catalog-forgets-holders.md) (loss)
 - [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
+- [Backups stay hidden once cbf88cf3 has added to an older catalog](an-old-program-passes-over-hidden-backups.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
@@ -23,6 +25,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md) (hang)
 - [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
+- [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
@@ -31,9 +34,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A store without a branch is not taken back](a-store-without-a-branch-is-not-taken-back.md) (hang)
+- [An unlisted old root is not asked](an-unlisted-old-root-is-not-asked.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
 - [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
+- [Three regressions in choosing spares](three-regressions-in-choosing-spares.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
@@ -45,6 +50,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
+- [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
 - [A sudden herd delays probes](a-sudden-herd-delays-probes.md) (promise)
@@ -181,6 +187,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
 - [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
+- [Catching up an older catalog took the wrong backup for the latest, and missed five cases](catching-up-an-older-catalog-missed-cases.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Common sheets slipped past import's questions](common-sheets-slipped-past-the-questions.md)
 - [Damage in a log passed for a torn write](damage-passed-for-a-torn-write.md)
