@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
@@ -97,6 +98,13 @@ func TestAHiddenBackupIsNotTakenForTheLatest(t *testing.T) {
 	}
 }
 
+func TestBackupsThatAnOldProgramPassedOverAreListed(t *testing.T) {
+	knownbug.Expect(t, "the backups are", func(t *testing.T) {
+		h := newHistory(t)
+		h.requireListed(h.supersede()...)
+	})
+}
+
 // A run that is killed just before it publishes leaves the same head, so nothing may need a --release.
 func TestACatalogFromTheMidstOfARunHidesNoBackup(t *testing.T) {
 	h := newHistory(t)
@@ -138,4 +146,18 @@ func TestKeepSparesBackupsThatMayFillAForgottenGap(t *testing.T) {
 	third := h.backUp()
 	h.prune()
 	h.requireListed(first, second, third)
+}
+
+func TestAHolderOutlastsAnOlderCatalog(t *testing.T) {
+	knownbug.Expect(t, "the holders are", func(t *testing.T) {
+		h := newHistory(t)
+		h.backUp()
+		putBack := h.copyHead()
+		must(t, h.to.Hold(t.Context(), "attached"))
+		putBack()
+		h.backUp()
+		if head := h.head(); !head.Holds("attached", 1) {
+			t.Errorf("the holders are %v", head.Holders)
+		}
+	})
 }
