@@ -12,6 +12,7 @@
 - One schedule of healing lost a write after the map had gone back. A change to the simulation that forbade that order of faults was never reviewed, and is left out.
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. So did `TestRollingRestartOfStorageFailsNoWrite` once at about 300: ten writes had taken 13 s, and a running leader lost its term, which left a write's outcome unknown beside a deletion. One benchmark of backups hung. One replica's excerpts were still due after 90 s.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
+- `TestPageInBrowser` once waited 30 s in vain for the page's refresh, under the race detector at a load of 270. We suspect a starved browser, but have not shown that. CI now runs it once, unchanged, and not a second time with the detector.
 - In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
 
 **Cause.** Unknown, but for the first: `--keep` needs each replica's word on what it reads.
