@@ -80,17 +80,15 @@ func TestTheEndOfALeadersLogIsNotKeptAfterItsDiskWasReplaced(t *testing.T) {
 
 func TestAReplicaMendsALeftOverManifestWithADamagedInode(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, waitsForAnOperator, func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			m := s.machines[C]
-			m.intercept(func(op errorfs.Op) error {
-				if _, err := m.disk.Stat("/data/damaged/store"); op.Path == "/data/store/MANIFEST.new" && err != nil {
-					return syscall.EBADMSG
-				}
-				return nil
-			})
-			s.write("sealed", 200, A, B)
-			s.requireRecovery()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		m := s.machines[C]
+		m.intercept(func(op errorfs.Op) error {
+			if _, err := m.disk.Stat("/data/damaged/store"); op.Path == "/data/store/MANIFEST.new" && err != nil {
+				return syscall.EBADMSG
+			}
+			return nil
 		})
+		s.write("sealed", 200, A, B)
+		s.requireRecovery()
 	})
 }

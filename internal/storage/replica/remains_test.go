@@ -110,9 +110,7 @@ func TestAStoreWithoutAManifestIsKeptBesideALogFromAfterARollback(t *testing.T) 
 
 func TestAStoreWithoutAManifestIsKeptBesideAnOlderLog(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the store is gone", func(t *testing.T) {
-		inStory(t, options{}, func(s *story) { s.returnStoreAlone(func() *vfs.MemFS { return s.first[C] }) })
-	})
+	inStory(t, options{}, func(s *story) { s.returnStoreAlone(func() *vfs.MemFS { return s.first[C] }) })
 }
 
 // hideStores has replicas set their stores aside at a start, for an error that then passes.

@@ -212,6 +212,7 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 		// On a full disk, jobs carry out deletions that are not durable. An override may give their indexes to others.
 		f.Deleted = min(f.Deleted, m.State.Index)
 	}
+	s.nameReach(&m.contents)
 	// The last process may have died between renaming the manifest and syncing that.
 	if err := disk.SyncDir(s.fs, s.dir); err != nil {
 		return nil, err
@@ -310,6 +311,7 @@ func (s *Store) replaceCheckpoint(
 	if c.State.Cut.Index > 0 || slices.ContainsFunc(c.Segments, (*segmentFile).isStub) {
 		c.Version = 5
 	}
+	s.nameReach(&c)
 	if err := s.reserve.replaceManifest(&manifest{s.id, c}); err != nil {
 		return nil, err
 	}

@@ -174,15 +174,6 @@ func ReadIdentity(fs vfs.FS, dir string) (Identity, error) {
 	return m.Identity, nil
 }
 
-// ReadReach returns the last entry of which a store holds anything, without opening the store.
-func ReadReach(fs vfs.FS, dir string) (uint64, error) {
-	m, err := folder{fs, dir}.loadManifest()
-	if err != nil {
-		return 0, err
-	}
-	return max(m.State.Index, m.Mended), nil
-}
-
 // WouldOpenAt returns the index at which Open would find a store, or 0 if it would fail.
 func WouldOpenAt(fs vfs.FS, dir string, id Identity) uint64 {
 	f := folder{fs, dir}

@@ -118,6 +118,7 @@ type Store struct {
 	scrubbing  disk.Gate
 	scrub      scrub // under scrubbing
 	committing disk.Gate
+	namedReach uint64 // under committing
 	mu         sync.Mutex
 	jobs       scheduler
 }

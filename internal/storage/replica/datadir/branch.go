@@ -18,19 +18,11 @@ const branchFormat = "BRANCH-%016x-%016x"
 // It need not sync: the store does so with its folder, before it durably holds more entries.
 func NameBranch(fs vfs.FS, dir string, branch raft.Position) error {
 	path := func(p raft.Position) string { return fs.PathJoin(dir, fmt.Sprintf(branchFormat, p.Term, p.Index)) }
-	switch named, err := ReadBranch(fs, dir); {
-	case err != nil, !named.Less(branch):
-		return err
-	case named != raft.Position{}:
-		if err := fs.Rename(path(named), path(branch)); !disk.IsUnreadable(err) { // a damaged inode has to stay
-			return disk.WriteError(err)
-		}
-	}
-	f, err := disk.Create(fs, path(branch))
-	if err != nil {
+	named, err := ReadBranch(fs, dir)
+	if err != nil || !named.Less(branch) {
 		return err
 	}
-	return f.Close()
+	return disk.MoveMarker(fs, path(named), path(branch))
 }
 
 // ReadBranch returns what NameBranch has saved, or zero.

@@ -19,6 +19,7 @@ func (s *Store) BoundSetAside(last uint64) {
 }
 
 // ReadReach returns the last entry that the store in a folder may hold, by its manifest or else by that name.
+// The log may have been an older copy, so the store's own name counts too.
 func ReadReach(fs vfs.FS, dir string) (uint64, error) {
 	reach, err := store.ReadReach(fs, dir)
 	if err == nil {
@@ -27,7 +28,7 @@ func ReadReach(fs vfs.FS, dir string) (uint64, error) {
 	names, listErr := fs.List(dir)
 	for _, name := range names {
 		if reach, ok := numberAfter(reachPrefix, name, 16); ok {
-			return reach, nil
+			return max(reach, store.NamedReach(names)), listErr
 		}
 	}
 	return 0, errors.Join(err, listErr)

@@ -115,7 +115,12 @@ func Resize(buf []byte, size int) []byte {
 // Replace durably gives the file name in dir new contents. If it fails with
 // anything but ErrUnsure, the file is as it was.
 func Replace(fs vfs.FS, dir, name string, data []byte) error {
-	f, err := fs.Create(fs.PathJoin(dir, name+".new"), vfs.WriteCategoryUnspecified)
+	draft := name + ".new"
+	f, err := fs.Create(fs.PathJoin(dir, draft), vfs.WriteCategoryUnspecified)
+	if IsUnreadable(err) { // only fsck can remove a left-over draft with a damaged inode
+		draft = name + ".2.new"
+		f, err = fs.Create(fs.PathJoin(dir, draft), vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return WriteError(err)
 	}
@@ -126,7 +131,7 @@ func Replace(fs vfs.FS, dir, name string, data []byte) error {
 	if err = errors.Join(err, f.Close()); err != nil {
 		return WriteError(err)
 	}
-	return Rename(fs, dir, name+".new", name)
+	return Rename(fs, dir, draft, name)
 }
 
 // Rename durably renames a file in dir. It fails as Replace does.
@@ -138,6 +143,18 @@ func Rename(fs vfs.FS, dir, from, to string) error {
 		return fmt.Errorf("%w: %w", ErrUnsure, err)
 	}
 	return nil
+}
+
+// MoveMarker renames an empty file, or makes a new one if that is missing or has a damaged inode. It does not sync.
+func MoveMarker(fs vfs.FS, from, to string) error {
+	if err := fs.Rename(from, to); !IsUnreadable(err) && !errors.Is(err, os.ErrNotExist) {
+		return WriteError(err)
+	}
+	f, err := Create(fs, to)
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // SyncDir makes the names in dir durable.
