@@ -2,6 +2,7 @@
 //
 //	catalog.json                 the Head, and the only object that is ever replaced
 //	backups/RUN-RANDOM.json      a Manifest: the days of one backup
+//	holds/RUN-RANDOM.json        a HoldRecord: holders and gaps, in case an older Head is put back
 //	days/DATE/RUN-RANDOM.json    a List: the files of one day
 //	days/DATE/RUN-RANDOM.day     a day file
 //
@@ -43,6 +44,14 @@ type Head struct {
 	Holders  []Holder  `json:"holders,omitempty"`
 	Restores []Restore `json:"restores,omitempty"`
 	Gaps     []Gap     `json:"gaps,omitempty"`
+	// HoldRecords names those that the head has taken in. What it lacks of them was released.
+	HoldRecords []string `json:"hold_records,omitempty"`
+}
+
+// A HoldRecord repeats holders and gaps outside the head. It is written before the head that has them.
+type HoldRecord struct {
+	Holders []Holder `json:"holders,omitempty"`
+	Gaps    []Gap    `json:"gaps,omitempty"`
 }
 
 // A Backup is the result of a run. It has every write that was saved before Began. Its times are by a server's clock.

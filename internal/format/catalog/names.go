@@ -14,6 +14,7 @@ import (
 const (
 	HeadName        = "catalog.json"
 	ManifestsFolder = "backups"
+	HoldsFolder     = "holds"
 	DaysFolder      = "days"
 )
 
@@ -25,6 +26,9 @@ func FolderOf(day int64) string { return path.Join(DaysFolder, Date(day)) }
 
 // NewManifestName returns a name that has never been used.
 func NewManifestName(run int) string { return newName(ManifestsFolder, run, "json") }
+
+// NewHoldRecordName returns a name that has never been used.
+func NewHoldRecordName(run int) string { return newName(HoldsFolder, run, "json") }
 
 // NewListName returns a name that has never been used.
 func NewListName(day int64, run int) string { return newName(FolderOf(day), run, "json") }

@@ -55,7 +55,7 @@ func Lost(format string, args ...any) error {
 }
 
 // Encode returns the bytes of an object.
-func Encode[T Head | Manifest | List](object T) ([]byte, error) {
+func Encode[T Head | HoldRecord | Manifest | List](object T) ([]byte, error) {
 	return envelope.Marshal(Version, object)
 }
 
@@ -101,6 +101,12 @@ func (r Reader) Head(ctx context.Context) (head Head, tag string, err error) {
 func (r Reader) Manifest(ctx context.Context, name string) (m Manifest, err error) {
 	err = r.readIn(ctx, ManifestsFolder, name, &m)
 	return m, err
+}
+
+// HoldRecord reads one by its name.
+func (r Reader) HoldRecord(ctx context.Context, name string) (record HoldRecord, err error) {
+	err = r.readIn(ctx, HoldsFolder, name, &record)
+	return record, err
 }
 
 // CheckLatest fails if a later backup than that of a run can be restored.

@@ -189,7 +189,7 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	if err != nil {
 		return catalog.Backup{}, err
 	}
-	head, err := r.claim.update(ctx, func(head *catalog.Head) {
+	head, err := r.claim.updateHolds(ctx, func(head *catalog.Head) {
 		// An earlier try may have added both, and a restore or a hold may have found the manifest.
 		head.Backups = append(slices.DeleteFunc(head.Backups, func(other catalog.Backup) bool { return other.Manifest == b.Manifest }), b)
 		head.Gaps = slices.DeleteFunc(head.Gaps, func(gap catalog.Gap) bool { return slices.Contains(gaps, gap) })

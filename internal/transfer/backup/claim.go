@@ -32,6 +32,9 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 			if _, err := on.CatchUp(ctx, head); err != nil {
 				return err
 			}
+			if err := on.RecallHolds(ctx, head); err != nil {
+				return err
+			}
 			head.Run, head.RunID = head.Run+1, id
 		}
 		return admit(head)
@@ -58,11 +61,32 @@ func checkUnused(ctx context.Context, place *repository.Repository) error {
 
 // update changes the head if the run still has the claim. change may be called twice.
 func (c *claim) update(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
+	return c.tryUpdate(ctx, func(head *catalog.Head) error { change(head); return nil })
+}
+
+// updateHolds is update for a change of holders or gaps. One record of them all then takes the place of the earlier ones.
+func (c *claim) updateHolds(ctx context.Context, change func(*catalog.Head)) (catalog.Head, error) {
+	var earlier []string
+	head, err := c.tryUpdate(ctx, func(head *catalog.Head) error {
+		if err := c.on.RecallHolds(ctx, head); err != nil {
+			return err
+		}
+		earlier = head.HoldRecords
+		change(head)
+		return c.on.RecordHolds(ctx, head, catalog.HoldRecord{Holders: head.Holders, Gaps: head.Gaps})
+	})
+	if err != nil {
+		return catalog.Head{}, err
+	}
+	_ = forEach(ctx, earlier, requestsAtOnce, c.on.Folder.Remove) // the head names them, so they can wait for the next run
+	return head, nil
+}
+
+func (c *claim) tryUpdate(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	return c.on.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if head.RunID != c.id {
 			return fault.New(fault.Cancelled, "a newer backup has begun in %v, and this one gives way", c.on)
 		}
-		change(head)
-		return nil
+		return change(head)
 	})
 }

@@ -41,7 +41,7 @@ func (h *history) publish() string {
 	h.now += 1000
 	m, name := catalog.Manifest{Cluster: "cluster", Lineage: result.Lineage{Now: h.now}}, catalog.NewManifestName(h.claim.run)
 	must(h.T, repository.Add(h.Context(), h.to, name, m))
-	_, err := h.claim.update(h.Context(), func(head *catalog.Head) { head.Backups = append(head.Backups, m.Backup(h.claim.run, name)) })
+	_, err := h.claim.updateHolds(h.Context(), func(head *catalog.Head) { head.Backups = append(head.Backups, m.Backup(h.claim.run, name)) })
 	must(h.T, err)
 	return name
 }
@@ -149,15 +149,71 @@ func TestKeepSparesBackupsThatMayFillAForgottenGap(t *testing.T) {
 }
 
 func TestAHolderOutlastsAnOlderCatalog(t *testing.T) {
-	knownbug.Expect(t, "the holders are", func(t *testing.T) {
+	h := newHistory(t)
+	h.backUp()
+	putBack := h.copyHead()
+	must(t, h.to.Hold(t.Context(), "attached"))
+	putBack()
+	h.backUp()
+	if head := h.head(); !head.Holds("attached", 1) {
+		t.Errorf("the holders are %v", head.Holders)
+	}
+}
+
+// changeHolds is a run that publishes only such a change.
+func (h *history) changeHolds(change func(*catalog.Head)) {
+	h.begin()
+	_, err := h.claim.updateHolds(h.Context(), change)
+	must(h.T, err)
+}
+
+func (h *history) holdRecords() []string {
+	paths, err := filepath.Glob(filepath.Join(h.dir, catalog.HoldsFolder, "*.json"))
+	must(h.T, err)
+	return paths
+}
+
+func TestAGapOutlastsAnOlderCatalog(t *testing.T) {
+	h, gaps := newHistory(t), []catalog.Gap{{Through: 1}}
+	h.backUp()
+	putBack := h.copyHead()
+	h.changeHolds(func(head *catalog.Head) { head.Gaps = gaps })
+	h.backUp()
+	putBack()
+	h.backUp()
+	if got := h.head().Gaps; !slices.Equal(got, gaps) || len(h.holdRecords()) != 1 {
+		t.Errorf("the gaps are %v, and the records %v", got, h.holdRecords())
+	}
+}
+
+func TestARecordThatStaysUndoesNoRelease(t *testing.T) {
+	h := newHistory(t)
+	h.backUp()
+	must(t, h.to.Hold(t.Context(), "gone"))
+	path := h.holdRecords()[0]
+	text, err := os.ReadFile(path)
+	must(t, err)
+	h.changeHolds(func(head *catalog.Head) { head.Release("gone") })
+	must(t, os.WriteFile(path, text, 0o600))
+	h.backUp()
+	if got := h.head().Holders; len(got)+len(h.holdRecords()) > 0 {
+		t.Errorf("the holders are %v, and the records %v", got, h.holdRecords())
+	}
+}
+
+func TestADamagedRecordMattersOnlyBesideAnOlderCatalog(t *testing.T) {
+	for _, isOlder := range []bool{false, true} {
 		h := newHistory(t)
 		h.backUp()
 		putBack := h.copyHead()
 		must(t, h.to.Hold(t.Context(), "attached"))
-		putBack()
-		h.backUp()
-		if head := h.head(); !head.Holds("attached", 1) {
-			t.Errorf("the holders are %v", head.Holders)
+		must(t, os.Truncate(h.holdRecords()[0], 10))
+		if isOlder {
+			putBack()
 		}
-	})
+		h.backUp()
+		if head := h.head(); head.Holds(repository.UnknownHolders, 1) != isOlder {
+			t.Errorf("with an older catalog: %t, the holders are %v", isOlder, head.Holders)
+		}
+	}
 }

@@ -120,13 +120,18 @@ func (r *Repository) findBackups(ctx context.Context, after int) (found []catalo
 
 // Update changes the head in one step, and returns the result. change is called again if another write
 // has come between. That write may be Update's own, whose answer was lost, so change must be idempotent.
-// It is given a head that has caught up.
+// It is given a head that has caught up, and the holders that it adds are recorded.
 func (r *Repository) Update(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	return r.UpdateAsStored(ctx, func(head *catalog.Head) error {
 		if _, err := r.catchUpIfAllowed(ctx, head); err != nil {
 			return err
 		}
-		return change(head)
+		before := slices.Clone(head.Holders)
+		if err := change(head); err != nil {
+			return err
+		}
+		added := slices.DeleteFunc(slices.Clone(head.Holders), func(h catalog.Holder) bool { return slices.Contains(before, h) })
+		return r.RecordHolds(ctx, head, catalog.HoldRecord{Holders: added})
 	})
 }
 
@@ -138,7 +143,7 @@ func (r *Repository) UpdateAsStored(ctx context.Context, change func(*catalog.He
 			err = change(&head)
 		}
 		if err == nil {
-			err = r.putHead(ctx, head, tag)
+			err = put(ctx, r, catalog.HeadName, tag, head)
 		}
 		if !errors.Is(err, objects.ErrChanged) {
 			return head, err
@@ -147,23 +152,23 @@ func (r *Repository) UpdateAsStored(ctx context.Context, change func(*catalog.He
 	return catalog.Head{}, fault.New(fault.Unavailable, "another program keeps changing %v/%s", r, catalog.HeadName)
 }
 
-func (r *Repository) putHead(ctx context.Context, head catalog.Head, tag string) error {
+func put[T catalog.Head | catalog.HoldRecord](ctx context.Context, r *Repository, name, tag string, object T) error {
 	if r.bucket != nil {
 		if err := r.bucket.CheckWritable(); err != nil {
 			return err
 		}
 	}
-	text, err := catalog.Encode(head)
+	text, err := catalog.Encode(object)
 	if err != nil {
 		return err
 	}
-	return r.Folder.Put(ctx, catalog.HeadName, tag, text)
+	return r.Folder.Put(ctx, name, tag, text)
 }
 
 // CheckConditions writes the present head again on two false conditions, and fails if the store takes either.
 func (r *Repository) CheckConditions(ctx context.Context, head catalog.Head) error {
 	for _, tag := range []string{"", `"00000000000000000000000000000000"`} {
-		if err := r.putHead(ctx, head, tag); err == nil {
+		if err := put(ctx, r, catalog.HeadName, tag, head); err == nil {
 			return fault.New(fault.BadRequest, "the store of %v ignores If-Match or If-None-Match, so it cannot keep backups safely", r)
 		} else if !errors.Is(err, objects.ErrChanged) {
 			return err
