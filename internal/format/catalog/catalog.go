@@ -68,6 +68,13 @@ type Backup struct {
 	Written int64 `json:"written_bytes"`
 	// TookOver is known only from the manifest.
 	TookOver bool `json:"-"`
+	// Unlisted says that the stored head lacks it, so that its Run may stand for another backup there.
+	Unlisted bool `json:"-"`
+}
+
+// PassedOver reports whether b was made after another backup without knowing of it, as its number shows.
+func (b Backup) PassedOver(other Backup) bool {
+	return b.Run <= other.Run && b.Finished.After(other.Finished)
 }
 
 // A Holder is a cluster whose archive may read any day file of the runs up to Through.

@@ -64,8 +64,10 @@ func (h *history) head() catalog.Head {
 	return head
 }
 
-func (h *history) prune() {
-	r := &backupRun{Job: Job{To: h.to, Keep: new(time.Duration), Notify: func(string) {}}, claim: h.claim}
+func (h *history) prune() { h.keep(0) }
+
+func (h *history) keep(age time.Duration) {
+	r := &backupRun{Job: Job{To: h.to, Keep: &age, Notify: func(string) {}}, claim: h.claim}
 	own, _ := h.head().Latest()
 	_, err := r.prune(h.Context(), own)
 	must(h.T, err)
@@ -79,12 +81,14 @@ func (h *history) requireListed(want ...string) {
 }
 
 // supersede makes three backups, puts back the head of the first, and makes a fourth as release cbf88cf3 does.
-func (h *history) supersede() []string {
+func (h *history) supersede() []string { return h.supersedeAs(2) }
+
+func (h *history) supersedeAs(run int) []string {
 	first, putBack := h.backUp(), h.copyHead()
 	second, third := h.backUp(), h.backUp()
 	putBack()
-	h.claim = &claim{on: h.to, run: 2, id: "old"}
-	text, err := catalog.Encode(catalog.Head{Cluster: "cluster", Run: 2, RunID: "old", Backups: h.head().Backups[:1]})
+	h.claim = &claim{on: h.to, run: run, id: "old"}
+	text, err := catalog.Encode(catalog.Head{Cluster: "cluster", Run: run, RunID: "old", Backups: h.head().Backups[:1]})
 	must(h.T, err)
 	must(h.T, os.WriteFile(filepath.Join(h.dir, catalog.HeadName), text, 0o600))
 	return []string{first, second, third, h.publish()}
@@ -99,9 +103,25 @@ func TestAHiddenBackupIsNotTakenForTheLatest(t *testing.T) {
 }
 
 func TestBackupsThatAnOldProgramPassedOverAreListed(t *testing.T) {
+	h := newHistory(t)
+	h.requireListed(h.supersede()...)
+}
+
+func TestKeepGoesByTheAgeOfBackupsThatWerePassedOver(t *testing.T) {
+	h := newHistory(t)
+	all := append(h.supersede(), h.backUp())
+	h.changeHolds(func(head *catalog.Head) { head.Release(repository.UnknownHolders) })
+	h.keep(time.Since(time.Time{}))
+	h.requireListed(all...)
+	h.prune()
+	h.requireListed(all[4])
+}
+
+// Its runs 2 and 3 have failed.
+func TestBackupsThatAnOldProgramPassedOverAfterFailuresAreListed(t *testing.T) {
 	knownbug.Expect(t, "the backups are", func(t *testing.T) {
 		h := newHistory(t)
-		h.requireListed(h.supersede()...)
+		h.requireListed(h.supersedeAs(4)...)
 	})
 }
 

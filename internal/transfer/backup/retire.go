@@ -37,9 +37,9 @@ func isHeld(head catalog.Head, b catalog.Backup) bool {
 	})
 }
 
-// choose returns the runs of the backups that no time since oldest needs.
-func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.Time) (map[int]bool, error) {
-	retired := make(map[int]bool)
+// choose returns the manifests of the backups that no time since oldest needs.
+func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.Time) (map[string]bool, error) {
+	retired := make(map[string]bool)
 	successor, _ := head.Latest()
 	for i := len(head.Backups) - 2; i >= 0; i-- {
 		b := head.Backups[i]
@@ -61,10 +61,26 @@ func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.
 		case damage != nil:
 			r.Notify(fmt.Sprintf("warning: backup %d stays, since it may have what backup %d has lost: %v", b.Run, successor.Run, damage))
 		default:
-			retired[b.Run] = true
+			retired[b.Manifest] = true
 		}
 	}
 	return retired, nil
+}
+
+// keepUnlisted returns the unlisted backups that stay, and takes those out of retired by which they are found.
+func (r *retirement) keepUnlisted(all []catalog.Backup, retired map[string]bool) (kept []catalog.Backup) {
+	for _, b := range all {
+		if !b.Unlisted || retired[b.Manifest] && b.Run <= r.claim.run { // a sweep leaves the manifest of a higher number
+			continue
+		}
+		kept = append(kept, b)
+		for _, later := range all {
+			if later.PassedOver(b) {
+				delete(retired, later.Manifest)
+			}
+		}
+	}
+	return kept
 }
 
 // mayFillGap reports whether an old backup may be the last to have some state of a gap's day.

@@ -23,7 +23,7 @@ func (r *Repository) CatchUp(ctx context.Context, head *catalog.Head) (unusable 
 		return nil, nil
 	}
 	latest, _ := head.Latest()
-	found, err := r.findBackups(ctx, max(head.Run-1, latest.Run))
+	found, err := r.findBackups(ctx, max(head.Run-1, latest.Run), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +55,28 @@ func (r *Repository) CatchUp(ctx context.Context, head *catalog.Head) (unusable 
 
 // catchUpIfAllowed is CatchUp for restores and holds, which need no right to list.
 func (r *Repository) catchUpIfAllowed(ctx context.Context, head *catalog.Head) (unusable []catalog.Backup, err error) {
-	if unusable, err = r.CatchUp(ctx, head); s3.ClassOf(err) == s3.Denied {
-		return nil, nil
+	unusable, err = r.CatchUp(ctx, head)
+	return unusable, unlessDenied(err)
+}
+
+func unlessDenied(err error) error {
+	if s3.ClassOf(err) == s3.Denied {
+		return nil
 	}
-	return unusable, err
+	return err
+}
+
+// AddUnlisted adds the backups that release cbf88cf3 has passed over, as it went on from an older head.
+// Their numbers are in use again, so the result must not be stored.
+func (r *Repository) AddUnlisted(ctx context.Context, head *catalog.Head) error {
+	listed := slices.Clone(head.Backups)
+	found, err := r.findBackups(ctx, 0, listed)
+	for _, b := range found {
+		b.Unlisted = !b.Finished.IsZero() && slices.ContainsFunc(listed, func(later catalog.Backup) bool { return later.PassedOver(b) })
+		if b.Unlisted {
+			next := slices.IndexFunc(head.Backups, func(later catalog.Backup) bool { return later.Finished.After(b.Finished) })
+			head.Backups = slices.Insert(head.Backups, next, b)
+		}
+	}
+	return err
 }

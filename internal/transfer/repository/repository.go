@@ -81,13 +81,15 @@ var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the bac
 func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	head, tag, err := r.Head(ctx)
 	if tag == "" && (err == nil || catalog.IsUnusable(err)) {
-		if found, err := r.findBackups(ctx, 0); err != nil || len(found) > 0 {
+		if found, err := r.findBackups(ctx, 0, nil); err != nil || len(found) > 0 {
 			return catalog.Head{Backups: found}, cmp.Or(err, ErrHeadLost)
 		}
 	}
 	if err == nil {
 		var unusable []catalog.Backup
-		unusable, err = r.catchUpIfAllowed(ctx, &head)
+		if unusable, err = r.catchUpIfAllowed(ctx, &head); err == nil {
+			err = unlessDenied(r.AddUnlisted(ctx, &head))
+		}
 		head.Backups = append(unusable, head.Backups...)
 	}
 	if err == nil && len(head.Backups) == 0 {
@@ -96,13 +98,14 @@ func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 	return head, err
 }
 
-// findBackups lists the backups after a run from their manifests. It cannot tell when a backup began, nor what it wrote.
-func (r *Repository) findBackups(ctx context.Context, after int) (found []catalog.Backup, _ error) {
+// findBackups lists the backups after a run from their manifests, but for the known ones.
+// It cannot tell when a backup began, nor what it wrote.
+func (r *Repository) findBackups(ctx context.Context, after int, known []catalog.Backup) (found []catalog.Backup, _ error) {
 	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
 	for _, entry := range entries {
 		name := path.Join(catalog.ManifestsFolder, entry)
 		run, isManifest := catalog.RunOf(name)
-		if !isManifest || run <= after {
+		if !isManifest || run <= after || slices.ContainsFunc(known, func(b catalog.Backup) bool { return b.Manifest == name }) {
 			continue
 		}
 		switch m, err := r.Manifest(ctx, name); {
