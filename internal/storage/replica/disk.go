@@ -195,7 +195,7 @@ var errStoreRecovered = errors.New("the store that was set aside can be read aga
 // recoveredStore returns the path of a store that was set aside, if it works again and no peer has one to copy.
 func (s *session) recoveredStore() string {
 	if v := s.view.Load(); v.lacksSource {
-		return s.store.Recovered(v.needed)
+		return s.store.Recovered(v.needed, v.Leaps)
 	}
 	return ""
 }

@@ -104,7 +104,7 @@ func TestALeaderThatCannotSealHandsOver(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		time.Sleep(time.Minute) // until the preferred replica leads
 		leader, _, _ := s.leader()
-		s.machines[leader].failFiles("MANIFEST.new")
+		s.machines[leader].failFiles("MANIFEST*.new")
 		for i := range int64(40) {
 			s.must(s.writers[0].Delete(s.t.Context(), deletion("other", i, i)))
 			time.Sleep(100 * time.Millisecond)

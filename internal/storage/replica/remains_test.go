@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"path"
 	"strings"
 	"syscall"
@@ -124,16 +125,37 @@ func (s *story) hideStores(replicas ...int) {
 
 func TestAStoreWithoutABranchIsTakenBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, waitsForAnOperator, func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			s.write("trimmed", 200, A, B, C)
-			s.crash(A, B, C)
-			for i, m := range s.machines {
-				s.must(m.disk.Remove(s.files(i, "store/BRANCH-*")[0])) // release cbf88cf3 names none
-			}
-			s.hideStores(A, B, C)
-			s.requireRecovery()
-		})
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.write("trimmed", 200, A, B, C)
+		s.crash(A, B, C)
+		for i, m := range s.machines {
+			s.must(m.disk.Remove(s.files(i, "store/BRANCH-*")[0])) // release cbf88cf3 names none
+		}
+		s.hideStores(A, B, C)
+		s.requireRecovery()
+	})
+}
+
+func TestAStoreWithoutABranchIsNotTakenBackAcrossARollback(t *testing.T) {
+	t.Parallel()
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		kept := maps.Clone(s.want)
+		s.write("lost", 300, A, B, C)
+		s.flush(A, B, C)
+		s.want = kept
+		later := s.goBack()
+		s.write("trimmed", 200, A, B, C)
+		s.crash(A, B, C)
+		s.replaceFolder(C, datadir.StoreDir, later)
+		s.must(s.machines[C].disk.Remove(s.files(C, "store/BRANCH-*")[0]))
+		s.hideStores(C)
+		for _, m := range s.machines[:C] {
+			s.must(m.disk.Remove("/data/store/MANIFEST"))
+		}
+		s.start(A, B, C)
+		if time.Sleep(time.Minute); !s.has(C, "damaged/store") {
+			s.t.Error("the store was taken back")
+		}
 	})
 }
 

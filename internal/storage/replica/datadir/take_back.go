@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -12,7 +13,8 @@ import (
 
 // Recovered returns the path of a store in DamagedDir that can be opened again, and has the entry needed, or "".
 // It must be of the same history and branch as the empty store that has taken its place.
-func (s *Store) Recovered(needed uint64) string {
+// Release cbf88cf3 names no branch, so such a store must end before the log's leaps.
+func (s *Store) Recovered(needed uint64, leaps raft.Leaps) string {
 	if s.Load().Applied() > 0 {
 		return ""
 	}
@@ -20,18 +22,23 @@ func (s *Store) Recovered(needed uint64) string {
 	names, _ := s.Dir.FS.List(damaged) // usually there is no such folder
 	for _, name := range names {
 		path := s.Dir.FS.PathJoin(damaged, name)
-		if strings.HasPrefix(name, StoreDir) && s.isNamedAs(path) && store.WouldOpenAt(s.Dir.FS, path, s.Identity) >= needed {
+		if strings.HasPrefix(name, StoreDir) && s.isNamedAs(path, leaps) && store.WouldOpenAt(s.Dir.FS, path, s.Identity) >= needed {
 			return path
 		}
 	}
 	return ""
 }
 
-func (s *Store) isNamedAs(path string) bool {
+func (s *Store) isNamedAs(path string, leaps raft.Leaps) bool {
 	fs, own := s.Dir.FS, s.Dir.Path(StoreDir)
 	history, _, err1 := ReadHistory(fs, path)
 	ownHistory, _, err2 := ReadHistory(fs, own)
 	branch, err3 := ReadBranch(fs, path)
 	ownBranch, err4 := ReadBranch(fs, own)
+	if branch == (raft.Position{}) {
+		if reach, err := store.ReadReach(fs, path); err == nil && !leaps.MayLieWithin(0, reach) {
+			branch = ownBranch
+		}
+	}
 	return errors.Join(err1, err2, err3, err4) == nil && history == ownHistory && branch == ownBranch
 }
