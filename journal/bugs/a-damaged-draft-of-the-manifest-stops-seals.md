@@ -1,6 +1,6 @@
 # A damaged draft of the manifest stops seals
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model), by reading the code.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each seal writes that name, and no call can remove a file with a damaged inode. The store opens, so it is not set aside.
 
-**Fix.** None was tried. Such a store could be set aside and refilled.
+**Fix.** `disk.Replace` then writes its draft under a second name. Setting the store aside would have cost a whole refill, for a file that nothing needs.
 
-**Test.** `TestAReplicaMendsALeftOverManifestWithADamagedInode` is expected to fail.
+**Test.** `TestAReplicaMendsALeftOverManifestWithADamagedInode`. `TestALeaderThatCannotSealHandsOver` stopped seals by this very fault, so it now fails both names.
+
+**Cost.** None.

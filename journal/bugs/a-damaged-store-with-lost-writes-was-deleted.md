@@ -8,7 +8,7 @@
 
 **Cause.** A store in `damaged` was judged by its branch alone. That is its last cold start, which the older disks share. A refill that needed its room did not even look at the branch.
 
-**Fix.** The entries from the branch through the manifest's index must include no cold start of the shard. Without a manifest, the end of the sound log that was beside it counts, which an empty file `REACH-*` records. Without either, the store may hold any later entry. My first try had no such file, and so kept every store that lost its manifest at a cold start. A log that has gone back alone [still misleads](an-older-log-vouches-for-a-store-without-a-manifest.md). A refill puts the same question to its source. An heir's store names no branch, so an heir never deletes one for room.
+**Fix.** The entries from the branch through the manifest's index must include no cold start of the shard. Without a manifest, the end of the sound log that was beside it counts, which an empty file `REACH-*` records. Without either, the store may hold any later entry. My first try had no such file, and so kept every store that lost its manifest at a cold start. A log that had gone back alone [still misled](an-older-log-vouches-for-a-store-without-a-manifest.md). A refill puts the same question to its source. An heir's store names no branch, so an heir never deletes one for room.
 
 **Test.** `TestADamagedStoreIsKeptOnlyIfARollbackMayHaveLostItsWrites`, `TestADamagedStoreWithLostWritesMakesNoRoomForARefill`.
 

@@ -1,6 +1,6 @@
 # A store without a branch is not taken back
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,8 @@
 
 **Cause.** That release names no branch. The new empty store gets the log's, and a store is taken back only if the two are equal.
 
-**Fix.** None was tried. To accept any store without a branch might bring back one from the other side of a rollback, and so give wrong answers.
+**Fix.** A store without a branch is taken back if it ends before every leap of the log. To accept any such store might bring back one from the other side of a rollback.
 
-**Test.** `TestAStoreWithoutABranchIsTakenBack` is expected to fail.
+**Test.** `TestAStoreWithoutABranchIsTakenBack`, and `TestAStoreWithoutABranchIsNotTakenBackAcrossARollback`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An older log vouches for a store without a manifest
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** reading the code.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Without a manifest, only the log says how far a store reaches. This disk looks like one that has lost its manifest at a plain cold start.
 
-**Fix.** [The first try](a-damaged-store-with-lost-writes-was-deleted.md) kept both. One fault then needed an operator, and `TestAStoreWithoutAManifestIsKeptUntilItIsReplaced` failed. The store would have to record its index outside the manifest, at each seal.
+**Fix.** Before each manifest with a higher index, and as it opens, a store renames an empty file `SEALED-INDEX`. Without a manifest, the later of that index and the log's end counts. The name alone does not, since it may lag: cbf88cf3 does not move it, and a failed rename must not stop the commit that frees a full disk.
 
-**Test.** `TestAStoreWithoutAManifestIsKeptBesideAnOlderLog` is expected to fail.
+**Test.** `TestAStoreWithoutAManifestIsKeptBesideAnOlderLog`.
+
+**Cost.** A listing and a rename at each seal, and no further sync. A store that only cbf88cf3 has opened is still judged by its log alone.
