@@ -31,8 +31,10 @@ const (
 //
 // A batch may outlive a scan, so parking one loses nothing that was fetched. Only one goroutine may use it.
 type Batch struct {
-	client *Client
-	memory *flow.Reservation // nil until it wants a block
+	client     *Client
+	isForWrite bool
+	memory     *flow.Reservation // nil until it wants a block
+	pool       flow.Pool         // of memory
 	// overdraft stands in for memory while other pools leave no room for a single block.
 	overdraft *flow.Reservation
 
@@ -49,6 +51,9 @@ type Batch struct {
 
 // Batch returns an empty Batch, which must be closed.
 func (c *Client) Batch() *Batch { return &Batch{client: c} }
+
+// WriteBatch is Batch for a write, which readers must not slow down however many they are.
+func (c *Client) WriteBatch() *Batch { return &Batch{client: c, isForWrite: true} }
 
 // Read implements Reader.
 func (b *Batch) Read(block Block) ([]byte, error) {
@@ -88,8 +93,7 @@ func (b *Batch) want(block Block) {
 		return
 	}
 	if b.memory == nil {
-		b.memory = b.client.ledger.Empty(flow.Archive)
-		b.client.batches.Add(1)
+		b.join()
 	}
 	b.wanted, b.planned = append(b.wanted, block), b.planned+int64(block.Size)+blockOverhead
 	if b.planned > b.granted {
@@ -223,11 +227,11 @@ func (b *Batch) Close() {
 		s.cancel()
 	}
 	if b.memory != nil {
-		b.client.batches.Add(-1)
+		b.leave()
 	}
 	b.memory.Release()
 	b.overdraft.Release()
-	*b = Batch{client: b.client}
+	*b = Batch{client: b.client, isForWrite: b.isForWrite}
 }
 
 func inOrder(a, b *span) int {

@@ -56,6 +56,8 @@ type Client struct {
 	slots  chan struct{} // has a token for each request under way
 	// batches counts those that have wanted a block, and are not closed.
 	batches atomic.Int64
+	// usesCalls says that one of them has its memory in the pool Calls.
+	usesCalls atomic.Bool
 
 	// outage is the failure of the last request, unless it concerned only the requested object.
 	outage    atomic.Pointer[fault.Error]

@@ -299,7 +299,7 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 			}
 			return (took < wire.TurnTime || req.Comparison == wire.ToTheEnd) && ctx.Err() == nil
 		}
-		reading.Archive = s.cfg.Archive.Batch()
+		reading.Archive = s.cfg.Archive.WriteBatch()
 		defer reading.Archive.Close()
 		if req.Comparison != wire.ForATurn {
 			reading.Fetch = func() error {

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"runtime"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -27,13 +30,13 @@ func newDenseArchivedStore(t *testing.T, ledgerBytes int64) *archivedStore {
 	return a
 }
 
-// judgeLate returns the verdict on one item, after it has fetched what that needs.
-func (a *archivedStore) judgeLate(item write) *verdict.Verdict {
+// judgeLate returns the verdict on items, after it has fetched what they need.
+func (a *archivedStore) judgeLate(items ...write) *verdict.Verdict {
 	reading := toTheEnd()
-	reading.Archive = a.Batch()
+	reading.Archive = a.WriteBatch()
 	defer reading.Archive.Close()
 	reading.Fetch = func() error { return reading.Archive.FetchAndWait(a.t.Context(), time.Hour) }
-	return must(judge(a.Store, new(verdict.Pending), []write{item}, false, reading))
+	return must(judge(a.Store, new(verdict.Pending), items, false, reading))
 }
 
 func TestLateSamplesFetchOnlyTheirChunks(t *testing.T) {
@@ -69,4 +72,38 @@ func TestDigestsOfShiftedPiecesTakeOneRequest(t *testing.T) {
 	if requests := a.read(stream.Request{Content: stream.Digests, Start: epoch, End: epoch + day}, "*"); requests != 1 {
 		t.Errorf("a day with a late sample takes %d requests", requests)
 	}
+}
+
+func TestSlowReadersDoNotHoldUpALateWrite(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector crashes if two threads fire a bubble's timers at once
+	synctest.Test(t, func(t *testing.T) {
+		const count, readers = 2000, 200
+		a := newArchivedStore(t, count, 1, 12<<20)
+		for range readers {
+			req := stream.Request{End: series.MaxTime, Archive: a.Batch()}
+			defer req.Archive.Close()
+			scan := must(a.Scan(req, filterFor("*")))
+			for !req.Archive.HasFetched() {
+				must(scan.Next())
+			}
+			scan.Close()
+		}
+		a.ledger.Charge(flow.Large, a.ledger.Free(flow.Large)) // as their streams do
+		synctest.Wait()
+		a.delay = 50 * time.Millisecond
+		var items []write
+		for i := range count {
+			items = append(items, write{numbered(i), evenly(epoch+10*minute, minute, 1, 1)})
+		}
+		began, held := time.Now(), a.ledger.Reserved()
+		conflicts := 0
+		for len(items) > 0 {
+			v := a.judgeLate(items...)
+			conflicts += len(slices.DeleteFunc(v.Refusals, func(r batch.Refusal) bool { return r.Reason != batch.Conflict }))
+			items = items[len(items)-v.Deferred:]
+		}
+		if took := time.Since(began); took > 3*time.Second || conflicts != count || a.ledger.Reserved() != held {
+			t.Errorf("the write takes %v, finds %d conflicts, and keeps %d bytes", took, conflicts, a.ledger.Reserved()-held)
+		}
+	})
 }
