@@ -30,7 +30,7 @@ Old versions are deleted, so a job that slept can create one again, and believe 
 Iceberg's usual way is to delete unlisted files after three days, which trusts clocks, and loses data if a job stalls for longer. Clocks here only expire snapshots.
 A snapshot's age counts from the commit that replaced it. Counted from its own, as Iceberg does, the snapshot of a quiet table would go the moment that it is replaced.
 
-One leak remains. A job that has been overtaken, goes on copying and is then killed leaves files until that night's next commit.
+A job that has been overtaken, goes on copying and is then killed leaves files without a mark. [The next run that commits finds them](bugs/an-overtaken-job-left-files-in-a-table.md).
 
 `TestSchedules` interleaves three jobs request by request, with kills and refreshes, and reads every snapshot after each change. 3,000 schedules pass. Of seven broken copies, 50 schedules caught five.
 One of the others, a tidy that ignores the rule, has a test of its own. The last skips a second look at the hint, which matters only to a job that sleeps through a whole expiry in the middle of one load.

@@ -7,7 +7,7 @@
 **How it showed, and why.**
 
 - When many replicas return, [writes wait 2 to 3.4 s](../what-version-5-costs.md). The cause was not traced.
-- Nothing tidies up after [a table's job](../the-nights-as-one-table.md) that is overtaken and then killed.
+- The stray files of a table's job have [an entry of their own](an-overtaken-job-left-files-in-a-table.md).
 
 **Fix.** None was tried. None loses data.
 

@@ -27,6 +27,8 @@ type table struct {
 	rows rows
 	// tidied is the newest version whose garbage this process has removed.
 	tidied atomic.Int64
+	// isSwept says that this process has looked into every night's folder, as it does after its first attempt.
+	isSwept atomic.Bool
 }
 
 func (t *table) check(ctx context.Context, night Night) error {

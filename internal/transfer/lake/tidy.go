@@ -52,7 +52,29 @@ func (t *table) tidy(ctx context.Context, v *version, own *attempt) error {
 	if err := t.tidyRemovals(ctx, v, needed); err != nil {
 		return err
 	}
-	return t.removeAll(ctx, metadataDir, garbage)
+	if err := t.removeAll(ctx, metadataDir, garbage); err != nil || own == nil || t.isSwept.Swap(true) {
+		return err
+	}
+	return t.sweep(ctx, v, needed)
+}
+
+// sweep finds the files that no mark leads to. A job that was overtaken has written them after its mark was removed, and was then killed.
+func (t *table) sweep(ctx context.Context, v *version, needed map[string]bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for date, night := range v.nights {
+		group.Go(func() error {
+			names, err := t.at.List(ctx, dataDir+"/"+date)
+			if err != nil || len(names) <= int(night.Files+night.ExistingFiles) {
+				return err
+			}
+			if err := t.tidyNight(ctx, v, date, needed); !isDamage(err) { // which is for that night's job to mend
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (t *table) tidyNight(ctx context.Context, v *version, date string, needed map[string]bool) error {
