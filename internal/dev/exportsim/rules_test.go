@@ -140,9 +140,13 @@ func TestAWorkerThatIsShortOfMemoryLeavesTheTaskToAnother(t *testing.T) {
 func TestAFrozenDriverDoesNotHoldTheServers(t *testing.T) {
 	simulate(t, 1, small, func(w *world) {
 		r := w.start(inCluster, 20, func(r *run) { w.server("leaf-0").at(3, r.freeze) })
-		time.Sleep(time.Second)
+		time.Sleep(time.Second / 2)
 		if w.server("leaf-0").tree.Held() == 0 {
 			w.t.Fatal("leaf-0 has no task")
+		}
+		time.Sleep(time.Second / 2)
+		if w.server("leaf-0").tree.Held() > 0 {
+			w.t.Error("leaf-0 keeps its task for a second")
 		}
 		time.Sleep(10 * time.Second)
 		w.requireIdle()

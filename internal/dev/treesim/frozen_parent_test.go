@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -88,6 +89,24 @@ func TestEarlierPausesDoNotKeepANewQueryPastItsFrozenRoot(t *testing.T) {
 			result.Close()
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestRepeatedWorkIsFreedPastItsFrozenRoot(t *testing.T) {
+	knownbug.Expect(t, "leaf-0 still has 1 streams", func(t *testing.T) {
+		s := plain(20, 3, 3, 1)
+		s.warmUp = time.Minute
+		scenario(t, "", s, func(t *testing.T, c *cluster) {
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { _, _ = c.read(ctx, everything(), nil) }() // it is cancelled
+			time.Sleep(5 * time.Second)
+			c.pauseRoot(900 * time.Millisecond)
+			time.Sleep(5 * time.Second)
+			defer freeze(c, "root-0")()
+			cancel()
+			time.Sleep(900 * time.Millisecond)
+			c.requireIdle("root-0")
+		})
 	})
 }
 

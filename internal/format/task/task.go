@@ -83,7 +83,7 @@ type Task struct {
 	Day *Day `json:"day,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
-	// Watched lets the worker end the task, with the reason fault.CallerPaused, if the root falls silent.
+	// Watched lets the worker end the task, with the reason fault.CallerPaused, if the root or the driver falls silent.
 	Watched bool `json:"watched,omitempty"`
 	// Token names the driver's. The root sets it.
 	Token string `json:"token,omitempty"`

@@ -23,8 +23,16 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
-// driverSilence ends a task whose driver is frozen, or cut off with its connections open.
-const driverSilence = 10 * time.Second
+// driverSilence returns when and how a task ends if its driver is frozen, or cut off with its connections open.
+// A watched one is free within a second, since a driver that had only paused repeats it and blames nobody.
+// One that saves is not cut so soon, since its count of what it has saved would be lost.
+func driverSilence(t task.Task) (time.Duration, error) {
+	limit, reason := 10*time.Second, fault.Reason("")
+	if t.Watched && (t.Day == nil || !t.Day.Action.Saves()) {
+		limit, reason = task.PollWait+600*time.Millisecond, fault.CallerPaused
+	}
+	return limit, fault.New(fault.Unavailable, "the task's driver was silent for %v", limit).Because(reason)
+}
 
 // A Worker does the tasks of in-cluster exports on a query server.
 // It has no credentials, and keeps nothing after a task.
@@ -78,10 +86,10 @@ func (w *Worker) supervise(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	running := &runningTask{worker: w, cancel: cancel, signatures: newSignatures(partBytes), list: newBacklog(), news: make(chan struct{}, 1)}
-	running.abandoned = time.AfterFunc(driverSilence, func() {
-		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
-	})
-	defer running.abandoned.Stop()
+	patience, silent := driverSilence(t)
+	abandoned := time.AfterFunc(patience, func() { cancel(silent) })
+	defer abandoned.Stop()
+	running.notePoll = func() { abandoned.Reset(patience) }
 	running.sourcesMemory = w.Ledger.Empty(flow.Overdraft)
 	defer running.releaseSources()
 	if _, exists := w.tasks.LoadOrStore(t.ID, running); exists {
@@ -123,7 +131,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 		return task.Status{}
 	}
 	running := found.(*runningTask)
-	running.abandoned.Reset(driverSilence)
+	running.notePoll()
 	running.signatures.accept(poll)
 	if poll.Sources != nil {
 		running.renewSources(poll.Sources)
@@ -150,7 +158,7 @@ func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
 type runningTask struct {
 	worker     *Worker
 	cancel     context.CancelCauseFunc
-	abandoned  *time.Timer
+	notePoll   func()
 	sources    atomic.Pointer[[]string]
 	signatures *signatures
 	list       *backlog
