@@ -41,4 +41,6 @@ With 1,500 senders the root saved 2.3 to 3.4 million samples a second, against 1
 
 A herd that connects all at once is in the backlog before any answer can be held. Probes wait as before until each sender has had one turn: up to 3 s in the first 5 for 1,500 senders, and up to 11 s in the first 15 for 6,000.
 
+We tried accepting ahead of the slots: reserve 168 KiB for each bare socket, peek at its first bytes, and serve a `GET` first. `TestAProbeDoesNotWaitBehindASuddenHerd` then passed with its 100 senders, but failed with 300, since a ledger of 64 MiB had room for 148 sockets. And with TLS there is nothing to peek at. So it was not kept.
+
 A root of 64 MiB can hold only about 770 answers. Behind 1,500 senders its small queries took 1.5 s, and behind 200, 0.02 s. None was refused.

@@ -16,4 +16,4 @@
 | Show a stranger numbers in place of names | The alert would fire, but the dashboards and routes that select `token="NAME"`, as the manual of cbf88cf3 offers, would find nothing. |
 | A job's name belongs to the first token that reports it | A colleague's run by hand, or a new token, would raise a false alarm. After each restart of a root, anybody could be the first. |
 
-**Test.** `TestMetricsNameNoTokenToAStranger` in `internal/dev/e2e/teams` is expected to fail.
+**Test.** `TestMetricsNameNoTokenToAStranger` in `internal/dev/e2e/teams` and `TestAReaderCannotCompleteAnothersJob` in `internal/httpapi/export` are expected to fail.
