@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
@@ -22,6 +23,8 @@ var errHangs = errors.New("a write has not finished")
 type DiskWatch struct {
 	ctx   context.Context
 	probe func() error
+	// lacksRoom says that a spare has found no room for the notes of a seat.
+	lacksRoom atomic.Bool
 
 	mu sync.Mutex
 	// doubt is why no probe has passed since began, or nil once one has.

@@ -59,9 +59,9 @@ type Appointments map[int][topology.Replicas]string
 func (s Scene) Appointments() Appointments {
 	t, due := s.Topology, Appointments{}
 	var (
-		spares           []*topology.Node
-		free, lastResort *stock
-		credit           map[string]int
+		spares, failed []*topology.Node
+		free           *stock
+		credit         map[string]int
 	)
 	wave, begun := max(minCopies, t.Shards/growShare), len(t.Layout().Heirs)
 	end := min(t.Layout().Goal, t.Shards+wave)
@@ -74,29 +74,40 @@ func (s Scene) Appointments() Appointments {
 			continue
 		}
 		if free == nil {
-			spares = slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
-			fresh, failed := s.empty(spares)
-			free, lastResort, credit = newStock(t, fresh), newStock(t, failed), leadership.Credit(t)
+			spares, failed = s.byFailure(s.takableSpares())
+			free, credit = newStock(t, s.holding(topology.NoSeat, spares)), leadership.Credit(t)
 		}
-		// One that has been an heir keeps its copy, and so is the first choice for its seat, and the last for another.
-		var unseated []*topology.Node
-		for seat := range topology.Replicas {
-			seat := topology.Seat{Shard: child, Replica: seat}
-			for _, former := range s.holding(seat, spares) {
-				isInTheWay := func(n *topology.Node) bool { return n.Seat() == seat || n.Host() == former.Host() && !t.IsLocal() }
-				if !slices.ContainsFunc(heirs, isInTheWay) {
-					heirs = append(heirs, former.In(seat))
-				} else if !s.Seen[former.Name].DropsCopy {
-					unseated = append(unseated, former)
-				}
-			}
+		heirs = s.enlist(child, heirs, spares, free)
+		for one := range slices.Chunk(failed, 1) {
+			heirs = s.enlist(child, heirs, one, newStock(t, s.holding(topology.NoSeat, one)))
 		}
-		if heirs = lastResort.complete(newStock(t, unseated).complete(free.complete(heirs))); len(heirs) < topology.Replicas {
+		failed = slices.DeleteFunc(failed, func(n *topology.Node) bool { return slices.ContainsFunc(heirs, n.Is) })
+		if len(heirs) < topology.Replicas {
 			break // no later shard could be split before this one
 		}
 		due[child] = seatHeirs(child, heirs, credit)
 	}
 	return due
+}
+
+// enlist adds to a shard's heirs until there are three, from the former heirs among some spares and from a stock.
+// One that has been an heir keeps its copy, and so is the first choice for its seat, and the last for another.
+func (s Scene) enlist(child int, heirs, spares []*topology.Node, free *stock) []*topology.Node {
+	var unseated []*topology.Node
+	for seat := range topology.Replicas {
+		seat := topology.Seat{Shard: child, Replica: seat}
+		for _, former := range s.holding(seat, spares) {
+			isInTheWay := func(n *topology.Node) bool {
+				return n.Seat() == seat || n.Host() == former.Host() && !s.Topology.IsLocal()
+			}
+			if len(heirs) < topology.Replicas && !slices.ContainsFunc(heirs, isInTheWay) {
+				heirs = append(heirs, former.In(seat))
+			} else if !s.Seen[former.Name].DropsCopy {
+				unseated = append(unseated, former)
+			}
+		}
+	}
+	return newStock(s.Topology, unseated).complete(free.complete(heirs))
 }
 
 func (s Scene) isUselessHeir(n *topology.Node) bool {

@@ -116,6 +116,12 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		nodes, err := Named(t, names)
 		isDrained := func(n *topology.Node) bool { return slices.Contains(m.Drained, n.Name) }
+		left := func() ([]*topology.Node, *topology.Node) {
+			isUnusable := func(n *topology.Node) bool { return isDrained(n) || slices.ContainsFunc(silent, n.Is) }
+			return replaceHeirs(t, isDrained, slices.DeleteFunc(t.Spares(), isUnusable))
+		}
+		before, _ := left()
+		wasStarved := starvesGrowth(t, m, before)
 		isNew := err == nil && slices.ContainsFunc(nodes, func(n *topology.Node) bool { return !isDrained(n) })
 		for _, n := range nodes {
 			if !isDrained(n) {
@@ -125,14 +131,12 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 		if !isNew {
 			return err
 		}
-		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return isDrained(n) || slices.ContainsFunc(silent, n.Is) })
-		spares, stuck := replaceHeirs(t, isDrained, spares)
+		spares, stuck := left()
 		if stuck = cmp.Or(stuck, Irreplaceable(t, awaitingSpares(t, m), spares)); stuck != nil {
 			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
 				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
 		}
-		costsSpares := slices.ContainsFunc(nodes, func(n *topology.Node) bool { return !n.IsSpare() || !slices.ContainsFunc(silent, n.Is) })
-		if costsSpares && starvesGrowth(t, m, spares) {
+		if !wasStarved && starvesGrowth(t, m, spares) {
 			return fault.New(fault.BadRequest, "too few spares answer for both this drain and the growth to %d shards; "+
 				"add or start some first", m.Layout.Goal)
 		}

@@ -86,7 +86,7 @@ func (s Scene) Plan() Plan {
 			plan[shard] = topology.Learner{}
 		}
 	}
-	spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool { return !s.mayTake(n) })
+	spares := s.takableSpares()
 	incoming, outgoing := map[string]int{}, map[string]int{}
 	for shard, l := range learners {
 		if source := t.Node(l.Source); source != nil {
@@ -114,9 +114,8 @@ func (s Scene) Plan() Plan {
 		if outgoing[source.Host()] > 0 && !t.IsLocal() { // two at once would both end when the second of two in turn does
 			continue
 		}
-		// One that has been copying this seat cannot empty its disk until the seat is filled.
-		spare := Successor(t, leaver, s.holding(leaver.Seat(), spares), incoming)
-		spare = cmp.Or(spare, s.emptySuccessor(leaver, spares, incoming))
+		sound, failed := s.byFailure(spares)
+		spare := cmp.Or(s.successor(leaver, sound, incoming), s.successor(leaver, failed, incoming))
 		if spare != nil && s.shouldReplace(spare, leaver) {
 			plan[leaver.Shard] = topology.Learner{Node: spare.Name, Seat: leaver.Replica, Source: source.Name}
 			spares = slices.DeleteFunc(spares, spare.Is)
@@ -132,28 +131,33 @@ func (s Scene) Plan() Plan {
 func (s Scene) betterLinked(shard int, spares []*topology.Node, incoming map[string]int) *topology.Node {
 	l := s.Topology.Layout().Learners[shard]
 	leaver := s.Topology.Replicas(shard)[l.Seat]
-	if s.Seen[l.Node].CutOffFor <= cutOffPatience(s.Topology) || len(s.holding(leaver.Seat(), spares)) >= maxCutOff {
+	if s.Seen[l.Node].CutOffFor <= cutOffPatience(s.Topology) {
 		return nil
 	}
-	return s.emptySuccessor(leaver, spares, incoming)
+	sound, failed := s.byFailure(spares)
+	if len(s.holding(leaver.Seat(), spares)) >= maxCutOff {
+		return s.successor(leaver, s.holding(leaver.Seat(), sound), incoming)
+	}
+	return cmp.Or(s.successor(leaver, sound, incoming), s.successor(leaver, s.holding(topology.NoSeat, failed), incoming))
 }
 
-func (s Scene) emptySuccessor(leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
-	fresh, failed := s.empty(spares)
-	return cmp.Or(Successor(s.Topology, leaver, fresh, incoming), Successor(s.Topology, leaver, failed, incoming))
+// successor prefers a spare that has been copying the seat, since that cannot empty its disk until the seat is filled.
+func (s Scene) successor(leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
+	former, empty := s.holding(leaver.Seat(), spares), s.holding(topology.NoSeat, spares)
+	return cmp.Or(Successor(s.Topology, leaver, former, incoming), Successor(s.Topology, leaver, empty, incoming))
 }
 
-// empty returns the spares that hold nothing. Those that have failed to get to a seat are the last resort, the latest last.
-func (s Scene) empty(spares []*topology.Node) (fresh, failed []*topology.Node) {
-	for _, n := range s.holding(topology.NoSeat, spares) {
+// byFailure sets apart the spares that have failed to get to a seat. They are the last resort, the latest last.
+func (s Scene) byFailure(spares []*topology.Node) (sound, failed []*topology.Node) {
+	for _, n := range spares {
 		if s.Seen[n.Name].FailedAt.IsZero() {
-			fresh = append(fresh, n)
+			sound = append(sound, n)
 		} else {
 			failed = append(failed, n)
 		}
 	}
 	slices.SortStableFunc(failed, func(a, b *topology.Node) int { return s.Seen[a.Name].FailedAt.Compare(s.Seen[b.Name].FailedAt) })
-	return fresh, failed
+	return sound, failed
 }
 
 func (s Scene) healAfter() time.Duration { return cmp.Or(s.Topology.HealAfter, DefaultAfter) }
@@ -162,7 +166,9 @@ func (s Scene) isDrained(n *topology.Node) bool { return slices.Contains(s.Map.D
 
 func (s Scene) isHeld(n *topology.Node) bool { return s.Now.UnixMilli() < s.Map.Holds[n.Host()] }
 
-func (s Scene) mayTake(spare *topology.Node) bool { return !s.isDrained(spare) && !s.isHeld(spare) }
+func (s Scene) takableSpares() []*topology.Node {
+	return slices.DeleteFunc(s.Topology.Spares(), func(n *topology.Node) bool { return s.isDrained(n) || s.isHeld(n) })
+}
 
 func (s Scene) lacksRoom(name string) bool {
 	seen, ok := s.Seen[name]

@@ -150,7 +150,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 	for _, n := range watched {
 		answer, hasAnswered := answers[n.Name]
 		holds, works := answer.Holds, hasAnswered && !answer.DiskFails
-		if works && holds == nil {
+		if works && holds == nil && !answer.IsEmpty {
 			s.full[n.Name] = began
 		} else if began.Sub(s.full[n.Name]) < cmp.Or(t.HealAfter, DefaultAfter) {
 			holds = nil

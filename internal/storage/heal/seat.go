@@ -93,7 +93,8 @@ type Tenant struct {
 	Spreader
 	Dir datadir.Dir
 
-	// proof and takeover pass from Await to Move.
+	// These three pass from Await to Move.
+	hasMoved bool
 	proof    datadir.Proof
 	takeover takeover
 	refusal  atomic.Pointer[error]
@@ -122,14 +123,17 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		if self := now.Node(t.Self.Name); self != nil {
 			wanted = self.Seat()
 		}
+		if t.Disk.lacksRoom.Load() && wanted == topology.NoSeat {
+			t.takeover = takeover{Filed: t.takeover.Filed, Kept: t.takeover.Filed}
+			t.Disk.lacksRoom.Store(isFull(unsaved) || isFull(t.saveNotes(wanted)))
+		}
 		switch {
 		case wanted == t.Self.Seat():
 			if t.refusal.Store(nil); t.needsOtherSettings(ctx, now) {
 				return wanted, true
 			}
 		case t.Self.IsSpare():
-			// A disk that has no room for the layout has none for the notes of Move.
-			if !errors.Is(disk.WriteError(unsaved), disk.ErrFull) && t.takeOverSettings(ctx, now, wanted) {
+			if t.takeOverSettings(ctx, now, wanted) && t.moveIn(wanted, unsaved) {
 				return wanted, true
 			}
 		case hasAsked && t.mayLeave(ctx, now, wanted):
@@ -140,7 +144,7 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 			t.restoreNotes()
 			retry = time.After(checkSeatEvery)
 		}
-		if !hasAsked || wanted != t.Self.Seat() || t.takeover.IsOpen {
+		if !hasAsked || wanted != t.Self.Seat() || t.takeover.IsOpen || t.Disk.lacksRoom.Load() {
 			retry = time.After(askEvery)
 		}
 		select {
@@ -151,6 +155,20 @@ func (t *Tenant) Await(ctx context.Context) (next topology.Seat, ok bool) {
 		}
 	}
 }
+
+// moveIn has a spare Move before its run ends, and reports false if it lacks room for that or for the layout.
+// It then stays a spare, and says so. Any other failure comes again in the caller's Move.
+func (t *Tenant) moveIn(seat topology.Seat, unsavedLayout error) bool {
+	err := unsavedLayout
+	if !isFull(err) {
+		err = t.Move(seat)
+	}
+	t.hasMoved = err == nil
+	t.Disk.lacksRoom.Store(isFull(err))
+	return !isFull(err)
+}
+
+func isFull(err error) bool { return errors.Is(disk.WriteError(err), disk.ErrFull) }
 
 // needsNotes reports whether the node would start in another seat, or with other settings, by its file alone.
 func (t *Tenant) needsNotes(now *topology.Topology) bool {
@@ -212,6 +230,9 @@ func (t *Tenant) Refusal() error {
 
 // Move makes the folder one for the seat that Await has returned. After a crash in between, the node asks again.
 func (t *Tenant) Move(next topology.Seat) error {
+	if t.hasMoved {
+		return nil
+	}
 	if next != t.Self.Seat() {
 		if err := t.Dir.Vacate(t.proof); err != nil {
 			return err

@@ -52,6 +52,8 @@ type exchange struct {
 type Standing struct {
 	// Holds is the seat whose data it has, or nil if it could not fill one.
 	Holds *topology.Seat `json:",omitzero"`
+	// IsEmpty says that it lacks room although it has copied nothing. So it may be tried as soon as it has some.
+	IsEmpty bool `json:",omitzero"`
 	// DiskFails makes it count as silent.
 	DiskFails bool `json:",omitzero"`
 	// HasCutOffLearner and Unreached are as in a Replica.
@@ -97,6 +99,8 @@ func (s Spreader) standing() Standing {
 		return Standing{}
 	case s.Disk.Check() != nil:
 		return Standing{DiskFails: true}
+	case s.Disk.lacksRoom.Load():
+		return Standing{IsEmpty: true}
 	case s.Replica == nil:
 		return Standing{Holds: new(s.Self.Seat()), GuardsCopy: true}
 	case s.Replica.IsFull():

@@ -18,7 +18,7 @@ func TestMovesCatchMutants(t *testing.T) {
 		"only voters report a link":      {"TestASpareThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "peersAnswer := true", "peersAnswer := false"},
 		"a failed spare is chosen again": {"TestASpareThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "c.failed[name] = now", ""},
 		"a cut-off heir stays":           {"TestAnHeirThatOnlyARootReachesIsReplaced", "../heal/cut_off.go", "len(working) > 0", "false"},
-		"a full spare takes a seat":      {"TestASpareOnAFullDiskTakesNoSeat", "../heal/seat.go", "disk.WriteError(unsaved)", "nil"},
+		"a full spare takes a seat":      {"TestASpareOnAFullDiskTakesNoSeat", "../heal/seat.go", "disk.WriteError(err)", "nil"},
 		"a relay asks for itself":        {"TestADrainedNodeLeavesWithoutALinkToItsSuccessor", "release_relay.go", "raft.NodeID(from.ID())", "0"},
 		"a failed seal is no fault":      {"TestAStoreThatCannotWriteIsADiskFailure", "status.go", "return s.store.Load().SealFailure()", "return nil"},
 		"a successor confirms a guess":   {"TestTheSuccessorsOfHeirsDoNotConfirmTheirGuess", "../heal/settings.go", "shard >= t.File().FirstShards()", "false"},
