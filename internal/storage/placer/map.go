@@ -142,6 +142,8 @@ func (m *Map) Apply(req Request) {
 	}
 	if req.Record != nil && row.admits(*req.Record) {
 		row.record(*req.Record)
+		// A reseed is of version 5, and its roster is never reported.
+		m.IsOpen = true
 		if _, hasMoved := m.Layout.SeatedAt[req.Shard]; hasMoved { // a reseed's seats hold, whatever its term
 			m.Relayout(func(l *topology.Layout) { l.SeatedAt[req.Shard] = row.seating() })
 		}

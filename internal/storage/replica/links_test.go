@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 )
 
@@ -119,5 +120,19 @@ func TestADrainedNodeLeavesWithoutALinkToItsSuccessor(t *testing.T) {
 		defer c.sever(C, G)()
 		c.replace(C)
 		c.awaitHolders(A, B, G)
+	})
+}
+
+func TestADrainedNodeLeavesWithoutALinkToAFormerPeer(t *testing.T) {
+	const symptom = "the drained node keeps its disk"
+	knownbug.Expect(t, symptom, func(t *testing.T) {
+		inCluster(t, func(c *cluster) {
+			letThrough := c.retireC()
+			defer c.sever(C, B)()
+			letThrough()
+			if c.pass(5 * time.Minute); c.seatOf(C).Shard == 0 {
+				c.t.Error(symptom)
+			}
+		})
 	})
 }
