@@ -77,6 +77,7 @@ func (m *messageSource) Shrink(bytes int64, mayReread bool) {
 		m.body.release()
 	}
 	if m.decoder == nil {
+		m.request = writeproto.Request{} // which points into the message
 		m.message.release()
 		_ = m.memory.Resize(min(m.memory.Bytes(), m.body.size()+bytes)) // shrinking cannot fail
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -120,6 +122,26 @@ func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
 		}
 		if status := f.serve(body); status != 400 || writes != 1+2000/perWrite {
 			t.Errorf("got %d after %d writes", status, writes)
+		}
+	}
+}
+
+func TestAWaitingRequestKeepsNoMessageThatItHasGivenBack(t *testing.T) {
+	f := newIdleFixture(t)
+	f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
+		m := source.(*messageSource)
+		message := weak.Make(&m.message.bytes[0])
+		source.Read(func(series.Key, *chunk.Samples) bool { return true })
+		source.Shrink(0, false)
+		if runtime.GC(); message.Value() != nil {
+			t.Errorf("a message of %d bytes is live, and %d are reserved", m.messageBytes, f.ledger.Reserved())
+		}
+		return write.Result{}, nil
+	}
+	for _, count := range []int{2000, 150_000} { // pooled, and not
+		body, _ := writeBody(count, 1)
+		if status := f.serve(body); status != 204 {
+			t.Errorf("got %d", status)
 		}
 	}
 }
