@@ -16,11 +16,11 @@
 **Fix.** In part. Wider questions [refused plain tables](four-plain-tables-were-refused.md), so:
 
 - A short code like `E` may be a status wherever it stands, unless its column has a known name, such as `pump`.
-- Whole floats raise a question under a name like `pump`. So does a range of hours under any name but a thing's.
+- Whole floats raise a question under a name like `pump`. So do one or two of them before a column like `kw`, unless their name is a known steady quantity's, like `pf`: asking at all [refused a power factor of 1.0](plain-titles-and-steady-numbers-were-refused.md). So does a range of hours under any name but a thing's.
 - A word in place of readings raises one if it is a known word, or if [the saved samples](../saved-samples-choose-between-readings.md) have readings of that column.
 
-**What stays open.** In a first import, `time,Harbour,Mill` with an unknown word has the shape of `Zeit,Wert,Einheit`, and nothing is saved that could tell them apart. A `site` that holds an unknown status, or turns to `OK`, likewise looks like several sites. So does, without `--replace`, a long unknown status under an unknown name or `state` before the readings, or a code like `R2` there. A device `7.0` under an unknown name looks like a steady reading: asking at that [refused a power factor of 1.0](plain-titles-and-steady-numbers-were-refused.md). An outage with a digit, like `Error 42`, or under a name like `State Street`, becomes a label in later imports too.
+**What stays open.** In a first import, `time,Harbour,Mill` with an unknown word has the shape of `Zeit,Wert,Einheit`, and nothing is saved that could tell them apart. A `site` that holds an unknown status, or turns to `OK`, likewise looks like several sites. So does, without `--replace`, a long unknown status under an unknown name or `state` before the readings, or a code like `R2` there. A device `7.0` under an unknown name still looks like a steady reading after the readings, or beside readings of unknown names. An outage with a digit, like `Error 42`, or under a name like `State Street`, becomes a label in later imports too.
 
 **Test.** `TestNoColumnGetsAWrongRoleInSilence` in `internal/transfer/upload`, and `TestAColumnKeepsItsRoleAcrossRuns` in `internal/dev/e2e/planners`. `TestATableThatOnlyLooksPlainIsNotMisread` and `TestASecondFileThatOnlyLooksPlainStops` are expected to fail.
 
-**Cost.** A file for each thing, with names of up to three letters under an unknown header, needs `--label-column` or `--new-series` once two meet in the cluster.
+**Cost.** A file for each thing, with names of up to three letters under an unknown header, needs `--label-column` or `--new-series` once two meet in the cluster. A steady whole reading under an unknown name, before a column like `kw`, needs `--value-column`.

@@ -19,8 +19,9 @@ type Roles struct {
 	unknown map[string]namedLayout
 	// named has, by the lower case of a name in a flag, nil if some table has the column, and otherwise the error.
 	named map[string]error
-	// titled has the tables whose titles name a thing, by the series of their first rows.
-	titled map[string]titledTable
+	// titled has, by its key, the first table with a title that gave a series. lastTitled is nil unless the last table has one.
+	titled     map[string]*titledTable
+	lastTitled *titledTable
 	// alone and several are the last tables whose named series come from one column of readings, and from more.
 	alone, several string
 	// loneColumns has the names of the columns that are alone, and "" if some table has no such column.
@@ -37,18 +38,12 @@ type namedLayout struct {
 	table string
 }
 
-type titledTable struct {
-	table    string
-	title    wording
-	subjects []subject
-}
-
 // NewRoles returns Roles that know no table.
 func NewRoles() *Roles {
 	return &Roles{
 		labels: make(map[string]string), values: make(map[string]string), unreadable: make(map[string]string),
 		unknown: make(map[string]namedLayout), named: make(map[string]error), loose: make(map[string]bool),
-		titled: make(map[string]titledTable), loneColumns: make(map[string]bool),
+		titled: make(map[string]*titledTable), loneColumns: make(map[string]bool),
 	}
 }
 
@@ -62,7 +57,8 @@ func (roles *Roles) Add(table string, r *Reader) error {
 	roles.noteRivals(table, l)
 	roles.makesKeys = roles.makesKeys || l.allLabels == nil
 	roles.noteNamed(table, l)
-	if err := cmp.Or(roles.checkSubject(table, l), roles.checkColumnLabel(table, l)); err != nil {
+	roles.lastTitled = l.asTitled(table)
+	if err := roles.checkColumnLabel(table, l); err != nil {
 		return err
 	}
 	note := func(first map[string]string, columns []*column) error {
@@ -112,31 +108,6 @@ func (roles *Roles) CheckNamed() (err error) {
 		err = cmp.Or(err, roles.named[name])
 	}
 	return err
-}
-
-// checkSubject fails if only their titles tell the series of two tables apart.
-func (roles *Roles) checkSubject(table string, l *layout) error {
-	subjects := l.unlabelled()
-	isOneThing := slices.ContainsFunc(l.subjects, func(s subject) bool { return l.drops(s.kind) })
-	if len(subjects) == 0 && l.heedsTitle() && !isOneThing {
-		subjects = []subject{{kind: titleKind}}
-	}
-	if len(subjects) == 0 {
-		return nil
-	}
-	labels, title := l.firstLabels(), l.comparedTitle()
-	for _, c := range l.values {
-		key := fmt.Sprintf("%q%q", c.name, labels)
-		if other, ok := roles.titled[key]; ok && !other.title.equals(title) {
-			return &Question{
-				Reason: fmt.Sprintf("its title has %.60q, and that of %s has %.60q, but no column tells their series apart; "+
-					"if they are of different things, import each by itself, with its own --label", title, other.table, other.title),
-				Choices: []Choice{l.asOneThing("all as readings of one thing", slices.Concat(subjects, other.subjects))},
-			}
-		}
-		roles.titled[key] = titledTable{table, title, subjects}
-	}
-	return nil
 }
 
 // noteRivals joins those of tables that are alike, so that one query serves a whole folder.

@@ -32,7 +32,7 @@ type assigner struct {
 func newLayout(schema table.Schema, head []*table.Batch, o Options) (*layout, error) {
 	a := assigner{head: head, layout: &layout{
 		Options: o, isCSV: schema.Delimiter != 0, hasHeader: schema.HeaderLine > 0, fromPandas: schema.FromPandas,
-		title: wordingOf(schema.Title...), titleLabel: titleLabel(schema.Title), subjects: subjectsOf(schema.Title...),
+		title: wordingOf(schema.Title...), titleLines: schema.Title, subjects: subjectsOf(schema.Title...),
 	}}
 	a.unplaced = sync.OnceValue(func() *column { return a.unplacedRows(head) })
 	for _, text := range o.Absent {

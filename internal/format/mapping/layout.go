@@ -24,8 +24,8 @@ type layout struct {
 	// missing are the columns that a flag names, and that only other tables may have.
 	missing []missingColumn
 	title   wording
-	// titleLabel is the value of a label that keeps the table apart from those with other titles.
-	titleLabel string
+	// titleLines are the lines above the header, as they are written.
+	titleLines []string
 	// subjects are the things that the title names by their kind.
 	subjects []subject
 	rivals   []Rival

@@ -45,6 +45,8 @@ const (
 	units  = gauges + " w kw mw watts wh kwh mwh var kvar mvar kvarh va kva power energy load consumption usage demand " +
 		"price count total volume bytes"
 	remarks = "note notes comment comments remark remarks"
+	// steadyQuantities often stay at one whole number.
+	steadyQuantities = "pf factor cos cosphi scheduled schedule setpoint target limit capacity rating rated nominal forecast"
 	// statistics sum up other readings.
 	statistics = "total totals subtotal sum summe gesamt min max minimum maximum peak avg average mean"
 	// statusNames are those of columns, and statusWords the cells, that say how good a reading is and not whose it is.
@@ -68,9 +70,10 @@ const (
 	topics = "active reactive apparent electricity electric electrical half halfhourly quarterhourly scada forecast"
 	// dateParts and reportNumbers mark what differs between the issues of one report.
 	dateParts     = "mon tue wed thu fri sat sun am pm"
-	reportNumbers = "reportid reportno reportnumber exportid exportno exportnumber"
+	reportNumbers = "reportid reportno reportnumber exportid exportno exportnumber rows records"
 	// captions stand in a title before a date or a unit.
 	captions   = events + " " + plainTimeWords + " exported generated printed downloaded start end period unit units"
+	weekWords  = "week wk cw woche"
 	monthWords = "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july august " +
 		"september october november december januar februar märz mai juni juli oktober dezember"
 	// indexNames are those of row numbers. pandas writes the first two.

@@ -37,6 +37,7 @@ type Reader struct {
 	counts   Counts
 	// firstUntimed says where the first row without a time is, and why.
 	firstUntimed error
+	stack        stack
 }
 
 // A blockJob maps one block.
@@ -54,7 +55,7 @@ var ErrNoRows = errors.New("the table has no rows")
 
 // NewReader reads the first rows, and gives each column its role.
 func NewReader(source table.Source, o Options) (*Reader, error) {
-	r := &Reader{source: source}
+	r := &Reader{source: source, stack: stack{blocks: make(map[string]int)}}
 	schema := source.Schema()
 	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect}
 	r.parser.PreferPoint = schema.Delimiter == ',' || schema.Delimiter == 0
@@ -69,6 +70,9 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 			return nil, fmt.Errorf("%w: %w", ErrNoRows, err)
 		}
 		return nil, err
+	}
+	for _, line := range schema.Title {
+		r.stack.opening = append(r.stack.opening, r.layout.headingOf(line))
 	}
 	for _, batch := range head {
 		r.start(func() (*table.Batch, error) { return batch, nil })
@@ -150,6 +154,9 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 	}
 	if r.firstUntimed == nil && j.samples.Untimed > 0 {
 		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
+	}
+	if err := r.checkHeadings(j); err != nil {
+		return nil, err
 	}
 	r.counts.Add(j.samples.Counts)
 	return j.samples, nil

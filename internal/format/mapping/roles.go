@@ -259,13 +259,17 @@ func (r rules) rolesOfNumbers(c *column) []role {
 }
 
 // standsForDevice reports whether whole floats may say whose the readings of a known unit are:
-// under a name like pump, they are one or two, or recur before the readings.
+// under a name like pump, they are one or two, or recur before the readings. Under a name that is no known quantity,
+// they are one or two, and stand before the readings.
 func (r rules) standsForDevice(c *column) bool {
 	at := slices.IndexFunc(r.columns, func(other *column) bool { return other.isNumeric() && other.word.has(units+" "+table.Value) })
 	if at < 0 || !c.holdsWholeFloats(1) || c.word.has(statistics) {
 		return false
 	}
-	return c.namesKind() && (c.distinct() <= 2 || c.index < at && c.recurs() && c.word.is(kinds))
+	if !c.namesKind() {
+		return c.index < at && c.distinct() <= 2 && !c.word.has(steadyQuantities)
+	}
+	return c.distinct() <= 2 || c.index < at && c.recurs() && c.word.is(kinds)
 }
 
 // numbersThings reports whether whole numbers under a name like meter are ids, and not what the meter shows.

@@ -42,6 +42,7 @@ type Samples struct {
 	Counts
 	// firstUntimed says why the first of the Untimed rows has no time.
 	firstUntimed error
+	headings     []heading
 }
 
 // Counts say what was met in some rows.

@@ -152,11 +152,12 @@ func isProperName(text string) bool {
 	return hasDigit(text) || strings.ContainsFunc(text, unicode.IsUpper)
 }
 
+const yearInTitle = `(19[89]|20[0-6])\d`
+
 var periodInTitle = sync.OnceValue(func() *regexp.Regexp {
-	const year = `(19[89]|20[0-6])\d`
-	return regexp.MustCompile(`(?i)^((week|wk|cw|kw|woche|day|month|quarter|page),? \d\d?|(q[1-4]|[ck]?w\d\d?|\d\d?)[-/.]` + year + `|q[1-4]|` +
+	return regexp.MustCompile(`(?i)^((week|wk|cw|kw|woche|day|month|quarter|page),? \d\d?( of \d\d?)?|(q[1-4]|[ck]?w\d\d?|\d\d?)[-/.]` + yearInTitle + `|q[1-4]|` +
 		`v\d|\d\d?[./]\d\d?[./]\d\d|(mon|tues|wednes|thurs|fri|satur|sun)day|\d+[- ]?(min|minutes?|hours?)|` +
-		year + `([-/.]([wq]?\d\d?))?|(\d\d?\.? )?(` + strings.ReplaceAll(monthWords, " ", "|") + `)\.?( \d\d?)?|\d\d?:\d\d(:\d\d)?)[,;]?( |$)`)
+		yearInTitle + `([-/.]([wq]?\d\d?))?|(\d\d?\.? )?(` + strings.ReplaceAll(monthWords, " ", "|") + `)\.?( \d\d?)?|\d\d?:\d\d(:\d\d)?)[,;]?( |$)`)
 })
 
 // withoutPeriods drops the dates, months and weeks in which the titles of one thing differ.
@@ -167,7 +168,7 @@ func withoutPeriods(fields []string) (kept []string) {
 		if i < len(fields) && isFullDate(fields[i]) {
 			return 1
 		}
-		return len(strings.Fields(periodInTitle().FindString(strings.Join(fields[i:min(i+3, len(fields))], " "))))
+		return len(strings.Fields(periodInTitle().FindString(strings.Join(fields[i:min(i+4, len(fields))], " "))))
 	}
 	for i := 0; i < len(fields); {
 		isMonth := len(fields[i]) > len("MAR") && !hasDigit(fields[i]) && periodAt(i+1) > 0
@@ -254,7 +255,7 @@ func (a *assigner) rivalSubjects() {
 	if a.heedsTitle() {
 		if names := a.unreadNames(subjects); len(names) > 0 {
 			mayBeOwner := func(word string) bool { return !nameOf(word).is(topics) }
-			subjects = append(subjects, subject{kind: titleKind, full: a.titleLabel})
+			subjects = append(subjects, subject{kind: titleKind, full: titleLabel(a.titleLines)})
 			namesOwner = namesOwner || a.isAnonymous() && slices.ContainsFunc(names, mayBeOwner)
 		}
 	}

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ func (m *mapper) startsTable(row int) bool {
 }
 
 // checkSkipped fails for a row that is more than units, a total or a remark: it has readings
-// at a time that can't be read, or it says whose the next rows are.
+// at a time that can't be read, or it says whose the next rows are. It notes those that only may say so.
 func (m *mapper) checkSkipped(row int, timeErr error) error {
 	var cells []string
 	for _, c := range m.columns {
@@ -34,13 +35,15 @@ func (m *mapper) checkSkipped(row int, timeErr error) error {
 	isOther := func(s subject) bool {
 		return (s.isLikely || s.name != "" && len(strings.Fields(line)) == 2) && !slices.Contains(m.subjects, s)
 	}
+	isTotal := nameOf(line).has(statistics)
 	switch {
-	case nameOf(line).has(statistics):
-	case m.hasHeader && m.labels == nil && (slices.ContainsFunc(subjectsOf(line), isOther) || wordingOf(line).namesAnother(m.title)):
-		return fmt.Errorf("%.60q seems to say whose the next rows are; put that in a column, or import each part with its own --label",
-			strings.TrimSpace(line))
+	case isTotal && (hasReading || len(wordingOf(line).names(statistics)) == 0):
+	case !isTotal && m.hasHeader && m.labels == nil && slices.ContainsFunc(subjectsOf(line), isOther):
+		return errors.New(askAboutHeading(line).Reason) // no flag passes over a thing with another name
 	case isDated && hasReading:
 		return fmt.Errorf("%w; the row has readings, so --skip-untimed does not skip it", timeErr)
+	case !m.drops(titleKind) && (!hasReading || m.text(parts[0], row) != ""):
+		m.out.headings = append(m.out.headings, heading{row, line})
 	}
 	return nil
 }

@@ -101,12 +101,6 @@ func (w wording) names(known ...string) wording {
 	})
 }
 
-// namesAnother reports whether w is of the same kind of thing as a title, with another name.
-func (w wording) namesAnother(title wording) bool {
-	sharesKind := slices.ContainsFunc(w, func(word string) bool { return isKindOfThing(word) && slices.Contains(title, word) })
-	return sharesKind && len(w.names(title...)) > 0 && len(title.names(w...)) > 0
-}
-
 // unreadNames returns the names in the title that are in no column's name, no label, no subject that a flag
 // deals with, and none of some other subjects.
 func (l *layout) unreadNames(subjects []subject) wording {

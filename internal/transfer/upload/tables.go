@@ -78,6 +78,9 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) e
 				return err
 			}
 		}
+		if err := j.roles.AddSeries(rows, samples.Keys); err != nil {
+			return err
+		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
 		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil {

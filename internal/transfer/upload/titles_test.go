@@ -2,6 +2,7 @@ package upload
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
@@ -33,6 +34,10 @@ func TestReportsOfANamedFeederMayDifferInTheirStamps(t *testing.T) {
 	for first, second := range map[string]string{
 		"Load report 20270104":          "Load report 20270105",
 		"Load Mon 04 Jan 2027":          "Load Tue 05 Jan 2027",
+		"Report ID: 2001":               "Report ID: 2002",
+		"Rows: 96":                      "Rows: 92",
+		"Total kWh,2001":                "Total kWh,1500",
+		"Thu Dec 31 06:00:00 2026":      "Fri Jan 1 06:00:00 2027",
 		"Report ID: 1041":               "Report ID: 1042",
 		"Exported 2027-01-05 06:00 AM":  "Exported 2027-01-06 02:00 PM",
 		"Period: 04.01.2027-05.01.2027": "Period: 05.01.2027-06.01.2027",
@@ -43,18 +48,68 @@ func TestReportsOfANamedFeederMayDifferInTheirStamps(t *testing.T) {
 }
 
 func TestTablesUnderBareTitlesDoNotMerge(t *testing.T) {
-	stacked := piped("Harbour\ntime,kw\n2027-05-14 06:00,1.5\nMill\ntime,kw\n2027-05-14 07:00,2.5\n")
-	stacked.Mapping.SkipUntimed = true
-	blocks, _ := delivered(t, stacked)
-	for name, got := range map[string]string{"blocks": blocks, "years": readTogether(t, underTitles("Scenario 2030", "Scenario 2040")...)} {
+	for name, tables := range map[string][]string{
+		"years":             underTitles("Scenario 2030", "Scenario 2040"),
+		"years alone":       underTitles("2030", "2040"),
+		"one year of rows":  underTitles("Plan 2027", "Plan 2040"),
+		"bays":              underTitles("Bay Q2", "Bay Q3"),
+		"versions":          underTitles("Plan v1", "Plan v2"),
+		"years of the rows": {"Scenario 2030|time,kw|2030-05-14,1.5", "Scenario 2040|time,kw|2040-05-14,2.5"},
+		"beside a meter":    {"Consumption|time,meter,kw|2027-05-14,m,1.5", "Generation|time,meter,kw|2027-05-15,m,2.5"},
+		"a later row":       {"Harbour|time,feeder,kw|2027-05-14,a,1.5|2027-05-14,b,1.5", "Mill|time,feeder,kw|2027-05-15,b,2.5"},
+	} {
+		t.Run(name, func(t *testing.T) { require(t, readTogether(t, tables...), "!no column tells their series apart") })
+	}
+	years := readTogether(t, "Load 2025|time,kw|2025-05-14 06:00,1.5", "Load 2026|time,kw|2026-05-14 07:00,2.5")
+	require(t, fmt.Sprint(strings.Count(years, "{"), years[0] == '!'), "1 false")
+}
+
+func TestTablesWhoseTitlesSeemToSayNothingDoNotMerge(t *testing.T) {
+	for name, tables := range map[string][]string{"like months": underTitles("May", "June"), "no title": underTitles("Mill", "")} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "the tables merge", func(t *testing.T) {
-				if got[0] != '!' {
+				if got := readTogether(t, tables...); got[0] != '!' {
 					t.Errorf("the tables merge into %s", got)
 				}
 			})
 		})
 	}
+}
+
+// readStacked skips the rows without a time in a file that has bars for line feeds, and A and B for two times.
+func readStacked(t *testing.T, file string, labels map[string]string) string {
+	cfg := piped(strings.NewReplacer("|A,", "\n2027-05-14 06:00,", "|B,", "\n2027-05-14 07:00,", "|", "\n").Replace(file))
+	cfg.Mapping.SkipUntimed, cfg.Mapping.Labels = true, labels
+	got, _ := delivered(t, cfg)
+	return got
+}
+
+func TestStackedBlocksUnderBareTitlesDoNotMerge(t *testing.T) {
+	for name, file := range map[string]string{
+		"names":            "Harbour|time,kw|A,1.5|Mill|time,kw|B,2.5",
+		"one header":       "time,kw|Harbour|A,1.5|Mill|B,2.5",
+		"years":            "Scenario 2030|time,kw|A,1.5|Scenario 2040|time,kw|B,2.5",
+		"like a statistic": "Harbour|time,kw|A,1.5|Peak Hill|time,kw|B,2.5",
+		"beside a label":   "Harbour|time,feeder,kw|A,f,1.5|Mill|time,feeder,kw|B,f,2.5",
+		"far above":        "Harbour|time,kw|A,1.5|Mill" + strings.Repeat("|", 300_000) + "|B,2.5",
+	} {
+		t.Run(name, func(t *testing.T) {
+			require(t, readStacked(t, file, nil), "![--drop-label title")
+			if got := readStacked(t, file, map[string]string{"title": ""}); !strings.HasSuffix(got, "} 06:00=1.5 07:00=2.5") {
+				t.Errorf("the printed flag gives %s", got)
+			}
+		})
+	}
+}
+
+func TestPagesTotalsAndFootersAreNoNewBlocks(t *testing.T) {
+	for _, file := range []string{
+		"Harbour|time,kw|A,1.5|Daily total,|Page 1 of 2|Harbour|time,kw|B,2.5", "Harbour|time,kw|A,1.5|Total,1.5|B,2.5|Confidential",
+		"time,kw|,kW|A,1.5|time,kw|,kW|B,2.5", "Mill, May 2027|time,kw|A,1.5|Mill, June 2027|time,kw|B,2.5", "time,kw|A,1.5|,1.5|-----|B,2.5",
+	} {
+		require(t, readStacked(t, file, nil), `{__name__="kw"} 06:00=1.5 07:00=2.5`)
+	}
+	require(t, readStacked(t, "Harbour|time,meter,kw|A,m,1.5|Mill|B,n,2.5", nil), readStacked(t, "time,meter,kw|A,m,1.5|B,n,2.5", nil))
 }
 
 func TestStackedBlocksUnderLongTitlesDoNotMerge(t *testing.T) {
