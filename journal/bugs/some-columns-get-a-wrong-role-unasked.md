@@ -17,6 +17,7 @@
 
 - A short code like `E` may be a status wherever it stands, unless its column has a known name, such as `pump`.
 - Whole floats raise a question under a name like `pump`. So do one or two of them before a column like `kw`, unless their name is a known steady quantity's, like `pf`: asking at all [refused a power factor of 1.0](plain-titles-and-steady-numbers-were-refused.md). So does a range of hours under any name but a thing's.
+- Numbers like `1.1` raise one under the name of an id, such as `feeder_id`. Under `feeder` they are still read as that feeder's readings, so feeders 1.1 and 1.2 merge.
 - A word in place of readings raises one if it is a known word, or if [the saved samples](../saved-samples-choose-between-readings.md) have readings of that column.
 
 **What stays open.** In a first import, `time,Harbour,Mill` with an unknown word has the shape of `Zeit,Wert,Einheit`, and nothing is saved that could tell them apart. A `site` that holds an unknown status, or turns to `OK`, likewise looks like several sites. So does, without `--replace`, a long unknown status under an unknown name or `state` before the readings, or a code like `R2` there. A device `7.0` under an unknown name still looks like a steady reading after the readings, or beside readings of unknown names. An outage with a digit, like `Error 42`, or under a name like `State Street`, becomes a label in later imports too.

@@ -75,9 +75,8 @@ func (l *layout) falsePeriods(lines ...string) (found wording) {
 			isPeriod := strings.ContainsAny(word, "qQ") && recentYear().MatchString(before.String()+" "+after.String())
 			if year := match[1]; year != "" {
 				followsClock := hasDigit(before.String()) && nameOf(line).has(monthWords)
-				isFigure := givesFigures(line) && strings.Contains(line, ", "+year)
 				isPeriod = nameOf(before.String()).has(monthWords+" "+weekWords) || before.endsIn("q1 q2 q3 q4 "+reportNumbers) ||
-					followsClock || isFigure || l.hasYear(year) && !nameOf(line).has(versions)
+					followsClock || isFigure(year, line) || l.hasYear(year) && !nameOf(line).has(versions)
 			}
 			if !isPeriod {
 				found = append(found, word)

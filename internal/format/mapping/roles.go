@@ -244,7 +244,7 @@ func (r rules) rolesOfNumbers(c *column) []role {
 		c.holdsWholeFloats(math.Pow10(floatDigits)) ||
 		!c.word.has(statistics) && c.mayNumberDevices() && c.changesWithin(r.identifying(c))
 	switch {
-	case isMeasured || c.content == fraction && !isFloatedID:
+	case isMeasured || c.content == fraction && !isFloatedID && !c.namesID():
 		if r.wide {
 			return []role{asValue}
 		}

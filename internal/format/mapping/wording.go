@@ -54,16 +54,20 @@ func givesFigures(line string) bool {
 	return nameOf(line).has(statistics) && !slices.ContainsFunc(titleWords(line), isKindOfThing)
 }
 
+// isFigure tells the number in "Total, 2035" from that in "Peak load forecast 2035".
+func isFigure(word, line string) bool {
+	return givesFigures(line) && cell.IsNumber(word) && (!shortPeriod().MatchString(word) || strings.Contains(line, ", "+word))
+}
+
 // titleLabel spells a title as a label. Unlike a wording it keeps 2035 and Q2, which may be names.
 // It drops only dates, times of day and totals.
 func titleLabel(lines []string) string {
 	var words []string
 	for _, line := range slices.DeleteFunc(slices.Clone(lines), notesDelimiter) {
-		hasFigures := givesFigures(line)
 		for word := range strings.FieldsSeq(line) {
 			word = strings.Trim(word, ",;:#")
 			isClock := strings.Contains(word, ":") && strings.Trim(word, "0123456789:") == ""
-			if nameOf(word) != "" && !isFullDate(word) && !isClock && (!hasFigures || !cell.IsNumber(word)) {
+			if nameOf(word) != "" && !isFullDate(word) && !isClock && !isFigure(word, line) {
 				words = append(words, word)
 			}
 		}

@@ -14,6 +14,7 @@ func TestNoColumnGetsAWrongRoleInSilence(t *testing.T) {
 		"time,pump,kw|2027-05-14,2.0,1.5|2027-05-15,2.0,2.5":         "pump",
 		"time,pump,kw|2027-05-14,2.0,1.5|2027-05-15,3.0,2.5":         "pump",
 		"time,Strang,kw|2027-05-14,7.0,1.5|2027-05-15,7.0,2.5":       "Strang",
+		"time,feeder_id,kw|2027-05-14,1.1,1.5|2027-05-15,1.2,2.5":    "feeder_id",
 		"time,site,kw|2027-05-14,running,1.5|2027-05-15,stopped,2.5": "site",
 		"date,interval,kw|2027-05-14,07-08,1.5":                      "interval",
 		"date,Zeitraum,kw|2027-05-14,0700-0730,1.5":                  "Zeitraum",
@@ -27,6 +28,8 @@ func TestATableThatOnlyLooksPlainIsNotMisread(t *testing.T) {
 	for name, test := range map[string]struct{ table, wrong string }{
 		"an unknown word for an outage": {"time,Harbour,Mill|2027-05-14,1.5,Stillstand", "Mill="},
 		"an unknown status":             {"time,site,kw|2027-05-14,läuft,1.5|2027-05-15,steht,2.5", `site="steht"`},
+		"a device with a point":         {"time,feeder,kw|2027-05-14,1.1,1.5|2027-05-15,1.2,2.5", `__name__="feeder"`},
+		"a device as a float":           {"time,kw,Strang|2027-05-14,1.5,7.0|2027-05-15,2.5,7.0", `__name__="Strang"`},
 		"a state that is no place":      {"time,state,kw|2027-05-14,Charging,1.5", `state="Charging"`},
 	} {
 		t.Run(name, func(t *testing.T) {

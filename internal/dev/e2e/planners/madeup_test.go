@@ -46,6 +46,21 @@ func TestASecondFileThatOnlyLooksPlainStops(t *testing.T) {
 	}
 }
 
+func TestACorrectionWithRespeltLabelsStops(t *testing.T) {
+	t.Parallel()
+	first := "time,feeder,kw"
+	for i := range 20 {
+		first += fmt.Sprintf("|T1,x%d,1.5", i)
+	}
+	knownbug.Expect(t, "counts twice", func(t *testing.T) {
+		user, command := importer{T: t}, "import --replace --server "+up(t, 1).URL+" "
+		user.must(command + sheet(t, first))
+		if _, ok := user.run(command + sheet(t, strings.NewReplacer("x", "X", "1.5", "2.5").Replace(first))); ok {
+			t.Error("the correction counts twice")
+		}
+	})
+}
+
 func TestASoundSecondFileNeedsNoFlag(t *testing.T) {
 	t.Parallel()
 	for name, tables := range map[string][2]string{

@@ -32,7 +32,10 @@ func TestThePrintedLabelDiffersWhereTitlesDo(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	user := importer{T: t}
-	titles := []string{"Load forecast 2030", "Load forecast 2035", "Load forecast 2040", "Bay Q2", "Bay Q3", "Quay (MW)", "Quay (MVAr)"}
+	titles := []string{
+		"Load forecast 2030", "Load forecast 2035", "Load forecast 2040", "Bay Q2", "Bay Q3", "Quay (MW)", "Quay (MVAr)",
+		"Peak load forecast 2035", "Peak load forecast 2040",
+	}
 	for i, title := range titles {
 		if out, ok := user.run("import --replace --server " + c.URL + " " + sheet(t, fmt.Sprintf("%s|time,kw|T1,%d.5", title, i))); !ok {
 			user.must(user.choose(out, "title="))
