@@ -11,3 +11,4 @@
 **Test.** `TestAWaitingRequestKeepsNoMessageThatItHasGivenBack` in `internal/httpapi/prom`. Without the fix, a message of 8.1 MB outlives a collection while nothing is reserved.
 
 **What failed.** We first guessed at garbage, and at sockets' buffers. Busy processors alone did not repeat the kill: none in 12 runs, four at a time on 4 cores beside 12 busy loops.
+Nor did pausing the storage nodes as well, for 1 s in every 1.5. There the root's anonymous memory peaked at 46, 48, 48 and 49 MiB before the fix, and at 42, 43, 43 and 43 after. So the fault is shown, but not that it alone caused the kill.
