@@ -250,11 +250,7 @@ func TestACopiedFolderUsesItsOwnDisks(t *testing.T) {
 func TestAFleetStartsAMachineAtATime(t *testing.T) {
 	t.Parallel()
 	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}
-	if l, err := net.Listen("tcp", hosts[0]+":0"); err != nil {
-		t.Skipf("this system has one loopback address: %v", err)
-	} else {
-		l.Close()
-	}
+	e2e.RequireLoopbacks(t)
 	dir := t.TempDir()
 	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block

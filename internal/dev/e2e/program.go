@@ -16,6 +16,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -104,6 +105,19 @@ func Tool(t testing.TB, name string) string {
 		Lacks(t, "%v", err)
 	}
 	return path
+}
+
+// RequireLoopbacks is for tests in which loopback addresses stand for machines. Linux has them all, and macOS only one.
+func RequireLoopbacks(t testing.TB) {
+	t.Helper()
+	if runtime.GOOS == "linux" {
+		return
+	}
+	l, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skipf("this system has one loopback address: %v", err)
+	}
+	_ = l.Close()
 }
 
 // Lacks ends a test for which this machine lacks something. It skips the test, but fails it in CI.

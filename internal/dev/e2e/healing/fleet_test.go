@@ -15,7 +15,7 @@ import (
 // Loopback addresses stand for machines.
 func TestAReleasedFleetGetsAMachineWithItsOldCertificates(t *testing.T) {
 	hosts, added := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}, "127.0.0.5"
-	requireLoopbacks(t)
+	e2e.RequireLoopbacks(t)
 	dir := t.TempDir()
 	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
 	released := func(args ...string) { e2e.Finish(t, exec.Command(e2e.Release(t, "fd531f7c"), args...)).Succeeded() }

@@ -26,7 +26,7 @@ func loopback(i int) string { return fmt.Sprint("127.0.0.", i) }
 // newSite starts one shard on the machines 2 to 4, and a root on the first of them.
 func newSite(t *testing.T) *site {
 	t.Helper()
-	requireLoopbacks(t)
+	e2e.RequireLoopbacks(t)
 	s := &site{t: t, dir: t.TempDir(), credentials: t.TempDir(), machines: map[string]*e2e.Cluster{}}
 	file, hosts := filepath.Join(s.dir, "fleet.json"), []string{loopback(2), loopback(3), loopback(4)}
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
@@ -119,15 +119,6 @@ func TestRemovingARootBesideADeadMachineLeavesTheMapItsQuorum(t *testing.T) {
 	dying.Signal(dead, syscall.SIGKILL)
 	e2e.Run(t, "machine", "remove", loopback(9), "--server", server).Succeeded()
 	s.awaitPlacers(server, slices.DeleteFunc(slices.Clone(founders), func(name string) bool { return name == dead })...)
-}
-
-func requireLoopbacks(t *testing.T) {
-	t.Helper()
-	l, err := net.Listen("tcp", loopback(2)+":0")
-	if err != nil {
-		t.Skipf("this system has one loopback address: %v", err)
-	}
-	l.Close()
 }
 
 func actAsAdmin(t *testing.T, credentials string) {
