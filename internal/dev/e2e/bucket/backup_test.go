@@ -197,12 +197,19 @@ func TestTheManualsBackupAndItsRunbookForALostSite(t *testing.T) {
 func TestAKilledBackupGoesOn(t *testing.T) {
 	r, saved := newRig(t), meterDays(midnight, 10, 20, 24)
 	r.save(saved)
-	var parts, heads atomic.Int64
-	r.intercept(func(_ http.ResponseWriter, request *http.Request, pass func()) {
-		if isPart(request) && parts.Add(1) > 15 {
+	var parts, attempts, heads atomic.Int64
+	r.intercept(func(w http.ResponseWriter, request *http.Request, pass func()) {
+		savesDraft := request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "catalog.json") && parts.Load() > 15
+		switch {
+		case isPart(request) && parts.Add(1) > 15:
 			_, _ = io.Copy(io.Discard, request.Body) // or the server would not notice the sender's end
 			<-request.Context().Done()
-		} else if pass(); request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "catalog.json") && parts.Load() > 15 {
+		case savesDraft && attempts.Add(1) == 1: // as a busy store may
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			pass()
+		}
+		if savesDraft && w.Header().Get("ETag") != "" {
 			heads.Add(1)
 		}
 	})
