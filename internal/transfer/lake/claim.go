@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// claimName begins with a character that makes readers of Parquet pass over it.
+// claimName begins with a character that makes most readers of Parquet pass over it.
 const claimName = ".part.json"
 
 // A claim says which part of a split job has a folder for its list of series.

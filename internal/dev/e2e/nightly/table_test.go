@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -95,4 +96,21 @@ func TestThePartsOfAJobShareNoListOfSeries(t *testing.T) {
 	must(t, os.Remove(dir+"/first/series.parquet")) // as if that part had yet to publish
 	part("1", "first").Exited(1, "another part")
 	part("0", "first").Succeeded()
+}
+
+func TestAPartLeavesTheListOfTheWholeJob(t *testing.T) {
+	t.Parallel()
+	const replaced = "the part has replaced the list"
+	knownbug.Expect(t, replaced, func(t *testing.T) {
+		c, dir, plan := up(t, "--synthetic-series", "200"), t.TempDir(), t.TempDir()+"/plan.json"
+		c.Sluice("export", generated("--out", dir+"/whole", "--series-out", dir+"/list")...).Succeeded()
+		before, err := os.ReadFile(dir + "/list/series.parquet")
+		must(t, err)
+		c.Sluice("export", generated("--plan", plan, "--parts", "2")...).Succeeded()
+		c.Sluice("export", "--plan", plan, "--part", "0", "--out", dir+"/0", "--series-out", dir+"/list")
+		after, err := os.ReadFile(dir + "/list/series.parquet")
+		if must(t, err); string(after) != string(before) {
+			t.Error(replaced)
+		}
+	})
 }
