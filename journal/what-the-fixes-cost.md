@@ -68,3 +68,21 @@ Each applied entry now asks whether it has refusals to leave out, and a large bo
 The ranges overlap in every row, though the 99th percentile is higher in two turns of three. [A write with a conflict](bugs/an-override-of-damage-saves-refused-values.md) does cost.
 
 Nothing was run on a fleet again, nor was the comparison of six PromQL queries. What the fixes cost in availability is in the [changelog](../CHANGELOG.md#what-the-fixes-cost).
+
+## The fixes after the fifth release
+
+All fixes from cbf88cf3 to ca1f2e87 were timed together, in three turns each and in the same way. The shapes are small, and each run takes seconds.
+
+| `sluice-bench` | cbf88cf3 | ca1f2e87 |
+|---|---|---|
+| `night` of 2% of 200,000 series, 1 shard, the first, s | 0.50, 0.55, 0.51 | 0.53, 0.50, 0.51 |
+| A later one, median of 3, s | 0.143, 0.153, 0.155 | 0.147, 0.170, 0.175 |
+| `live`, 20 minutes of 500,000 series, 2 shards, million samples a second | 4.91, 4.58, 4.62 | 4.63, 4.31, 4.60 |
+| Its CPU seconds of storage | 9.4, 9.0, 9.4 | **9.7, 9.9, 9.6** |
+| Its CPU seconds of the root | 7.0, 6.9, 7.1 | **7.2, 7.4, 7.3** |
+| A lone write, median, ms | 3.83, 3.74, 3.74 | **4.00, 3.93, 4.04** |
+| `small`, 100,000 generated series, median, ms | 2.7, 3.0, 2.8 | 2.4, 2.7, 2.7 |
+| `small`, 99th percentile, ms | 5.7, 6.1, 6.2 | 5.2, 5.1, 5.4 |
+
+Writes take about 4% more processor time, and a lone one 0.25 ms longer. The senders' time rose by 3% too, so some of that may be the host.
+The later night's median is 11% longer, but the ranges overlap. None of this was traced. No scenario has a fault, and the [changelog](../CHANGELOG.md#what-these-fixes-cost) has those costs.

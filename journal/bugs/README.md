@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 59 are open in whole or in part, and 872 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 55 are open in whole or in part, and 884 are fixed or closed.
 
 ## Open
 
@@ -8,44 +8,40 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
 - [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
-- [An older catalog forgets holders and gaps](an-older-catalog-forgets-holders.md) (loss)
-- [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md) (loss)
 - [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
 - [Backups stay hidden once cbf88cf3 has added to an older catalog](an-old-program-passes-over-hidden-backups.md) (loss)
 - [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
 - [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
 - [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
+- [A correction with respelt labels counts twice](a-respelt-correction-counts-twice.md) (wrong answer)
 - [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
+- [A part's claim on its list of series has gaps](a-parts-claim-on-its-list-has-gaps.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
-- [Bare names and years in titles merge in one run](bare-names-and-years-in-titles-merge.md) (wrong answer)
 - [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
 - [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
-- [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md) (hang)
 - [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
 - [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
+- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
 - [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
-- [A store without a branch is not taken back](a-store-without-a-branch-is-not-taken-back.md) (hang)
+- [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md) (outage)
 - [An unlisted old root is not asked](an-unlisted-old-root-is-not-asked.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
+- [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
+- [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
 - [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
-- [Three regressions in choosing spares](three-regressions-in-choosing-spares.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
-- [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
-- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
-- [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md) (outage)
-- [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
 - [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md) (security)
 - [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
@@ -175,6 +171,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
 - [An old release's record of a restore permitted a take-over](an-old-record-permitted-a-take-over.md)
 - [An older `catalog.json` hid the later backups, and `--keep` removed them](an-older-catalog-hid-later-backups.md)
+- [An older catalog forgets holders and gaps](an-older-catalog-forgets-holders.md)
+- [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
@@ -238,6 +236,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md)
 - [Two disks went back in time, and only a mid or a leaf knew what they had lost](a-loss-that-only-a-leaf-knew-of.md)
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
+- [Two forecasts were offered one label](two-forecasts-were-offered-one-label.md)
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
@@ -383,6 +382,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Asked again, a query with `step()` gave 0 for its newest point](a-remembered-range-gave-step-as-zero.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
+- [Bare names and years in titles merged in one run](bare-names-and-years-in-titles-merge.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
 - [Columns of hours beside a local midnight became 24 series](hours-beside-a-local-midnight-became-series.md)
 - [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
@@ -512,6 +512,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
 - [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
+- [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md)
 - [A damaged inode of the map stopped a cold start](a-damaged-inode-of-the-map-stopped-a-cold-start.md)
 - [A damaged inode stopped its node](a-damaged-inode-stopped-its-node.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
@@ -551,6 +552,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
+- [A rebuilt map refused every growth](a-rebuilt-map-refused-every-growth.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
@@ -581,6 +583,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stopped export published without its lineage](a-stopped-export-published-without-its-lineage.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A store from before an adoption halted its shard](a-store-from-before-an-adoption-halted-its-shard.md)
+- [A store without a branch is not taken back](a-store-without-a-branch-is-not-taken-back.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
@@ -649,6 +652,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [The right to read broke a restore](the-right-to-read-broke-a-restore.md)
 - [The step to version 5 is unsafe](the-step-to-version-5-is-unsafe.md)
+- [Three regressions in choosing spares](three-regressions-in-choosing-spares.md)
 - [Two calls of the client waited too long](two-calls-of-the-client-wait-too-long.md)
 - [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md)
 - [Two late samples of a dense series are never saved](two-late-samples-of-a-dense-series-are-never-saved.md)
@@ -718,6 +722,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A failed read passed for a cut or changed file](a-failed-read-passed-for-a-cut-file.md)
 - [A fenced replica's old disk was kept for nothing](a-fenced-replicas-tail-was-kept-for-nothing.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
+- [A frozen client kept its tasks for 10 s](a-frozen-client-kept-its-tasks.md)
 - [A frozen root kept cancelled queries for 10 s](a-frozen-root-kept-cancelled-queries.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
@@ -813,6 +818,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override exited with 0 beside a shard that it had refused](an-override-succeeded-beside-a-refused-shard.md)
 - [An override gives up beside the map that it has rebuilt](an-override-gives-up-beside-its-rebuilt-map.md)
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
+- [An overtaken and killed job left files in a table](an-overtaken-job-left-files-in-a-table.md)
 - [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
@@ -876,6 +882,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Senders were blamed for the server's delay](senders-were-blamed-for-the-servers-delay.md)
 - [Six messages misled their readers](six-messages-misled.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
+- [Slow readers of an archived day held up a late write](slow-readers-held-up-a-late-write.md)
 - [Slow readers used up the memory for archived days](slow-readers-use-up-the-memory-for-archived-days.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
@@ -938,6 +945,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test sent frames without credit](a-test-sent-frames-without-credit.md)
 - [A test took a won race for a dead node](a-test-took-a-won-race-for-a-dead-node.md)
 - [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
+- [A test took any answer for a saved draft](a-test-took-any-answer-for-a-saved-draft.md)
 - [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Mutants were caught by chance](mutants-were-caught-by-chance.md)

@@ -1,5 +1,7 @@
 # A waiting write kept the message that it had given back
 
+**Class:** crash. **State:** fixed.
+
 **Found by** CI, on 32 cores at a load of 120 to 200.
 
 **How it showed.** In `TestTheSmallestServerSurvivesOverload`, the root was killed at its cap of 64 MiB while it took large writes. The kernel counted 63.3 MiB of anonymous memory, and 0.7 of its own.
