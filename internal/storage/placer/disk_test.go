@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -175,4 +176,20 @@ func TestAFileWithADamagedInodeIsLeftBehind(t *testing.T) {
 			reopen(t, fs, number)
 		}
 	}
+}
+
+func TestAFolderWithADamagedInodeIsLeftBehind(t *testing.T) {
+	knownbug.Expect(t, "the map is not saved", func(t *testing.T) {
+		mem := vfs.NewMem()
+		save(t, newFiles(mem, "ours"), 1, 2)
+		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Path == "map" || mem.PathDir(op.Path) == "map" {
+				return syscall.EBADMSG
+			}
+			return nil
+		}))
+		if err := newFiles(fs, "ours").save(register.State{}); err != nil {
+			t.Fatalf("the map is not saved: %v", err)
+		}
+	})
 }
