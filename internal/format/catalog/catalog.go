@@ -148,6 +148,8 @@ type Manifest struct {
 	DeletedThrough []uint64 `json:"deleted_through,omitempty"`
 	// TookOver says that the run was a take-over, which may have added gaps to the head.
 	TookOver bool `json:"took_over,omitempty"`
+	// RunBegan is when the run began, in milliseconds by the clock of Lineage.Now. Older manifests lack it.
+	RunBegan int64 `json:"run_began_ms,omitempty"`
 }
 
 // Backup returns what the manifest tells of its entry in the head.

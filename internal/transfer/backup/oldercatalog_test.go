@@ -139,6 +139,24 @@ func TestACatalogFromTheMidstOfARunHidesNoBackup(t *testing.T) {
 	h.requireListed(third)
 }
 
+func TestARunThatGaveWayHidesNoBackup(t *testing.T) {
+	h := newHistory(t)
+	first, putBack := h.backUp(), h.copyHead()
+	h.begin()
+	slow, began := h.claim.run, h.now+1
+	third := h.backUp()
+	left := catalog.Manifest{Cluster: "cluster", RunBegan: began, Lineage: result.Lineage{Now: h.now + 1}}
+	must(t, repository.Add(t.Context(), h.to, catalog.NewManifestName(slow), left))
+
+	must(t, os.Remove(filepath.Join(h.dir, catalog.HeadName)))
+	head, err := h.to.Backups(t.Context())
+	if got, _ := head.Latest(); got.Manifest != third {
+		t.Errorf("without a head, the latest is %s, want %s: %v", got.Manifest, third, err)
+	}
+	putBack()
+	h.requireListed(first, third)
+}
+
 func TestAnOlderCatalogHidesNoDamagedBackup(t *testing.T) {
 	h := newHistory(t)
 	first, putBack, second := h.backUp(), h.copyHead(), h.backUp()

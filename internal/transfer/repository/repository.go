@@ -99,8 +99,9 @@ func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
 }
 
 // findBackups lists the backups after a run from their manifests, but for the known ones.
-// It cannot tell when a backup began, nor what it wrote.
+// They have neither Began nor Written. It leaves out a run during which a newer one finished, as it has given way to that.
 func (r *Repository) findBackups(ctx context.Context, after int, known []catalog.Backup) (found []catalog.Backup, _ error) {
+	began := map[string]int64{}
 	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
 	for _, entry := range entries {
 		name := path.Join(catalog.ManifestsFolder, entry)
@@ -115,8 +116,14 @@ func (r *Repository) findBackups(ctx context.Context, after int, known []catalog
 			return nil, err
 		case m.Cluster != "": // a draft names none
 			found = append(found, m.Backup(run, name))
+			began[name] = m.RunBegan
 		}
 	}
+	found = slices.DeleteFunc(slices.Clone(found), func(b catalog.Backup) bool {
+		return began[b.Manifest] != 0 && slices.ContainsFunc(found, func(newer catalog.Backup) bool {
+			return newer.Run > b.Run && newer.Finished.UnixMilli() >= began[b.Manifest] && !newer.Finished.After(b.Finished)
+		})
+	})
 	slices.SortFunc(found, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })
 	return found, err
 }
