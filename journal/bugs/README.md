@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 55 are open in whole or in part, and 884 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 56 are open in whole or in part, and 886 are fixed or closed.
 
 ## Open
 
@@ -22,6 +22,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
 - [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
+- [A damaged inode of the map's folder stops a cold start](a-damaged-inode-of-the-maps-folder-stops-a-cold-start.md) (hang)
 - [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
 - [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
@@ -140,6 +141,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root forgot its attachments](a-root-forgot-its-attachments.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
+- [A run that gave way hid the latest backup](a-run-that-gave-way-hid-the-latest-backup.md)
 - [A running copy on several machines lost its archived days](a-copy-on-several-machines-lost-its-days.md)
 - [A second override set aside the store that it was adopting](a-second-override-set-a-mended-store-aside.md)
 - [A shard deleted half of its series on hearsay](a-shard-cut-itself-on-hearsay.md)
@@ -486,6 +488,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A selector panicked at the end of a column](a-selector-panicked-at-the-end-of-a-column.md)
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
+- [A waiting write kept the message that it had given back](a-waiting-write-kept-its-message.md)
 - [An archive could exhaust a small replica](an-archive-can-exhaust-a-small-replica.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
