@@ -49,7 +49,7 @@ func (f *queryFlags) resolve(given func(flag string) bool, now time.Time) (fetch
 	if err != nil {
 		return fetch.Query{}, err
 	}
-	f.Match, f.PromQL, f.Start, f.End = f.match, req.Query, req.Start, req.End
+	f.Match, f.PromQL, f.Start, f.End = f.match, req.PromQL, req.Start, req.End
 	f.Step, f.Agg, f.Lookback = req.Step, string(req.Agg), req.Lookback
 	f.Zone, f.ZoneRules = req.Zone, req.ZoneRules
 	err = f.readKeyRange(given("after-time"))

@@ -35,11 +35,11 @@ func (f *selectionFlags) register(cmd *cobra.Command) {
 }
 
 // request returns what the flags describe. Its errors are mistakes of usage.
-func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Request, err error) {
+func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Query, err error) {
 	if len(f.match) == 0 && f.query == "" {
 		return req, usagef("--match is needed, such as --match '{plan=\"p07\"}', or else --query")
 	}
-	req = stream.Request{Query: f.query, Agg: stream.Agg(f.agg), AllowPartial: allowPartial}
+	req = stream.Query{PromQL: f.query, Agg: stream.Agg(f.agg), Request: stream.Request{AllowPartial: allowPartial}}
 	if req.Selectors, err = selector.Parse(f.match...); err != nil {
 		return req, usagef("--match: %v", err)
 	}
@@ -53,7 +53,7 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 		return req, err
 	}
 	hasDays := false
-	if req.Query != "" {
+	if req.PromQL != "" {
 		if hasDays, err = promql.UsesZone(req); err != nil {
 			return req, usagef("--query: %v", err)
 		}
@@ -71,7 +71,7 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 }
 
 // followCalendar gives req a Zone if that changes its steps, or the days that its query has.
-func (f *selectionFlags) followCalendar(req *stream.Request, hasDays bool) error {
+func (f *selectionFlags) followCalendar(req *stream.Query, hasDays bool) error {
 	if isDaily := req.Step != 0 && req.Step%calendar.Day == 0; !isDaily && !hasDays {
 		return nil
 	}

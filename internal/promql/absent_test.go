@@ -26,13 +26,13 @@ func (*gapOnly) Close() {}
 func TestAShardThatMissesASearchStaysOutOfAPartialResult(t *testing.T) {
 	t.Parallel()
 	for _, query := range []string{`idelta(({meter="m"} * 1)[2m:1m])`, `abs({meter="m"}) > 5`} {
-		req := stream.Request{Query: query, End: minute, Step: minute, Shards: []int{0, 1}, AllowPartial: true}
+		req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: minute, Shards: []int{0, 1}, AllowPartial: true}}
 		plan, err := promql.Compile(req)
 		if err != nil {
 			t.Fatal(err)
 		}
 		waits := 0
-		result := plan.Open(newTree(nil, 1).env(), req, func(req stream.Request) stream.Source {
+		result := plan.Open(newTree(nil, 1).env(), req.Request, func(req stream.Request) stream.Source {
 			if !slices.Contains(req.Shards, 1) {
 				return &gapOnly{}
 			}

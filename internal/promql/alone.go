@@ -19,12 +19,12 @@ func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) st
 }
 
 // Totals returns the counts and the checksum of what OpenAlone gives for req.
-func Totals(ctx context.Context, req stream.Request, raw Opener) (series.Totals, error) {
+func Totals(ctx context.Context, req stream.Query, raw Opener) (series.Totals, error) {
 	plan, err := Compile(req)
 	if err != nil {
 		return series.Totals{}, err
 	}
-	result := plan.OpenAlone(ctx, req, raw)
+	result := plan.OpenAlone(ctx, req.Request, raw)
 	defer result.Close()
 	var tally series.Tally
 	err = (&Env{Working: ctx.Err}).drain(result, func(piece stream.Record) error {

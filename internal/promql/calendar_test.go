@@ -46,7 +46,10 @@ func TestDaysFollowTheCalendarAtAnyStep(t *testing.T) {
 			for i, r := range []struct{ from, to, step int64 }{
 				{-200, 200, 1}, {-1, 1, 1}, {-2, 20, 3}, {-20, 0, 1}, {50, 50, 0}, {-150, 150, 24},
 			} {
-				req := stream.Request{Query: query, Zone: oslo, Start: change + r.from*quarter, End: change + r.to*quarter, Step: r.step * quarter}
+				req := stream.Query{
+					PromQL: query, Zone: oslo, Step: r.step * quarter,
+					Request: stream.Request{Start: change + r.from*quarter, End: change + r.to*quarter},
+				}
 				for _, tree := range []*tree{sound, sound.harsh(uint64(i), 1)} {
 					got, _, err := tree.query(req)
 					if err != nil || len(got) != 1 || int64(len(got[0].Floats)) != (r.to-r.from)/max(r.step, 1)+1 {
@@ -71,7 +74,10 @@ func TestLongOffsetsOfWholeDaysFollowTheCalendar(t *testing.T) {
 	for days := int64(380); days < 400; days++ {
 		end := zone.AddDays(start, days)
 		query := fmt.Sprintf("last_over_time(m[1d] offset (1ms - %dd))", days)
-		got, _, err := newTree(quarterHours(end, 1), 1).query(stream.Request{Query: query, Zone: oslo, Start: start, End: start, Step: calendar.Day})
+		got, _, err := newTree(quarterHours(end, 1), 1).query(stream.Query{
+			PromQL: query, Zone: oslo, Step: calendar.Day,
+			Request: stream.Request{Start: start, End: start},
+		})
 		if err != nil || len(got) != 1 || got[0].Floats[0].F != float64(end-quarter) {
 			t.Errorf("%s gives %v, %v, want %d", query, got, err, end-quarter)
 		}

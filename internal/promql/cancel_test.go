@@ -20,15 +20,15 @@ var errCancelled = errors.New("cancelled")
 
 // runOnRoot runs req, with working as the root's Env.Working. No tier below notices what that returns,
 // as when their frames have all come. It also returns how many records the root has read.
-func runOnRoot(t *testing.T, below *tree, req stream.Request, working func(read int) error) (read int, err error) {
+func runOnRoot(t *testing.T, below *tree, req stream.Query, working func(read int) error) (read int, err error) {
 	req.Shards = []int{0}
 	plan, err := promql.Compile(req)
 	if err != nil {
-		t.Fatalf("%s: %v", req.Query, err)
+		t.Fatalf("%s: %v", req.PromQL, err)
 	}
 	env := below.env()
 	env.Working = func() error { return working(read) }
-	source := plan.Open(env, req, func(req stream.Request) stream.Source { return counting{below.below(req), &read} })
+	source := plan.Open(env, req.Request, func(req stream.Request) stream.Source { return counting{below.below(req), &read} })
 	defer source.Close()
 	for err == nil {
 		_, err = source.Next()
@@ -80,7 +80,7 @@ func TestTheRootNoticesACancellationInEveryOperation(t *testing.T) {
 	all := meters(series, 4, func(meter int) float64 { return float64(meter) })
 	for _, operation := range everyOperation("(max by (id) (m))") {
 		for _, query := range []string{operation, "(" + operation + ") > Inf"} {
-			req := stream.Request{Query: query, Start: 2 * minute, End: 3 * minute, Step: minute}
+			req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{Start: 2 * minute, End: 3 * minute}}
 			checked, longest := 0, 0
 			read, err := runOnRoot(t, newTree(all, 1), req, func(read int) error {
 				checked, longest = read, max(longest, read-checked)
@@ -111,7 +111,7 @@ func TestWorkOnWhatIsHeldIsReported(t *testing.T) {
 		"quantile_over_time(0.5, sin(vector(time()))[1d:1s] @ 0)": 70,
 		"mad_over_time(sin(vector(time()))[1d:1s] @ 0)":           200,
 	} {
-		req := stream.Request{Query: query, End: 999 * minute, Step: minute}
+		req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: 999 * minute}}
 		reports := map[int]int{} // by the records read
 		read, _ := runOnRoot(t, newTree(all, 1), req, func(read int) error { reports[read]++; return nil })
 		if reports[read] < least {
@@ -124,7 +124,7 @@ func TestASortStopsAtOnceWhenItIsCancelled(t *testing.T) {
 	t.Parallel()
 	for _, function := range []string{"quantile_over_time(0.5, ", "mad_over_time("} {
 		calls := func(function string, cancelAt int) (n int, err error) {
-			req := stream.Request{Query: function + "sin(vector(time()))[2d:1s])"}
+			req := stream.Query{PromQL: function + "sin(vector(time()))[2d:1s])"}
 			_, err = runOnRoot(t, newTree(nil, 1), req, func(int) error {
 				if n++; n == cancelAt {
 					return errCancelled
@@ -148,7 +148,7 @@ func TestNoRangeFunctionAllocatesAtEachStep(t *testing.T) {
 	allocated := func(query string, steps int64) int64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		if _, _, err := tree.query(stream.Request{Query: query, End: (steps - 1) * 1000, Step: 1000}); err != nil {
+		if _, _, err := tree.query(stream.Query{PromQL: query, Step: 1000, Request: stream.Request{End: (steps - 1) * 1000}}); err != nil {
 			t.Fatalf("%s: %v", query, err)
 		}
 		runtime.ReadMemStats(&after)
@@ -171,7 +171,7 @@ func TestASortByLabelsBelowAFunctionReportsEachComparison(t *testing.T) {
 	const series = 300
 	all := meters(series, 1, func(int) float64 { return 1 })
 	reports := 0
-	_, _ = runOnRoot(t, newTree(all, 1), stream.Request{Query: `abs(sort_by_label(m, "id"))`}, func(int) error { reports++; return nil })
+	_, _ = runOnRoot(t, newTree(all, 1), stream.Query{PromQL: `abs(sort_by_label(m, "id"))`}, func(int) error { reports++; return nil })
 	if reports < series {
 		t.Errorf("the sort of %d series makes %d reports", series, reports)
 	}

@@ -32,7 +32,7 @@ func TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare(t *testin
 					chain = fmt.Sprintf(link, chain)
 				}
 				return testing.AllocsPerRun(1, func() {
-					if _, err := promql.Compile(stream.Request{Query: fmt.Sprintf(top, chain)}); err != nil {
+					if _, err := promql.Compile(stream.Query{PromQL: fmt.Sprintf(top, chain)}); err != nil {
 						t.Fatal(err)
 					}
 				})
@@ -53,7 +53,7 @@ func TestManyLabelsAboveAChainCompileQuickly(t *testing.T) {
 	query := fmt.Sprintf("sum((%s m) * on (a) group_left (%s) m)", strings.Repeat("m or ", 130), strings.Join(labels, ","))
 	var before, after syscall.Rusage
 	began := syscall.Getrusage(syscall.RUSAGE_SELF, &before)
-	_, err := promql.Compile(stream.Request{Query: query})
+	_, err := promql.Compile(stream.Query{PromQL: query})
 	if err := errors.Join(began, err, syscall.Getrusage(syscall.RUSAGE_SELF, &after)); err != nil {
 		t.Fatal(err)
 	}

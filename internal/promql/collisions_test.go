@@ -103,11 +103,11 @@ func TestRandomCollisions(t *testing.T) {
 			sound := newTree(c.data(seed%2 == 0, seed%5 == 0), 1+c.IntN(3))
 			db := toStorage(t, sound.series)
 			for range perData {
-				req := stream.Request{Query: c.vector(1 + c.IntN(4)), Start: 500, End: 60 * minute, Step: 2 * minute}
+				req := stream.Query{PromQL: c.vector(1 + c.IntN(4)), Step: 2 * minute, Request: stream.Request{Start: 500, End: 60 * minute}}
 				want := ask(t.Context(), defaultEngine, db, req)
 				for _, tree := range []*tree{sound, sound.harsh(c.Uint64(), 500)} {
 					if problem := difference(want, answer(tree, req), false); problem != "" {
-						t.Fatalf("%s, with tables of %d bytes: %s", req.Query, tree.tableBytes, problem)
+						t.Fatalf("%s, with tables of %d bytes: %s", req.PromQL, tree.tableBytes, problem)
 					}
 				}
 			}
@@ -127,7 +127,7 @@ func checkWithFewRootPasses(t *testing.T, queries ...string) {
 	small.tableBytes, small.rootPasses = 4000, 2
 	db := toStorage(t, small.series)
 	for _, query := range queries {
-		req := stream.Request{Query: query, End: minute, Step: minute}
+		req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: minute}}
 		if problem := difference(ask(t.Context(), defaultEngine, db, req), answer(small, req), true); problem != "" {
 			t.Errorf("%s: %s", query, problem)
 		}
@@ -154,13 +154,13 @@ func TestLabelsThatAreSetOnTheRootTakeNoPassesThere(t *testing.T) {
 }
 
 // readPart returns the last result of req, and the error that ends it. It stops after so many records.
-func readPart(t *testing.T, below *tree, req stream.Request, records int) (last series.Cursor, err error) {
+func readPart(t *testing.T, below *tree, req stream.Query, records int) (last series.Cursor, err error) {
 	req.Shards = []int{0}
 	plan, err := promql.Compile(req)
 	if err != nil {
 		t.Fatal(err)
 	}
-	source := plan.Open(below.env(), req, below.below)
+	source := plan.Open(below.env(), req.Request, below.below)
 	defer source.Close()
 	for range records {
 		record, err := source.Next()
@@ -183,7 +183,7 @@ func TestAResumedJoinStillRefusesADuplicate(t *testing.T) {
 		level(t, `cap{feeder="b"}`, 0, 1, 1), level(t, `kw{feeder="b"}`, 0, 1, 1),
 		level(t, `cap{feeder="c"}`, 0, 1, 1), level(t, `kw{feeder="c"}`, 0, 1, 1), level(t, `kw{feeder="d"}`, 20, 21, 1),
 	}, 1)
-	req := stream.Request{Query: "kw / on (feeder) cap", End: 20 * minute, Step: 10 * minute}
+	req := stream.Query{PromQL: "kw / on (feeder) cap", Step: 10 * minute, Request: stream.Request{End: 20 * minute}}
 	cursor, err := readPart(t, below, req, 1)
 	if req.After = cursor; err == nil {
 		_, err = readPart(t, below, req, 9)
@@ -202,7 +202,7 @@ func TestAFilterHidesNoDuplicateInAPartialResult(t *testing.T) {
 	for _, renamed := range []int64{0, 10} {
 		below := newTree([]stored{level(t, `old{meter="m"}`, 0, 1, 1), level(t, `new{meter="m"}`, renamed, 11, 9)}, 1)
 		for _, query := range []string{`abs({meter="m"}) > 5`, `label_replace(abs({meter="m"}) > 5, "meter", "n", "", "")`} {
-			req := stream.Request{Query: query, End: 10 * minute, Step: 10 * minute, AllowPartial: true}
+			req := stream.Query{PromQL: query, Step: 10 * minute, Request: stream.Request{End: 10 * minute, AllowPartial: true}}
 			last, err := readPart(t, below, req, 9)
 			if overlaps := renamed == 0; overlaps != fault.Is(err, fault.BadRequest) || !overlaps && last.Time != 10*minute {
 				t.Errorf("%s, with a new name from minute %d: ends at %v with %v", query, renamed, last, err)
@@ -218,7 +218,7 @@ func TestASetOperatorLeavesTheRestOfAPlainSelector(t *testing.T) {
 		all = append(all, level(t, fmt.Sprintf(`kw{meter="m%d"}`, i), 0, 1, 1))
 	}
 	for _, query := range []string{"none and kw", `kw{meter="m0"} unless kw > 0`} {
-		read, err := runOnRoot(t, newTree(all, 1), stream.Request{Query: query}, func(int) error { return nil })
+		read, err := runOnRoot(t, newTree(all, 1), stream.Query{PromQL: query}, func(int) error { return nil })
 		if read > 10 || !errors.Is(err, io.EOF) {
 			t.Errorf("%s reads %d records, and ends with %v", query, read, err)
 		}
@@ -229,9 +229,9 @@ func checkMarks(t *testing.T, inners ...string) {
 	below := newTree([]stored{level(t, `kw{meter="m"}`, 0, 1, 1), level(t, `volts{meter="n",__unit__="V"}`, 0, 1, 2)}, 1)
 	db := toStorage(t, below.series)
 	for _, inner := range inners {
-		req := stream.Request{Query: "last_over_time((" + inner + ")[2m:1m])", Step: minute}
+		req := stream.Query{PromQL: "last_over_time((" + inner + ")[2m:1m])", Step: minute}
 		if problem := difference(ask(t.Context(), defaultEngine, db, req), answer(below, req), false); problem != "" {
-			t.Errorf("%s: %s", req.Query, problem)
+			t.Errorf("%s: %s", req.PromQL, problem)
 		}
 	}
 }
@@ -271,7 +271,7 @@ func TestASeriesThatIsNewToOneReadingOfASubqueryKeepsNoUnit(t *testing.T) {
 					written, below.series = true, newTree(append(slices.Clone(old), level(t, `kw{meter="new"}`, 0, 1, 1)), 1).series
 				}
 			}
-			result, _, err := below.query(stream.Request{Query: "last_over_time((" + inner + ")[2m:1m])", Step: minute})
+			result, _, err := below.query(stream.Query{PromQL: "last_over_time((" + inner + ")[2m:1m])", Step: minute})
 			if err != nil && (!written || !fault.Is(err, fault.Unavailable)) || strings.Contains(result.String(), "kW") {
 				t.Errorf("%s, with a write after %d readings: %v, %v", inner, opens, result, err)
 			}

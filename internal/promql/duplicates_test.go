@@ -57,13 +57,13 @@ func TestSeriesThatComeToHaveTheSameLabels(t *testing.T) {
 				db := toStorage(t, sound.series)
 				for _, inner := range merging {
 					for _, outer := range using {
-						req := stream.Request{Query: fmt.Sprintf(outer, inner), End: 59 * minute, Step: minute}
+						req := stream.Query{PromQL: fmt.Sprintf(outer, inner), Step: minute, Request: stream.Request{End: 59 * minute}}
 						want := ask(t.Context(), defaultEngine, db, req)
 						if outer == "topk(1, %s)" && want.Err == nil {
 							continue // ties are broken differently
 						}
 						if problem := difference(want, answer(sound, req), true); problem != "" {
-							t.Errorf("%s: %s", req.Query, problem)
+							t.Errorf("%s: %s", req.PromQL, problem)
 						}
 					}
 				}
@@ -85,7 +85,7 @@ func TestAggregationsStayInTheTreeIfSeriesAgree(t *testing.T) {
 			"sum(max_over_time(abs(kw)[5m:1m]))", `sum(abs(kw)) * on () group_left (feeder) vector(1)`,
 			`sum(abs(kw{meter=~"` + strings.Repeat("m1|", 1000) + `m.*"}))`,
 		} {
-			read, _ := runOnRoot(t, newTree(all, 1), stream.Request{Query: query, Start: minute, End: minute}, func(int) error { return nil })
+			read, _ := runOnRoot(t, newTree(all, 1), stream.Query{PromQL: query, Request: stream.Request{Start: minute, End: minute}}, func(int) error { return nil })
 			if read > 10 {
 				t.Errorf("%.80s over {%s} takes %d records to the root", query, metadata, read)
 			}
@@ -99,12 +99,12 @@ func TestATwinThatIsSavedDuringAQueryDoesNotCount(t *testing.T) {
 		all := []stored{level(t, `kw{meter="m1"}`, 0, 1, 10), level(t, `a{id="1"}`, 0, 1, 0), level(t, `b{id="1",x="1"}`, 0, 1, 0)}
 		twin := level(t, `kw{meter="m1",__unit__="kW"}`, 0, 1, 10)
 		before, after := newTree(slices.Clone(all), 1), newTree(append(all, twin), 1)
-		req := stream.Request{Query: query, Shards: []int{0}}
+		req := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}
 		plan, err := promql.Compile(req)
 		if err != nil {
 			t.Fatal(err)
 		}
-		source := plan.Open(before.env(), req, func(req stream.Request) stream.Source {
+		source := plan.Open(before.env(), req.Request, func(req stream.Request) stream.Source {
 			if req.Stage == nil {
 				return before.below(req)
 			}

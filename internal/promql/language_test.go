@@ -76,7 +76,7 @@ func TestEveryWordOfTheParserIsAnsweredOrRefused(t *testing.T) {
 	db := toStorage(t, sound.series)
 	for word, queries := range usesOfEveryWord(t) {
 		for _, query := range queries {
-			req := stream.Request{Query: query, Start: 20*minute + 500, End: 60 * minute, Step: 5 * minute}
+			req := stream.Query{PromQL: query, Step: 5 * minute, Request: stream.Request{Start: 20*minute + 500, End: 60 * minute}}
 			_, err := promql.Compile(req)
 			if slices.Contains(unsupported, word) {
 				if name, _, _ := strings.Cut(word, "_"); !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), name) {

@@ -58,14 +58,14 @@ func TestRandomExpressionsDropTheNamesThatPrometheusDoes(t *testing.T) {
 			sound := newTree(all, 1+g.IntN(4))
 			db := toStorage(t, sound.series)
 			for range perData {
-				req := stream.Request{Query: g.endOfRange(g.marked(2 + g.IntN(3))), Start: g.Int64N(40) * minute, Step: 7 * minute}
+				req := stream.Query{PromQL: g.endOfRange(g.marked(2 + g.IntN(3))), Step: 7 * minute, Request: stream.Request{Start: g.Int64N(40) * minute}}
 				req.End = req.Start + g.Int64N(2)*g.Int64N(70*minute)
 				if g.IntN(25) == 0 { // several blocks
-					req.Query, req.End = "last_over_time(("+g.marked(2)+")[70m:2s])", req.Start
+					req.PromQL, req.End = "last_over_time(("+g.marked(2)+")[70m:2s])", req.Start
 				}
 				want, got := ask(t.Context(), defaultEngine, db, req), answer(sound, req)
 				if problem := difference(want, got, false); problem != "" {
-					t.Errorf("%s from %d to %d: %.300s", req.Query, req.Start, req.End, problem)
+					t.Errorf("%s from %d to %d: %.300s", req.PromQL, req.Start, req.End, problem)
 				}
 				if problem := difference(got, answer(sound.harsh(g.Uint64(), 1<<20), req), false); problem != "" {
 					t.Fatalf("%+v with passes and faults: %s", req, problem)
@@ -78,7 +78,7 @@ func TestRandomExpressionsDropTheNamesThatPrometheusDoes(t *testing.T) {
 func TestMarksInDeepSubqueriesAreRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	query := strings.Repeat(`last_over_time(label_replace(`, 50) + "abs(a) or b" + strings.Repeat(`, "__unit__", "u", "", "")[1m:1m])`, 50)
-	if _, err := promql.Compile(stream.Request{Query: query}); !fault.Is(err, fault.BadRequest) {
+	if _, err := promql.Compile(stream.Query{PromQL: query}); !fault.Is(err, fault.BadRequest) {
 		t.Errorf("the query gives %v", err)
 	}
 }

@@ -20,7 +20,7 @@ func TestAnOrderOutlastsAChangeOfRanks(t *testing.T) {
 		`label_replace(sort_by_label_desc(m, "feeder"), "feeder", "f", "", "")`, `sort_by_label(m, "feeder") + on (id) m`,
 		"abs(sort(none))", "absent(sort(none))", "vector(scalar(topk(1, m)))",
 	} {
-		req := stream.Request{Query: query}
+		req := stream.Query{PromQL: query}
 		want := ask(t.Context(), defaultEngine, db, req)
 		for _, tree := range []*tree{below, below.harsh(1, 500)} {
 			if got := answer(tree, req); want.Err != nil || got.String() != want.String() {
@@ -28,7 +28,7 @@ func TestAnOrderOutlastsAChangeOfRanks(t *testing.T) {
 			}
 		}
 	}
-	if got := answer(below, stream.Request{Query: `label_replace(sort(n), "id", "z", "", "")`}); got.Err == nil {
+	if got := answer(below, stream.Query{PromQL: `label_replace(sort(n), "id", "z", "", "")`}); got.Err == nil {
 		t.Errorf("two series with the same labels gave %v", got)
 	}
 }

@@ -22,7 +22,7 @@ func TestAPinnedRangeIsComputedOnce(t *testing.T) {
 	work := func(query string) (reports int) {
 		tree := newTree(all, 1)
 		tree.onWorking = func() { reports++ }
-		result, _, err := tree.query(stream.Request{Query: query, End: (steps - 1) * minute, Step: minute})
+		result, _, err := tree.query(stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: (steps - 1) * minute}})
 		if err != nil || len(result) != len(all) || len(result[0].Floats) != steps {
 			t.Fatalf("%s gives %d series, %v", query, len(result), err)
 		}
@@ -47,7 +47,10 @@ func TestAPinnedTimeKeepsItsOffsetAndIgnoresItsSubquerys(t *testing.T) {
 		"timestamp(kw @ 6000 offset 1h)":                      2400,
 		"max_over_time((kw @ 6000)[1h:1m] offset (1ms - 1h))": 100,
 	} {
-		result, _, err := newTree([]stored{s}, 1).query(stream.Request{Query: query, Start: 60 * minute, End: 60 * minute, Step: minute})
+		result, _, err := newTree([]stored{s}, 1).query(stream.Query{
+			PromQL: query, Step: minute,
+			Request: stream.Request{Start: 60 * minute, End: 60 * minute},
+		})
 		if err != nil || len(result) != 1 || len(result[0].Floats) != 1 || result[0].Floats[0].F != want {
 			t.Errorf("%s gives %v, %v; want %v", query, result, err, want)
 		}
@@ -62,7 +65,10 @@ func TestAPinnedRangeIsTheSameCenturiesFromItsStep(t *testing.T) {
 		s.Append(i*minute, float64(1000+i))
 	}
 	for _, step := range []int64{0, -1000 * year, 1000 * year} {
-		result, _, err := newTree([]stored{s}, 1).query(stream.Request{Query: "increase(kwh[1h] anchored @ 6000)", Start: step, End: step, Step: minute})
+		result, _, err := newTree([]stored{s}, 1).query(stream.Query{
+			PromQL: "increase(kwh[1h] anchored @ 6000)", Step: minute,
+			Request: stream.Request{Start: step, End: step},
+		})
 		if err != nil || len(result) != 1 || result[0].Floats[0].F != 60 {
 			t.Errorf("the step at %d gives %v, %v", step, result, err)
 		}

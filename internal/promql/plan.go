@@ -76,7 +76,7 @@ type Plan struct {
 }
 
 // Compile plans a request with a Query or a Step. Its errors are fault.BadRequest.
-func Compile(req stream.Request) (*Plan, error) {
+func Compile(req stream.Query) (*Plan, error) {
 	plan := &Plan{latest: series.MaxTime}
 	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
 	plan.allowsPartial = req.AllowPartial
@@ -85,7 +85,7 @@ func Compile(req stream.Request) (*Plan, error) {
 		return nil, fault.New(fault.BadRequest, "tz: %.100v; names look like Europe/Oslo", err)
 	}
 	compile := plan.compileQuery
-	if req.Query == "" {
+	if req.PromQL == "" {
 		compile = plan.compileStep
 	}
 	if err := compile(req, calendar.NewTicks(req.Start, req.Step, plan.Zone)); err != nil {
@@ -101,8 +101,8 @@ func Compile(req stream.Request) (*Plan, error) {
 var errPartial = fault.New(fault.BadRequest, "allow_partial cannot be used with a query that combines series: "+
 	"a result that lacks a shard would look whole")
 
-func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
-	expr, err := selector.ParseExpr(Parser, q.Query)
+func (p *Plan) compileQuery(q stream.Query, ticks calendar.Ticks) error {
+	expr, err := selector.ParseExpr(Parser, q.PromQL)
 	if err == nil {
 		if p.Zone != nil {
 			padOffsets(expr)
@@ -152,7 +152,7 @@ func (c *compiler) query(expr parser.Expr, g grid, isInstant bool) {
 
 // compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that
 // function of the samples in [t, t+step). Without, it is what the selector gives in PromQL.
-func (p *Plan) compileStep(req stream.Request, ticks calendar.Ticks) error {
+func (p *Plan) compileStep(req stream.Query, ticks calendar.Ticks) error {
 	if ticks.Zone == nil {
 		// Every step beyond the range gives the same points, and this one cannot overflow.
 		ticks.Step = min(ticks.Step, req.End-req.Start+1)
@@ -192,7 +192,7 @@ func (p *Plan) OnlyResamples() bool {
 }
 
 // UsesZone reports whether a range or an offset in req's Query would follow a zone's calendar. Its errors are Compile's.
-func UsesZone(req stream.Request) (bool, error) {
+func UsesZone(req stream.Query) (bool, error) {
 	req.Zone, req.ZoneRules = "Europe/Oslo", "" // any zone but UTC gives the same answer
 	plan, err := Compile(req)
 	return err == nil && plan.usesZone, err

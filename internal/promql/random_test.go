@@ -200,12 +200,12 @@ func TestRandomExpressions(t *testing.T) {
 			sound := newTree(all, 1+g.IntN(4))
 			db, compared := toStorage(t, sound.series), 0
 			for range perData {
-				req := stream.Request{Query: g.query(), Start: g.Int64N(40) * minute, Step: pick[int64](g.Rand, minute, 97_000, 10*minute)}
-				if strings.Contains(req.Query, "@") {
+				req := stream.Query{PromQL: g.query(), Step: pick[int64](g.Rand, minute, 97_000, 10*minute), Request: stream.Request{Start: g.Int64N(40) * minute}}
+				if strings.Contains(req.PromQL, "@") {
 					req.Start += 500 // Prometheus misplaces @ in a subquery whose first step is the query's
 				}
 				req.End = req.Start + g.Int64N(70*minute)
-				if g.IntN(20) == 0 && !strings.Contains(req.Query, ":") {
+				if g.IntN(20) == 0 && !strings.Contains(req.PromQL, ":") {
 					req.Step = 1700 // several blocks
 				}
 				want, got := ask(t.Context(), defaultEngine, db, req), answer(sound, req)
@@ -263,11 +263,11 @@ func TestRangesThatOverlapWidely(t *testing.T) {
 			"min_over_time", "max_over_time", "increase", "irate", "idelta", "first_over_time", "present_over_time",
 		} {
 			for _, ranged := range []string{"a[3m]", "b[40m] offset 7m", "(-a)[9m:47s]"} {
-				req := stream.Request{Query: function + "(" + ranged + ")", End: 100 * minute, Step: 2700}
+				req := stream.Query{PromQL: function + "(" + ranged + ")", Step: 2700, Request: stream.Request{End: 100 * minute}}
 				want := ask(t.Context(), defaultEngine, db, req)
 				for _, tree := range []*tree{sound, sound.harsh(seed, 1<<30)} {
 					if problem := difference(want, answer(tree, req), false); problem != "" || want.Err != nil {
-						t.Fatalf("%s with seed %d: %s %v", req.Query, seed, problem, want.Err)
+						t.Fatalf("%s with seed %d: %s %v", req.PromQL, seed, problem, want.Err)
 					}
 				}
 			}

@@ -6,14 +6,14 @@ import (
 )
 
 // Reads returns a request for the samples behind each of the plan's selectors, when it answers req. It comes before Open.
-func (p *Plan) Reads(req stream.Request) (reads []stream.Request) {
+func (p *Plan) Reads(req stream.Query) (reads []stream.Request) {
 	selections := p.origins
-	if req.Query == "" {
+	if req.PromQL == "" {
 		selections = []*origin{{selectors: p.result.selectors, stage: p.result.stage}}
 	}
 	for _, o := range selections {
 		if w := o.stage.Operations[0].Window; w.Grid.Steps > 0 {
-			read := templateOf(req)
+			read := templateOf(req.Request)
 			read.Selectors = o.selectors
 			read.Start, read.End = p.timesOf(w)
 			reads = append(reads, read)

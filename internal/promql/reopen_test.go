@@ -26,7 +26,7 @@ func TestAPlanThatFailedAtAnyReadAnswersAlikeWhenOpenedAgain(t *testing.T) {
 		`sum(abs({site="north"})) + sum(abs(kv))`,
 		`sum(label_replace(kv, "site", "x", "", "")) * scalar(sum(abs(kw))) * scalar(max(kv))`,
 	} {
-		req := stream.Request{Query: query, Shards: []int{0}}
+		req := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}
 		var want string
 		for failing := 0; ; failing++ { // the first round has no failure
 			plan, err := promql.Compile(req)
@@ -40,12 +40,12 @@ func TestAPlanThatFailedAtAnyReadAnswersAlikeWhenOpenedAgain(t *testing.T) {
 				}
 				return data.below(req)
 			}
-			got := outcome(plan.Open(data.env(), req, open))
+			got := outcome(plan.Open(data.env(), req.Request, open))
 			if failing == 0 {
 				want = got
 			} else if reads < failing {
 				break
-			} else if got = outcome(plan.Open(data.env(), req, open)); got != want {
+			} else if got = outcome(plan.Open(data.env(), req.Request, open)); got != want {
 				t.Errorf("after its read %d has failed, %s gives %s, and not %s", failing, query, got, want)
 			}
 		}

@@ -13,12 +13,12 @@ import (
 
 // stagesOf returns a query's plan, and the requests with a stage that it sends.
 func stagesOf(t *testing.T, query string) (plan *promql.Plan, sent []stream.Request) {
-	req, empty := stream.Request{Query: query, Shards: []int{0}}, newTree(nil, 1)
+	req, empty := stream.Query{PromQL: query, Request: stream.Request{Shards: []int{0}}}, newTree(nil, 1)
 	plan, err := promql.Compile(req)
 	if err != nil {
 		t.Fatal(err)
 	}
-	source := plan.Open(empty.env(), req, func(req stream.Request) stream.Source {
+	source := plan.Open(empty.env(), req.Request, func(req stream.Request) stream.Source {
 		if req.Stage != nil {
 			sent = append(sent, req)
 		}

@@ -79,7 +79,7 @@ func (d data) scan(req stream.Request, size int) *records {
 }
 
 // resample answers a request with a Step from one shard. working may be nil.
-func resample(t testing.TB, req stream.Request, working func() error, raw promql.Opener) stream.Source {
+func resample(t testing.TB, req stream.Query, working func() error, raw promql.Opener) stream.Source {
 	plan, err := promql.Compile(req)
 	if err != nil {
 		t.Fatal(err)
@@ -88,7 +88,7 @@ func resample(t testing.TB, req stream.Request, working func() error, raw promql
 	if working != nil {
 		env.Working = working
 	}
-	return plan.Open(env, req, func(req stream.Request) stream.Source { return promql.OpenShard(env, req, raw) })
+	return plan.Open(env, req.Request, func(req stream.Request) stream.Source { return promql.OpenShard(env, req, raw) })
 }
 
 func always(source stream.Source) promql.Opener {
@@ -102,7 +102,7 @@ type point struct {
 }
 
 // points resamples d, and checks the rules that every stream must keep.
-func (d data) points(t *testing.T, req stream.Request, size int) (points []point) {
+func (d data) points(t *testing.T, req stream.Query, size int) (points []point) {
 	t.Helper()
 	source := resample(t, req, nil, func(raw stream.Request) stream.Source { return d.scan(raw, size) })
 	defer source.Close()
@@ -151,7 +151,7 @@ func (s *seriesSet) At() storage.Series {
 }
 
 // promQL returns what Prometheus's engine gives for req.
-func (d data) promQL(t *testing.T, req stream.Request) (points []point) {
+func (d data) promQL(t *testing.T, req stream.Query) (points []point) {
 	t.Helper()
 	expression, shift := `{id!=""}`, int64(0)
 	if req.Agg != "" { // [t, t+step) is (t-1, t+step-1]
@@ -183,12 +183,11 @@ func (d data) promQL(t *testing.T, req stream.Request) (points []point) {
 
 // randomCase favours the edges: samples on the grid, a look-back from it and a
 // millisecond off, special values, and ranges across midnight and before 1970.
-func randomCase(seed uint64) (data, stream.Request, *rand.Rand) {
+func randomCase(seed uint64) (data, stream.Query, *rand.Rand) {
 	r := rand.New(rand.NewPCG(seed, 0))
-	req := stream.Request{
-		Start: pick[int64](r, 1767225600000, 1767311940000, -7200000) + pick[int64](r, 0, 0, 1, 12345),
-		Step:  pick[int64](r, 1, 100, 1000, 15000, 60000, 60001, 299999, 300000, 3600000, 2*chunk.Window),
-		Agg:   aggs[seed%uint64(len(aggs))],
+	req := stream.Query{
+		Step: pick[int64](r, 1, 100, 1000, 15000, 60000, 60001, 299999, 300000, 3600000, 2*chunk.Window), Agg: aggs[seed%uint64(len(aggs))],
+		Request: stream.Request{Start: pick[int64](r, 1767225600000, 1767311940000, -7200000) + pick[int64](r, 0, 0, 1, 12345)},
 	}
 	req.End = req.Start + req.Step*pick[int64](r, 0, 1, 7, 100, 4000) + pick(r, 0, 1, req.Step-1)
 	d := make(data, 1+r.IntN(5))
@@ -262,7 +261,7 @@ func TestResumingGivesTheRest(t *testing.T) {
 func TestHugeStepDoesNotOverflow(t *testing.T) {
 	d := data{{Times: []int64{series.MinTime, series.MaxTime}, Values: []float64{1, 2}}}
 	for agg, want := range map[stream.Agg]float64{"": 1, "sum": 3} {
-		req := stream.Request{Start: series.MinTime, End: series.MaxTime, Step: math.MaxInt64, Agg: agg}
+		req := stream.Query{Step: math.MaxInt64, Agg: agg, Request: stream.Request{Start: series.MinTime, End: series.MaxTime}}
 		requireSame(t, string(agg), d.points(t, req, 1), []point{{nameOf(0), series.MinTime, math.Float64bits(want)}})
 	}
 }
@@ -275,8 +274,8 @@ func steady(n int, v float64) (samples chunk.Samples) {
 }
 
 func TestAnErrorDropsTheUnfinishedStep(t *testing.T) {
-	req := stream.Request{End: 1e9, Step: 1e9, Agg: "sum"}
-	raw := data{steady(10, 1)}.scan(req, 2)
+	req := stream.Query{Step: 1e9, Agg: "sum", Request: stream.Request{End: 1e9}}
+	raw := data{steady(10, 1)}.scan(req.Request, 2)
 	raw.err = io.ErrUnexpectedEOF
 	source := resample(t, req, nil, always(raw))
 	defer source.Close()
@@ -288,7 +287,7 @@ func TestAnErrorDropsTheUnfinishedStep(t *testing.T) {
 }
 
 func TestAChangedPieceGetsNoNewChecksum(t *testing.T) {
-	req := stream.Request{End: 1e6, Step: 60_000}
+	req := stream.Query{Step: 60_000, Request: stream.Request{End: 1e6}}
 	saved, changed := steady(10, 230), steady(10, 231)
 	var encoder chunk.Encoder
 	piece := stream.AppendPiece(nil, keyOf(0), saved.Summarize(), encoder.Append(nil, changed))
@@ -302,8 +301,8 @@ func TestAChangedPieceGetsNoNewChecksum(t *testing.T) {
 func TestLongWorkIsReported(t *testing.T) {
 	markers := slices.Repeat(data{{Times: []int64{0}, Values: []float64{math.Float64frombits(series.StaleNaN)}}}, 1000)
 	for name, d := range map[string]data{"one long series": {steady(2000, 1)}, "many empty series": markers} {
-		req := stream.Request{End: 1e9, Step: 1e9, Agg: "max"}
-		raw := d.scan(req, 2)
+		req := stream.Query{Step: 1e9, Agg: "max", Request: stream.Request{End: 1e9}}
+		raw := d.scan(req.Request, 2)
 		left := len(raw.list)
 		working := func() error {
 			if left-len(raw.list) > 100 {

@@ -67,14 +67,17 @@ var (
 )
 
 func (s *suite) NewInstantQuery(ctx context.Context, q storage.Queryable, _ prometheus.QueryOpts, text string, at time.Time) (prometheus.Query, error) {
-	return s.newQuery(ctx, q, stream.Request{Query: text, Start: at.UnixMilli(), End: at.UnixMilli()})
+	return s.newQuery(ctx, q, stream.Query{PromQL: text, Request: stream.Request{Start: at.UnixMilli(), End: at.UnixMilli()}})
 }
 
 func (s *suite) NewRangeQuery(ctx context.Context, q storage.Queryable, _ prometheus.QueryOpts, text string, start, end time.Time, step time.Duration) (prometheus.Query, error) {
-	return s.newQuery(ctx, q, stream.Request{Query: text, Start: start.UnixMilli(), End: end.UnixMilli(), Step: step.Milliseconds()})
+	return s.newQuery(ctx, q, stream.Query{
+		PromQL: text, Step: step.Milliseconds(),
+		Request: stream.Request{Start: start.UnixMilli(), End: end.UnixMilli()},
+	})
 }
 
-func (s *suite) newQuery(ctx context.Context, q storage.Queryable, req stream.Request) (prometheus.Query, error) {
+func (s *suite) newQuery(ctx context.Context, q storage.Queryable, req stream.Query) (prometheus.Query, error) {
 	all, reason := classify(ctx, q, req)
 	s.counts[reason]++
 	if reason != applies {
@@ -83,21 +86,21 @@ func (s *suite) newQuery(ctx context.Context, q storage.Queryable, req stream.Re
 	sound := newTree(all, 3)
 	result := answer(sound, req)
 	if want, got := describe(result), describe(answer(sound.harsh(uint64(s.counts[applies]), 1), req)); got != want {
-		panic(fmt.Sprintf("with passes and faults, %s gives\n%s\nand without\n%s", req.Query, got, want))
+		panic(fmt.Sprintf("with passes and faults, %s gives\n%s\nand without\n%s", req.PromQL, got, want))
 	}
 	return finished{result: result}, nil
 }
 
 // classify says whether a query applies, and returns the stored series if it does.
-func classify(ctx context.Context, q storage.Queryable, req stream.Request) ([]stored, string) {
+func classify(ctx context.Context, q storage.Queryable, req stream.Query) ([]stored, string) {
 	watched := &histogramWatch{Queryable: q}
 	expected := ask(ctx, suiteEngine, watched, req)
 	differs := func(engine *prometheus.Engine) bool {
 		got := ask(ctx, engine, q, req)
 		return describe(got) != describe(expected) || engine == withoutStarts && len(got.Warnings) != len(expected.Warnings)
 	}
-	_, suiteErr := parser.NewParser(promqltest.TestParserOpts).ParseExpr(req.Query)
-	expr, defaultErr := promql.Parser.ParseExpr(req.Query)
+	_, suiteErr := parser.NewParser(promqltest.TestParserOpts).ParseExpr(req.PromQL)
+	expr, defaultErr := promql.Parser.ParseExpr(req.PromQL)
 	switch {
 	case watched.seen:
 		return nil, histograms
@@ -120,11 +123,11 @@ func hasExperimentalAggregation(expr parser.Expr) (found bool) {
 	return found
 }
 
-func ask(ctx context.Context, engine *prometheus.Engine, q storage.Queryable, req stream.Request) *prometheus.Result {
+func ask(ctx context.Context, engine *prometheus.Engine, q storage.Queryable, req stream.Query) *prometheus.Result {
 	start, end := time.UnixMilli(req.Start), time.UnixMilli(req.End)
-	query, err := engine.NewInstantQuery(ctx, q, nil, req.Query, start)
+	query, err := engine.NewInstantQuery(ctx, q, nil, req.PromQL, start)
 	if req.Step > 0 {
-		query, err = engine.NewRangeQuery(ctx, q, nil, req.Query, start, end, time.Duration(req.Step)*time.Millisecond)
+		query, err = engine.NewRangeQuery(ctx, q, nil, req.PromQL, start, end, time.Duration(req.Step)*time.Millisecond)
 	}
 	if err != nil {
 		return &prometheus.Result{Err: err}
@@ -190,7 +193,7 @@ func floatsOf(ctx context.Context, q storage.Queryable) (all []stored) {
 }
 
 // answer runs a query on a tree, and gives it the form of Prometheus's results.
-func answer(t *tree, req stream.Request) *prometheus.Result {
+func answer(t *tree, req stream.Query) *prometheus.Result {
 	matrix, plan, err := t.query(req)
 	if err != nil {
 		return &prometheus.Result{Err: err}

@@ -40,7 +40,7 @@ func TestSumsAreExactInAnyTree(t *testing.T) {
 		}
 	}
 	for seed := range 6 {
-		req := stream.Request{Query: "sum(m)", End: (steps - 1) * minute, Step: minute}
+		req := stream.Query{PromQL: "sum(m)", Step: minute, Request: stream.Request{End: (steps - 1) * minute}}
 		got, _, err := newTree(all, 1+seed).harsh(uint64(seed), 1).query(req)
 		if err != nil || len(got) != 1 || len(got[0].Floats) != steps {
 			t.Fatalf("got %v, %v", got, err)
@@ -66,7 +66,7 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	all[390].Samples = meters(1, 160_000, random)[0].Samples // from which on the pool then hands the series back
 	for _, query := range []string{"sum by (feeder) (rate(m[160000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
 		`label_join(m, "A", "", "feeder")`, "m"} {
-		req := stream.Request{Query: query, End: 160_000 * minute, Step: 100 * minute}
+		req := stream.Query{PromQL: query, Step: 100 * minute, Request: stream.Request{End: 160_000 * minute}}
 		want := answer(newTree(all, 1), req)
 		parallel := newTree(all, 1)
 		parallel.workers = 3
@@ -83,7 +83,7 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 	t.Parallel()
 	const count = 6000
 	small := newTree(meters(count, 1, func(meter int) float64 { return float64(meter) }), 1)
-	req := stream.Request{Query: `sum by (g) (label_replace(m, "g", "$2$1", "id", "(.*)(.)"))`, Step: minute}
+	req := stream.Query{PromQL: `sum by (g) (label_replace(m, "g", "$2$1", "id", "(.*)(.)"))`, Step: minute}
 	want := answer(newTree(small.series, 1), req)
 	small.tableBytes = 40 << 10 // for about 40 passes
 	if problem := difference(want, answer(small, req), false); problem != "" {
@@ -100,7 +100,7 @@ func TestThePassesOfNestedJoinsDoNotMultiply(t *testing.T) {
 		small.tableBytes, small.onOpen = 2500, func() { reads++ } // for about 8 passes
 		small.rootPasses = 32
 		query := "m" + strings.Repeat(" * on () group_left vector(2)", joins)
-		_, _, err = small.query(stream.Request{Query: query, Step: minute})
+		_, _, err = small.query(stream.Query{PromQL: query, Step: minute})
 		return reads, err
 	}
 	one, err := readsOf(1)
@@ -130,7 +130,7 @@ func TestOperatorsHoldNoMoreThanTheyDeclare(t *testing.T) {
 		"sums in a subquery":  "last_over_time(" + nest("sum by (id) (", "m", ")") + "[1d:1m])",
 		"joins":               nest("(", "m", " or vector(2))"),
 	} {
-		req := stream.Request{Query: query, End: 1599 * minute, Step: minute}
+		req := stream.Query{PromQL: query, Step: minute, Request: stream.Request{End: 1599 * minute}}
 		if name == "sums in a subquery" {
 			req.Start = req.End
 		}

@@ -80,8 +80,9 @@ func (t *tree) raw(req stream.Request) stream.Source {
 	if err != nil {
 		panic(err)
 	}
+	scan := stream.Scan{Request: req}
 	if req.Groups != nil {
-		if req.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
+		if scan.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
 			panic(err)
 		}
 	}
@@ -91,7 +92,7 @@ func (t *tree) raw(req stream.Request) stream.Source {
 	for _, s := range t.series {
 		order := bytes.Compare(s.key, req.After.Key)
 		if order < 0 || len(req.Through) > 0 && bytes.Compare(s.key, req.Through) > 0 ||
-			!slices.Contains(req.Shards, s.key.Shard(t.shards)) || !filter.Matches(s.key) || !req.Wants(s.key) {
+			!slices.Contains(req.Shards, s.key.Shard(t.shards)) || !filter.Matches(s.key) || !scan.Wants(s.key) {
 			continue
 		}
 		rest := s.Between(req.Start, req.End)
@@ -179,21 +180,21 @@ func (r *resuming) Next() (stream.Record, error) {
 }
 
 // query returns the result of req, by series.
-func (t *tree) query(req stream.Request) (result prometheus.Matrix, plan *promql.Plan, err error) {
+func (t *tree) query(req stream.Query) (result prometheus.Matrix, plan *promql.Plan, err error) {
 	for shard := range t.shards {
 		req.Shards = append(req.Shards, shard)
 	}
 	if plan, err = promql.Compile(req); err != nil {
 		return nil, nil, err
 	}
-	source := t.failing(req, func(rest stream.Request) stream.Source {
+	source := t.failing(req.Request, func(rest stream.Request) stream.Source {
 		env := t.env()
 		env.MaxPasses = t.rootPasses
 		return plan.Open(env, rest, t.below)
 	})
 	defer func() {
 		if source.Close(); t.reserved != 0 || t.open != 0 {
-			panic(fmt.Sprintf("%s leaves %d bytes reserved and %d streams open", req.Query, t.reserved, t.open))
+			panic(fmt.Sprintf("%s leaves %d bytes reserved and %d streams open", req.PromQL, t.reserved, t.open))
 		}
 	}()
 	var decoder chunk.Decoder

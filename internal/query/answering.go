@@ -77,7 +77,7 @@ func (p *place) stepAside() {
 // tryAsSmall returns the delivery of a waiting query that ends in its trial. Dashboards repeat their queries, so
 // an expression has one trial at a time, and after a failure none for a while. That leaves the trials to the others.
 func (r *Result) tryAsSmall(ctx context.Context) (small *delivery) {
-	e, key := r.engine, trialKey{maphash.String(trialSeed, r.req.Query), r.req.End - r.req.Start}
+	e, key := r.engine, trialKey{maphash.String(trialSeed, r.query.PromQL), r.req.End - r.req.Start}
 	if _, isTaken := e.onTrial.LoadOrStore(key, nil); isTaken {
 		return nil
 	}

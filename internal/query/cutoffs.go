@@ -15,17 +15,17 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// CutoffProbe returns a request for next to nothing, which some of the shards refuse if their cutoff lies after start.
-func CutoffProbe(shards []int, start int64) stream.Request {
+// CutoffProbe returns a query for next to nothing, which some of the shards refuse if their cutoff lies after start.
+func CutoffProbe(shards []int, start int64) stream.Query {
 	probe := selector.Selector{{Type: labels.MatchEqual, Name: "__name__", Value: "sluice_retention_probe"}}
-	return stream.Request{
-		Selectors: []selector.Selector{probe}, Shards: shards, Start: start, End: series.MaxTime,
-		EveryShard: true, ShardWait: stream.DefaultShardWait,
+	return stream.Query{
+		EveryShard: true,
+		Request:    stream.Request{Selectors: []selector.Selector{probe}, Shards: shards, Start: start, End: series.MaxTime, ShardWait: stream.DefaultShardWait},
 	}
 }
 
 // CutoffProbes returns the probes that meet the same cutoffs as reads would. Each shard is in one at most.
-func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream.Request) {
+func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream.Query) {
 	asked := make([]bool, t.Shards)
 	byStart := func(a, b stream.Request) int { return cmp.Compare(a.Start, b.Start) }
 	for _, read := range slices.SortedFunc(slices.Values(reads), byStart) {
@@ -50,13 +50,13 @@ func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream
 // CheckCutoff fails if reading req from one shard's retention cutoff leaves out samples that another shard keeps.
 // A shard may be a day behind, as around midnight. Its last day then counts as expired, so that all series have the same.
 // first returns the first series that answers a request, or nil.
-func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first func(stream.Request) (series.Key, error)) error {
+func CheckCutoff(t *topology.Topology, req stream.Request, cutoff int64, first func(stream.Query) (series.Key, error)) error {
 	// Each shard lists series from its own cutoff, so there is usually none.
-	skipped := stream.Request{
+	skipped := stream.Query{Request: stream.Request{
 		Content: stream.Keys, Selectors: selector.Written(req.Selectors), Start: req.Start, End: min(req.End, cutoff-1),
 		Shards: ShardsOf(t, req), ShardCount: t.Shards, After: req.After, Through: req.Through,
 		AllowPartial: req.AllowPartial, ShardWait: req.ShardWait,
-	}
+	}}
 	beforeLag := cutoff - calendar.Day - 1
 	for skipped.Start <= skipped.End && len(skipped.Shards) > 0 {
 		key, err := first(skipped)

@@ -23,8 +23,8 @@ const (
 )
 
 // compile returns the plan of a client's request, or nil if it asks for what is stored.
-func compile(req stream.Request) (*promql.Plan, error) {
-	if req.Query == "" && req.Step == 0 {
+func compile(req stream.Query) (*promql.Plan, error) {
+	if req.PromQL == "" && req.Step == 0 {
 		return nil, nil
 	}
 	return promql.Compile(req)

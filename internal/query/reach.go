@@ -22,11 +22,8 @@ const (
 
 // ShardsOf returns those of req's shards that can hold a series which its selectors pick.
 func ShardsOf(t *topology.Topology, req stream.Request) []int {
-	if req.Shards != nil && (t.ShardBy == "" || req.EveryShard) {
+	if req.Shards != nil && t.ShardBy == "" {
 		return req.Shards
-	}
-	if req.EveryShard {
-		return t.AllShards()
 	}
 	shards := t.ShardsFor(req.Selectors)
 	if req.Shards == nil {
@@ -38,20 +35,32 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 	})
 }
 
+// shardsToRead returns the shards that a client's query asks.
+func shardsToRead(t *topology.Topology, q stream.Query) []int {
+	switch {
+	case !q.EveryShard:
+		return ShardsOf(t, q.Request)
+	case q.Shards == nil:
+		return t.AllShards()
+	default:
+		return q.Shards
+	}
+}
+
 // jobFor returns what this server does for a client's query.
-func (e *Engine) jobFor(t *topology.Topology, req stream.Request, who Client) streamJob {
+func (e *Engine) jobFor(t *topology.Topology, req stream.Query, who Client) streamJob {
 	if e.cfg.Confirmed != nil {
 		req.Confirmed = e.cfg.Confirmed(t.Placement(), req.Shards)
 	}
-	j := streamJob{OpenRequest: feed.OpenRequest{Request: req, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
+	j := streamJob{OpenRequest: feed.OpenRequest{Request: req.Request, Ancestors: []uint64{e.newStreamID()}}, topology: t, plan: who.Plan}
 	if who.TaskID != "" {
 		j.Ancestors[0] = streamOfTask(who.TaskID)
 	}
 	j.retention = newRetention(t, req, who)
-	if j.Tier = e.tierFor(t, req, who.Plan); !who.Task {
+	if j.Tier = e.tierFor(t, req.Request, who.Plan); !who.Task {
 		return j
 	}
-	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req, who.Plan)), who.Overhead
+	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(t, req.Request, who.Plan)), who.Overhead
 	j.resamples = who.Plan != nil && j.Tier == 1 && who.Plan.OnlyResamples()
 	if who.Plan != nil && !j.resamples {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)

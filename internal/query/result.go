@@ -51,6 +51,7 @@ type Client struct {
 type Result struct {
 	engine        *Engine
 	id            string
+	query         stream.Query // as the client has asked it
 	req           streamJob
 	who           Client
 	part          token.Part
@@ -67,7 +68,7 @@ type Result struct {
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
 // fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
-func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
+func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Result, error) {
 	t, err := e.cfg.Topology.AsOf(ctx, cmp.Or(req.ShardCount, e.cfg.Topology.Snapshot().Shards), nil)
 	if err != nil {
 		return nil, err
@@ -83,9 +84,9 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	if who.Plan != nil {
 		req.Selectors = who.Plan.Selectors
 	}
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, part: partOf(req), started: time.Now()}
-	req.Shards = ShardsOf(t, req)
-	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req)
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: partOf(req.Request), started: time.Now()}
+	req.Shards = shardsToRead(t, req)
+	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req.Request)
 	if !who.Task {
 		r.req.Place = e.cfg.Ledger.TicketOf(ctx).Place()
 	}

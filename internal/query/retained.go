@@ -29,10 +29,10 @@ type retention struct {
 	// isOvertaken says that a shard's cutoff has passed this one. From then on, reads ask for Grace.
 	isOvertaken bool
 	// probes are to be sent before the first read, if that may not meet the cutoffs that the others will.
-	probes []stream.Request
+	probes []stream.Query
 }
 
-func newRetention(t *topology.Topology, req stream.Request, who Client) *retention {
+func newRetention(t *topology.Topology, req stream.Query, who Client) *retention {
 	r := &retention{cutoff: series.MinTime, readFrom: series.MaxTime, mustCover: series.MaxTime}
 	r.isUnknown = who.Continues && req.Cutoff == nil
 	switch {
@@ -61,7 +61,7 @@ func newRetention(t *topology.Topology, req stream.Request, who Client) *retenti
 }
 
 // probe raises the cutoff to the latest that the probes meet, so that it does not depend on the order of the reads.
-func (r *retention) probe(first func(stream.Request) (series.Key, error)) error {
+func (r *retention) probe(first func(stream.Query) (series.Key, error)) error {
 	for len(r.probes) > 0 {
 		probe := r.probes[0]
 		probe.Start = max(probe.Start, r.cutoff)
@@ -218,10 +218,10 @@ func (s *retainedRead) Close() {
 
 // firstSeries returns the first series that answers req, or nil. A shard that does not answer is left out of the read,
 // which so neither waits for it again, nor takes its series unchecked.
-func (s *retainedRead) firstSeries(req stream.Request) (series.Key, error) {
+func (s *retainedRead) firstSeries(req stream.Query) (series.Key, error) {
 	r := s.run
 	req.Shards = slices.DeleteFunc(slices.Clone(req.Shards), func(shard int) bool { return slices.Contains(s.absent, shard) })
-	source := r.merge(req)
+	source := r.merge(req.Request)
 	defer source.Close()
 	for {
 		record, err := source.Next()

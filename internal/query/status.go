@@ -57,8 +57,8 @@ func (r *Result) status() QueryStatus {
 		ID: cmp.Or(r.who.Job, r.id), Client: r.who.Address, Token: r.who.Token, Purpose: r.who.Purpose, Started: r.started,
 		WaitsFor: WaitsForBudget,
 	}
-	if r.req.Query != "" {
-		s.Selectors = []string{fmt.Sprintf("%.500s", r.req.Query)}
+	if r.query.PromQL != "" {
+		s.Selectors = []string{fmt.Sprintf("%.500s", r.query.PromQL)}
 	} else {
 		for _, sel := range r.req.Selectors {
 			s.Selectors = append(s.Selectors, sel.String())

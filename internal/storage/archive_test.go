@@ -34,7 +34,7 @@ func TestScansThatWaitForTheArchiveHoldUpNoOthers(t *testing.T) {
 		n := newNode(0)
 		hang := func(ctx context.Context, _ string, _ []byte, _ int64) error { <-ctx.Done(); return ctx.Err() }
 		n.cfg.Archive = remote.NewClient(hang, n.cfg.Ledger, 64)
-		n.cfg.Scan = func(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+		n.cfg.Scan = func(ctx context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 			if req.End == archivedEnd {
 				return waiting{req.Archive}, nil
 			}
@@ -63,7 +63,7 @@ func TestStalledReadersGiveBackWhatTheyHaveReadAhead(t *testing.T) {
 		n := newNode(0)
 		ledger := n.cfg.Ledger
 		n.cfg.Archive = remote.NewClient(func(context.Context, string, []byte, int64) error { return nil }, ledger, 64)
-		n.cfg.Scan = func(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+		n.cfg.Scan = func(ctx context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 			if req.Archive.HasFetched() {
 				return n.scan(ctx, req, filter)
 			}

@@ -31,7 +31,7 @@ type scan struct {
 	costly bool            // the filter may take long over each series
 	held   time.Duration   // how long it has had memory, in all
 
-	req     stream.Request
+	req     stream.Scan
 	memory  *flow.Reservation
 	lent    *flow.Reservation // beyond memory, to a scan of many days
 	opened  time.Time
@@ -47,12 +47,11 @@ type scan struct {
 // open is the scan's feed.Opener. A stream that has used up a time slice is not a small query.
 func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
 	s.memory, err = s.server.awaitScan(s.ctx, s.held >= feed.MinSlice)
-	s.req, s.opened = rest, time.Now()
-	s.req.Borrow = s.borrow
+	s.req.Request, s.opened = rest, time.Now()
 	return s, err
 }
 
-// borrow is the request's Borrow. It leaves half of what is free to others. If a claim waits, the scan is parked, which gives all back.
+// borrow is the stream.Scan's Borrow. It leaves half of what is free to others. If a claim waits, the scan is parked, which gives all back.
 func (s *scan) borrow(bytes int64) int64 {
 	ledger := s.server.cfg.Ledger
 	s.lent.Release()

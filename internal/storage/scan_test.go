@@ -41,10 +41,10 @@ type numbers struct {
 	record stream.Record
 }
 
-func (n *node) scan(_ context.Context, req stream.Request, _ selector.Filter) (stream.Source, error) {
+func (n *node) scan(_ context.Context, req stream.Scan, _ selector.Filter) (stream.Source, error) {
 	n.opens.Add(1)
 	time.Sleep(n.seek)
-	s := &numbers{req: req}
+	s := &numbers{req: req.Request}
 	if _, err := fmt.Sscanf(string(req.After.Key), "%d", &s.next); err == nil {
 		s.next++
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	Network *transport.Network
 	Ledger  *flow.Ledger
 	// Scan reads the written series. It fails while the replica may not answer.
-	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
+	Scan func(context.Context, stream.Scan, selector.Filter) (stream.Source, error)
 	// Watch returns a function that reports whether the samples from start to end are sure to be as they were at this call.
 	Watch func(start, end int64) (isUnchanged func() bool)
 	// VersionOf identifies the present state of the days from start to end.
@@ -89,22 +89,23 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if err != nil {
 		return err
 	}
-	if req.Groups != nil {
-		if req.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
-			return err
-		}
-	}
 	if req.Tally != nil {
 		t := &tallySource{ctx: ctx, server: s, out: out, filter: filter, pump: feed.NewPump(ctx, out, account, feed.Parking{})}
 		return t.pump.Run(req.Request, t.open)
 	}
+	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
+	sc.req.Borrow = sc.borrow
+	if req.Groups != nil {
+		if sc.req.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
+			return err
+		}
+	}
 	parking := feed.Parking{Review: scanReview, Ledger: s.cfg.Ledger}
 	if s.cfg.Archive != nil { // the batch outlives each scan, so that a slow reader has little fetched twice
-		req.Archive = s.cfg.Archive.Batch()
-		defer req.Archive.Close()
-		parking.ReadAhead = req.Archive
+		sc.req.Archive = s.cfg.Archive.Batch()
+		defer sc.req.Archive.Close()
+		parking.ReadAhead = sc.req.Archive
 	}
-	sc := &scan{ctx: ctx, server: s, out: out, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, parking)
 	return sc.pump.Run(req.Request, sc.open)

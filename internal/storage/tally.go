@@ -239,14 +239,14 @@ func (t *tallySource) cores() *semaphore.Weighted {
 	return t.server.tallies.cores
 }
 
-func (t *tallySource) request(content stream.Content, keys stream.Bounds) stream.Request {
-	req := t.req
+func (t *tallySource) request(content stream.Content, keys stream.Bounds) stream.Scan {
+	req := stream.Scan{Request: t.req}
 	req.Content, req.After, req.Through, req.Tally = content, keys.After, keys.Through, nil
 	return req
 }
 
 // admit waits for the memory of a scan, and first for a core if that sums up a stretch.
-func (t *tallySource) admit(ctx context.Context, req *stream.Request, isLong bool) (release func(), _ error) {
+func (t *tallySource) admit(ctx context.Context, req *stream.Scan, isLong bool) (release func(), _ error) {
 	var cores int64
 	if isLong && req.Content == stream.Digests {
 		cores = 1
@@ -262,7 +262,7 @@ func (t *tallySource) admit(ctx context.Context, req *stream.Request, isLong boo
 }
 
 // read shows visit the written series' records for req, for as long as it returns true.
-func (t *tallySource) read(ctx context.Context, req stream.Request, isLong bool, visit func(stream.Record) bool) error {
+func (t *tallySource) read(ctx context.Context, req stream.Scan, isLong bool, visit func(stream.Record) bool) error {
 	release, err := t.admit(ctx, &req, isLong)
 	defer func() { release() }()
 	if err != nil {

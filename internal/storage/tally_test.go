@@ -24,7 +24,7 @@ func TestATallyIsThatOfTheSamples(t *testing.T) {
 	defer s.Close()
 	server := &Server{cfg: Config{
 		Ledger: flow.NewStorageLedger(16 << 20), ScanBytes: store.ScanBytes, // fewer scans than cores
-		Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+		Scan: func(_ context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 			return s.Scan(req, filter)
 		},
 		Watch: func(int64, int64) func() bool { return func() bool { return true } },
@@ -63,7 +63,7 @@ func TestALateSampleCostsATallyOnlyItsPeriod(t *testing.T) {
 	var late []int64 // the times of the samples so far
 	server := &Server{cfg: Config{
 		Ledger: flow.NewStorageLedger(16 << 20),
-		Scan: func(_ context.Context, req stream.Request, _ selector.Filter) (stream.Source, error) {
+		Scan: func(_ context.Context, req stream.Scan, _ selector.Filter) (stream.Source, error) {
 			if req.Content == stream.Digests && req.Through == nil {
 				daysRead.Add((req.End + 1 - req.Start) / chunk.Window)
 			}

@@ -87,7 +87,7 @@ func TestTurnsDoNotChangeAnAnswer(t *testing.T) {
 		server := &Server{cfg: Config{
 			Ledger: flow.NewStorageLedger(16 << 20), ScanBytes: store.ScanBytes,
 			Generator: synthetic.New(topology.Synthetic{Series: 100, Seed: 1}, 1, 0, 0),
-			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+			Scan: func(_ context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 				opens++
 				source, err := s.Scan(req, filter)
 				return slowSource{source}, err

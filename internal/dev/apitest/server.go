@@ -116,7 +116,7 @@ type source struct {
 }
 
 // Open is the Server's backend.Opener.
-func (s *Server) Open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+func (s *Server) Open(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 	if s.options.Cutoff != nil {
 		cutoff := s.options.Cutoff()
 		if req.Start < cutoff && req.Content != stream.Keys {
@@ -130,7 +130,7 @@ func (s *Server) Open(ctx context.Context, req stream.Request, who query.Client)
 	}
 	s.Opened.Add(1)
 	s.held.Add(1)
-	next, stop := iter.Pull(s.records(req))
+	next, stop := iter.Pull(s.records(req.Request))
 	return &source{server: s, ctx: ctx, floor: floor, next: next, stop: stop}, nil
 }
 

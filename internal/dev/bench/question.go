@@ -78,7 +78,7 @@ func (d *dataset) answer(ctx context.Context, q *question) (answer, error) {
 	if q.content != stream.Samples {
 		return d.list(q)
 	}
-	req := stream.Request{Query: q.text, Start: q.start, End: q.end, Step: q.step}
+	req := stream.Query{PromQL: q.text, Step: q.step, Request: stream.Request{Start: q.start, End: q.end}}
 	if q.step == 0 {
 		req.Start = q.end
 	}
@@ -86,7 +86,7 @@ func (d *dataset) answer(ctx context.Context, q *question) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := plan.OpenAlone(ctx, req, func(raw stream.Request) stream.Source {
+	result := plan.OpenAlone(ctx, req.Request, func(raw stream.Request) stream.Source {
 		filter, _ := selector.Compile(raw.Selectors) // the parser has compiled them before
 		return &datasetScan{cursor: d.cursor(), req: raw, numbers: d.find(filter, q.devices)}
 	})

@@ -51,7 +51,7 @@ func (s *server) reconfigure(change func(*task.Config)) {
 func (s *server) cutOff(shard int, until time.Time) {
 	open := s.config.Open
 	s.reconfigure(func(config *task.Config) {
-		config.Open = func(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+		config.Open = func(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 			if req.Shards != nil && !slices.Contains(req.Shards, shard) {
 				return open(ctx, req, who)
 			}
@@ -127,7 +127,7 @@ func TestASecondOpinionComesFromAnotherMachine(t *testing.T) {
 		back := time.Now().Add(stream.DefaultShardWait * 3 / 2)
 		w.servers[roots+leaves-1].reconfigure(func(config *task.Config) {
 			open := config.Open
-			config.Open = func(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+			config.Open = func(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 				if time.Now().Before(back) {
 					return nil, fault.New(fault.Unavailable, "the server is starting")
 				}
@@ -175,7 +175,7 @@ func TestAShortWaitGivesUpNoOtherShard(t *testing.T) {
 			s.cutOff(6, back)
 			worse := s.config.Open
 			s.reconfigure(func(config *task.Config) {
-				config.Open = func(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+				config.Open = func(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 					if tasks.Add(1) <= 2 { // shard 6 leaves once shard 5 is given up
 						return usual(ctx, req, who)
 					}

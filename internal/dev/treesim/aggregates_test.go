@@ -17,7 +17,7 @@ import (
 // are cut into several records, and the smallest ledger makes leaves take several passes.
 func TestAggregateSchedules(t *testing.T) { runSchedules(t, *schedules/3, randomAggregate) }
 
-func randomAggregate(r *rand.Rand, _ *dataset) stream.Request {
+func randomAggregate(r *rand.Rand, _ *dataset) stream.Query {
 	const (
 		all = `{n!=""}`
 		// The digits are reversed, so the groups come in no order.
@@ -33,7 +33,7 @@ func randomAggregate(r *rand.Rand, _ *dataset) stream.Request {
 		all + ` / on (odd) group_left max by (odd) (` + all + `)`,
 	}
 	req := everything()
-	req.Query, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
+	req.PromQL, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
 	if r.IntN(3) == 0 { // as a client that resumes inside a block does
 		req.After = series.Cursor{Key: series.NoLabels, Time: r.Int64N(req.End)}
 	}
@@ -49,13 +49,13 @@ func TestATaskLeavesItsOperatorsTheirMemory(t *testing.T) {
 	}
 	scenario(t, "3 MiB of keys", s, func(_ *testing.T, c *cluster) {
 		req := everything()
-		req.Query, req.Start, req.End, req.Step = `stddev by (odd) (max_over_time({n!=""}[20m]))`, 0, chunk.Window, 60_000
+		req.PromQL, req.Start, req.End, req.Step = `stddev by (odd) (max_over_time({n!=""}[20m]))`, 0, chunk.Window, 60_000
 		c.mustRead(req, nil)
 	})
 }
 
 // evaluateAlone computes a PromQL query from the saved samples, on one shard and in one pass.
-func (d *dataset) evaluateAlone(req stream.Request) []point {
+func (d *dataset) evaluateAlone(req stream.Query) []point {
 	after := req.After
 	req.After = series.Cursor{}
 	source := evaluate(req, func(raw stream.Request) stream.Source {

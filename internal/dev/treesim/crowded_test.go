@@ -25,9 +25,9 @@ func (c *cluster) fillTier(tier int, left int64) {
 	}
 }
 
-func promQL(expression string) stream.Request {
+func promQL(expression string) stream.Query {
 	req := everything()
-	req.Query, req.Start, req.End, req.Step = expression, 0, 127*60_000, 60_000
+	req.PromQL, req.Start, req.End, req.Step = expression, 0, 127*60_000, 60_000
 	return req
 }
 
@@ -59,10 +59,10 @@ func smallLeaf() setup {
 	return s
 }
 
-func sumOf(selectors int) stream.Request { return promQL("m" + strings.Repeat(" + m", selectors-1)) }
+func sumOf(selectors int) stream.Query { return promQL("m" + strings.Repeat(" + m", selectors-1)) }
 
 func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
-	neverFits := func(c *cluster, req stream.Request) bool {
+	neverFits := func(c *cluster, req stream.Query) bool {
 		_, err := c.read(c.t.Context(), req, nil)
 		if !fault.Is(err, fault.MemoryBudget) {
 			c.t.Fatalf("got %v", err)
@@ -162,7 +162,7 @@ func requireLeafServesInOrder(t *testing.T, laterRoot string) {
 }
 
 // crowdedRoot has a query whose groups need a large table on the root. Its crowd takes all that tables may have together.
-func crowdedRoot() (s setup, req stream.Request, crowd func(*cluster)) {
+func crowdedRoot() (s setup, req stream.Query, crowd func(*cluster)) {
 	s = plain(3000, 1, 1, 1)
 	s.rate, s.ledgers = 100e6, map[string]int64{"root-0": 256 << 20}
 	return s, promQL(`sum by (n) (label_replace(m + m, "odd", "", "", ""))`), func(c *cluster) {

@@ -111,14 +111,14 @@ func (g *growth) check(node *topology.Node, req stream.Request) (series.Residue,
 
 // guard has a node check its scans when they open, and at each record.
 func (g *growth) guard(node *topology.Node, open func(series.Residue, stream.Request, selector.Filter) (stream.Source, error),
-) func(context.Context, stream.Request, selector.Filter) (stream.Source, error) {
-	return func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
-		held, err := g.check(node, req)
+) func(context.Context, stream.Scan, selector.Filter) (stream.Source, error) {
+	return func(_ context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
+		held, err := g.check(node, req.Request)
 		if err != nil {
 			return nil, err
 		}
-		source, err := open(held, req, filter)
-		return guardedScan{source, func() error { _, err := g.check(node, req); return err }}, err
+		source, err := open(held, req.Request, filter)
+		return guardedScan{source, func() error { _, err := g.check(node, req.Request); return err }}, err
 	}
 }
 
@@ -174,7 +174,7 @@ func runGrowthSchedule(t *testing.T, seed uint64) (outcome string) {
 	req := []requestMaker{randomRequest, randomRequest, randomAggregate}[r.IntN(3)](r, s.data)
 	harsh := r.IntN(3) == 0
 	if harsh {
-		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.Query == "", time.Duration(r.IntN(3000))*time.Millisecond
+		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.PromQL == "", time.Duration(r.IntN(3000))*time.Millisecond
 	}
 	c := startCluster(t, s)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

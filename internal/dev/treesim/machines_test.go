@@ -59,7 +59,7 @@ func (c *cluster) afflict(how mishap, names []string) (end func()) {
 }
 
 // allRanges is the whole result as one range. Each shard's part is so small that it would otherwise pass for a small query.
-func allRanges() stream.Request {
+func allRanges() stream.Query {
 	req := everything()
 	req.Through = keyOf(999_999, "~")
 	return req

@@ -44,7 +44,7 @@ func cutFrom(roles ...topology.Role) mishap {
 func refuseDials(c *cluster, name string) func() { return c.hold(name, c.fabric.undialling) }
 
 // steadily begins n queries, one after each pause, and returns how long each took. All must be whole and right.
-func (c *cluster) steadily(req stream.Request, n int, pause time.Duration) []time.Duration {
+func (c *cluster) steadily(req stream.Query, n int, pause time.Duration) []time.Duration {
 	var queries sync.WaitGroup
 	times, errs := make([]time.Duration, n), make([]error, n)
 	for i := range n {

@@ -37,7 +37,7 @@ func TestAStreamGoesOnExactlyWhereItStopped(t *testing.T) {
 func TestAnAggregateGoesOnInsideABlock(t *testing.T) {
 	scenario(t, "sum", plain(20, 2, 2, 1), func(_ *testing.T, c *cluster) {
 		req := everything()
-		req.Query, req.Start, req.End, req.Step = `sum({n!=""})`, 0, chunk.Window, 60_000
+		req.PromQL, req.Start, req.End, req.Step = `sum({n!=""})`, 0, chunk.Window, 60_000
 		req.After = series.Cursor{Key: series.NoLabels, Time: 10 * req.Step}
 		c.mustRead(req, nil)
 	})

@@ -71,20 +71,22 @@ func (r *reading) add(record stream.Record) error {
 	return nil
 }
 
-func everything() stream.Request {
-	return stream.Request{Selectors: []selector.Selector{{}}, Start: series.MinTime, End: series.MaxTime, ShardWait: stream.DefaultShardWait}
+func everything() stream.Query {
+	return stream.Query{
+		Request: stream.Request{Selectors: []selector.Selector{{}}, Start: series.MinTime, End: series.MaxTime, ShardWait: stream.DefaultShardWait},
+	}
 }
 
 // longAndShort returns everything, and its first day. A long range begins with larger frames.
-func longAndShort() map[string]stream.Request {
+func longAndShort() map[string]stream.Query {
 	short := everything()
 	short.Start, short.End = 0, (24 * time.Hour).Milliseconds()
-	return map[string]stream.Request{"all time": everything(), "a day": short}
+	return map[string]stream.Query{"all time": everything(), "a day": short}
 }
 
 // read runs req as a client does, going on at its cursor when a root goes away.
 // It calls each, if set, after every frame.
-func (c *cluster) read(ctx context.Context, req stream.Request, each func(frames int)) (*reading, error) {
+func (c *cluster) read(ctx context.Context, req stream.Query, each func(frames int)) (*reading, error) {
 	r := &reading{gaps: map[int]series.Cursor{}, cursor: req.After}
 	roots, frames := c.topology.Tier(c.topology.Height()), 0
 	for try := 0; ; try++ {
@@ -106,7 +108,7 @@ func (c *cluster) read(ctx context.Context, req stream.Request, each func(frames
 	}
 }
 
-func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.Request, r *reading, each func()) error {
+func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.Query, r *reading, each func()) error {
 	p := c.process(root.Name)
 	if p == nil {
 		return fault.New(fault.Unavailable, "connection refused")
@@ -146,8 +148,8 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 }
 
 // expect computes req's result from the saved samples, without the tree.
-func (d *dataset) expect(req stream.Request) (points []point) {
-	if req.Query != "" {
+func (d *dataset) expect(req stream.Query) (points []point) {
+	if req.PromQL != "" {
 		return d.evaluateAlone(req)
 	}
 	filter, _ := selector.Compile(req.Selectors)
@@ -165,15 +167,15 @@ func (d *dataset) expect(req stream.Request) (points []point) {
 }
 
 // evaluate runs req's plan on one shard.
-func evaluate(req stream.Request, raw promql.Opener) stream.Source {
+func evaluate(req stream.Query, raw promql.Opener) stream.Source {
 	plan, err := promql.Compile(req)
 	if err != nil {
 		panic(err)
 	}
-	return plan.OpenAlone(context.Background(), req, raw)
+	return plan.OpenAlone(context.Background(), req.Request, raw)
 }
 
-func pointsOf(s stored, req stream.Request, filter selector.Filter) (points []point) {
+func pointsOf(s stored, req stream.Query, filter selector.Filter) (points []point) {
 	if req.Step > 0 { // in one unbroken pass, which package promql's own tests check
 		req.After = series.Cursor{}
 		var r reading

@@ -37,7 +37,7 @@ func scenario(t *testing.T, name string, s setup, run func(t *testing.T, c *clus
 }
 
 // mustRead requires the whole, right result.
-func (c *cluster) mustRead(req stream.Request, each func(frames int)) *reading {
+func (c *cluster) mustRead(req stream.Query, each func(frames int)) *reading {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
 	defer cancel()

@@ -33,7 +33,7 @@ func TestSchedules(t *testing.T) { runSchedules(t, *schedules, randomRequest) }
 // than this it may refuse PromQL over large keys, and the schedule must then pass with this much.
 const roomForLargeKeys = 30 << 20
 
-type requestMaker func(*rand.Rand, *dataset) stream.Request
+type requestMaker func(*rand.Rand, *dataset) stream.Query
 
 var nodeMishaps = []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
 
@@ -85,7 +85,7 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	c := startCluster(t, s)
 	harsh := r.IntN(3) == 0
 	if harsh {
-		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.Query == "", time.Duration(r.IntN(3000))*time.Millisecond
+		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.PromQL == "", time.Duration(r.IntN(3000))*time.Millisecond
 	}
 
 	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)
@@ -104,7 +104,7 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	if wrong := got.check(c.data.expect(req), err == nil); wrong != nil {
 		t.Errorf("wrong answer: %v (the query ended with %v)", wrong, err)
 	}
-	refused := fault.Is(err, fault.MemoryBudget) && req.Query != "" && s.heavy > 0 && s.ledger < roomForLargeKeys
+	refused := fault.Is(err, fault.MemoryBudget) && req.PromQL != "" && s.heavy > 0 && s.ledger < roomForLargeKeys
 	if err != nil && !refused && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
 		t.Errorf("the query failed: %v", err)
 	}
@@ -174,7 +174,7 @@ func (s setup) withRandomMachines() setup {
 	return s
 }
 
-func randomRequest(r *rand.Rand, d *dataset) stream.Request {
+func randomRequest(r *rand.Rand, d *dataset) stream.Query {
 	req := everything()
 	if r.IntN(3) == 0 {
 		req.Selectors = []selector.Selector{{{Name: "odd", Value: "1"}}}

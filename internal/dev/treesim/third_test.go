@@ -132,7 +132,7 @@ func TestAnOddSampleIsLeftOutWhileAReplicaIsDown(t *testing.T) {
 			}
 			scenario(t, fmt.Sprint(name, "/written=", isWritten), s, func(t *testing.T, c *cluster) {
 				defer afflict(c, c.topology.Replicas(0)[2].Name)()
-				for _, req := range slices.Repeat([]stream.Request{everything(), listing}, 4) {
+				for _, req := range slices.Repeat([]stream.Query{everything(), listing}, 4) {
 					got, err := c.read(t.Context(), req, nil)
 					if wrong := got.check(c.data.expect(req), false); wrong != nil || !isUndecided(err) {
 						t.Fatalf("the read ends with %v; wrong answer: %v", err, wrong)
@@ -197,7 +197,7 @@ func TestOddSamplesAreLeftOutAllThroughALongReadOfReplicasThatDiffer(t *testing.
 }
 
 // timed returns how long a read takes, which must be right.
-func (c *cluster) timed(req stream.Request) time.Duration {
+func (c *cluster) timed(req stream.Query) time.Duration {
 	c.t.Helper()
 	began := time.Now()
 	c.mustRead(req, nil)

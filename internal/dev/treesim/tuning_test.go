@@ -124,7 +124,7 @@ func TestASmallQueryPassesTheStartsOfACrowd(t *testing.T) {
 	scenario(t, "50 exports", s, func(t *testing.T, c *cluster) {
 		engine, export := c.process("root-0").engine, everything()
 		export.Shards = c.topology.AllShards()[:used]
-		open := func(req stream.Request) *query.Result {
+		open := func(req stream.Query) *query.Result {
 			result, err := engine.Open(t.Context(), req, query.Client{})
 			if err != nil {
 				t.Fatal(err)

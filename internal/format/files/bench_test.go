@@ -44,10 +44,10 @@ func nightly(tb testing.TB, shape string) (stretches [][]stream.Record) {
 			value := fleet.AppendValue(nil, fleet.Series(cfg.Series/places*place+cfg.Series/places/2), label)
 			after = series.AppendField(series.AppendField(after, label.String()), value)
 		}
-		scan := generator.Scan(stream.Request{
+		scan := generator.Scan(stream.Scan{Request: stream.Request{
 			Selectors: selectors, Start: midnight, End: end,
 			After: series.Cursor{Key: after, Time: series.EndOfSeries},
-		}, filter)
+		}}, filter)
 		var records []stream.Record
 		// Equal numbers of series keep the mix, where equal bytes would not.
 		for len(records) < count {

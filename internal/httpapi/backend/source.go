@@ -27,11 +27,11 @@ type Source interface {
 }
 
 // An Opener starts a query.
-type Opener func(context.Context, stream.Request, query.Client) (Source, error)
+type Opener func(context.Context, stream.Query, query.Client) (Source, error)
 
 // EngineOpener returns the Opener of a real query server.
 func EngineOpener(engine *query.Engine) Opener {
-	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+	return func(ctx context.Context, req stream.Query, who query.Client) (Source, error) {
 		if who.Token = cmp.Or(who.Token, token.NameOf(ctx)); !who.Task {
 			who.Sender = token.SenderOf(ctx)
 		}
@@ -52,18 +52,18 @@ func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error]
 }
 
 // Retained opens the part of req that retention has not deleted. It fails if the shards do not agree on what that is.
-func (open Opener) Retained(ctx context.Context, t *topology.Topology, req stream.Request, who query.Client) (Source, error) {
-	source, _, err := open.fromCutoff(ctx, req, who, func(cutoff int64) error { return open.CheckCutoff(ctx, t, req, cutoff, who) })
+func (open Opener) Retained(ctx context.Context, t *topology.Topology, req stream.Query, who query.Client) (Source, error) {
+	source, _, err := open.fromCutoff(ctx, req, who, func(cutoff int64) error { return open.CheckCutoff(ctx, t, req.Request, cutoff, who) })
 	return source, err
 }
 
 // CheckCutoff is query.CheckCutoff.
 func (open Opener) CheckCutoff(ctx context.Context, t *topology.Topology, req stream.Request, cutoff int64, who query.Client) error {
-	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) { return open.firstSeries(ctx, req, who) })
+	return query.CheckCutoff(t, req, cutoff, func(req stream.Query) (series.Key, error) { return open.firstSeries(ctx, req, who) })
 }
 
 // firstSeries returns the first series that answers req, or nil.
-func (open Opener) firstSeries(ctx context.Context, req stream.Request, who query.Client) (series.Key, error) {
+func (open Opener) firstSeries(ctx context.Context, req stream.Query, who query.Client) (series.Key, error) {
 	source, err := open(ctx, req, who)
 	if err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (open Opener) firstSeries(ctx context.Context, req stream.Request, who quer
 
 // LatestCutoff returns the latest retention cutoff that a query.CutoffProbe meets, or its Start if that is later.
 // It reads on past the first frame, which may only name a missing shard.
-func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who query.Client) (int64, error) {
+func (open Opener) LatestCutoff(ctx context.Context, probe stream.Query, who query.Client) (int64, error) {
 	for {
 		_, err := open.firstSeries(ctx, probe, who)
 		start, isRefused := probe.PastCutoff(err)
@@ -94,7 +94,7 @@ func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who q
 }
 
 // fromCutoff opens req from the latest cutoff that a shard names, if check allows it, and returns where that starts.
-func (open Opener) fromCutoff(ctx context.Context, req stream.Request, who query.Client, check func(int64) error) (Source, int64, error) {
+func (open Opener) fromCutoff(ctx context.Context, req stream.Query, who query.Client, check func(int64) error) (Source, int64, error) {
 	for {
 		source, err := open.peek(ctx, req, who)
 		if err == nil {
@@ -115,13 +115,13 @@ func (open Opener) fromCutoff(ctx context.Context, req stream.Request, who query
 }
 
 // Stored opens all that the shards still have of req, whatever retention hides.
-func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+func (open Opener) Stored(ctx context.Context, req stream.Query, who query.Client) (Source, error) {
 	req.Hidden = true
 	return open.peek(ctx, req, who)
 }
 
 // peek opens a query, and waits for its first frame or its end.
-func (open Opener) peek(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+func (open Opener) peek(ctx context.Context, req stream.Query, who query.Client) (Source, error) {
 	source, err := open(ctx, req, who)
 	if err != nil {
 		return nil, err

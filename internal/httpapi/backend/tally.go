@@ -12,17 +12,17 @@ import (
 // tallyShardWait is short, since every caller can do without a tally. Nodes of fd531f7c never give one.
 const tallyShardWait = time.Second
 
-// TallyOf returns the request for the tally of the written samples that another one reads.
-func TallyOf(read stream.Request) stream.Request {
-	return stream.Request{
+// TallyOf returns the query for the tally of the written samples that a request reads.
+func TallyOf(read stream.Request) stream.Query {
+	return stream.Query{Request: stream.Request{
 		Selectors: read.Selectors, Start: max(read.Start, series.MinTime), End: min(read.End, series.MaxTime),
 		Shards: read.Shards, ShardCount: read.ShardCount, ShardWait: min(read.ShardWait, tallyShardWait),
 		Tally: &stream.Bounds{After: read.After, Through: read.Through},
-	}
+	}}
 }
 
-// Tally adds up the shards' answers to such a request.
-func (open Opener) Tally(ctx context.Context, req stream.Request, who query.Client) (all stream.ShardTally, _ error) {
+// Tally adds up the shards' answers to such a query.
+func (open Opener) Tally(ctx context.Context, req stream.Query, who query.Client) (all stream.ShardTally, _ error) {
 	source, err := open(ctx, req, who)
 	if err != nil {
 		return all, err

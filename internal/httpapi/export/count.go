@@ -67,7 +67,7 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 	}
 	defer form.Release()
 	selectors, err := form.Selectors()
-	req := stream.Request{Selectors: selectors}
+	req := stream.Query{Request: stream.Request{Selectors: selectors}}
 	err = cmp.Or(err, form.CheckCluster(s.Topology.Snapshot()), form.ReadRange(&req), form.ReadShardWait(&req), form.RefuseUnread())
 	if err := cmp.Or(err, params.CheckExport(req)); err != nil {
 		return nil, err

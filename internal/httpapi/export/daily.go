@@ -13,7 +13,7 @@ import (
 )
 
 // serveDaily hears that a client has exported a day, and may be back for the next.
-func (s *server) serveDaily(w http.ResponseWriter, _ *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+func (s *server) serveDaily(w http.ResponseWriter, _ *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
 	days, err := strconv.Atoi(form.Get("days"))
 	if err != nil || days < 1 {
 		return fault.New(fault.BadRequest, "days must be a number from 1 on")

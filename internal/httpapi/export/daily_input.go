@@ -22,7 +22,7 @@ import (
 const shortStretch, talliesAtOnce = 32, 8
 
 // serveDailyInput is serveTally for each day that an export looks back at.
-func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+func (s *server) serveDailyInput(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func midnightBefore(t int64) int64 { return t - (t-series.MinTime)%calendar.Day 
 type dailyTally struct {
 	open    backend.Opener
 	request *http.Request
-	reads   []stream.Request
+	reads   []stream.Query
 	// shardWait is the export's own, since no later request can make up for this one.
 	shardWait time.Duration
 }
@@ -104,7 +104,7 @@ func (t dailyTally) inputOf(days []int64) (result.DailyInput, error) {
 	return input, group.Wait()
 }
 
-func (t dailyTally) readsBetween(from, to int64) (reads []stream.Request) {
+func (t dailyTally) readsBetween(from, to int64) (reads []stream.Query) {
 	for _, read := range t.reads {
 		if read.Start, read.End = max(read.Start, from), min(read.End, to-1); read.Start <= read.End {
 			reads = append(reads, read)
@@ -114,7 +114,7 @@ func (t dailyTally) readsBetween(from, to int64) (reads []stream.Request) {
 }
 
 // sum returns a tally of nothing, which is not empty, if two replicas differ.
-func (t dailyTally) sum(ctx context.Context, reads []stream.Request) (sum stream.Tally, isEmpty bool, _ error) {
+func (t dailyTally) sum(ctx context.Context, reads []stream.Query) (sum stream.Tally, isEmpty bool, _ error) {
 	for _, read := range reads {
 		read.ShardWait = t.shardWait
 		all, err := t.open.Tally(ctx, read, query.Client{Address: t.request.RemoteAddr, Purpose: "tally"})

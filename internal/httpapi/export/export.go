@@ -47,7 +47,7 @@ type export struct {
 	sent      atomic.Int64
 
 	format, match string
-	req           stream.Request
+	req           stream.Query
 	plan          *promql.Plan // nil for raw samples
 	// lineBytes is extra memory for the retry of a request that was refused because its ndjson lines are long.
 	lineBytes int64

@@ -45,15 +45,12 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 
 // serveCutoff answers with the cutoff from which an export is to be read, unless the shards disagree on it.
 // With skipped_before, it checks the cutoff that an export has followed instead.
-func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
 	followed, err := form.Time("skipped_before", series.MinTime)
 	if err := cmp.Or(err, form.RefuseUnread()); err != nil {
 		return err
 	}
-	reads := []stream.Request{req}
-	if plan != nil {
-		reads = plan.Reads(req)
-	}
+	reads := readsOf(req, plan)
 	ctx, who := r.Context(), query.Client{Address: r.RemoteAddr, Purpose: "retention"}
 	return AnswerJSON(w, r, func() (_ any, err error) {
 		cutoff := followed
@@ -75,7 +72,7 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 }
 
 // cutoffOf returns the latest cutoff that any of the probes is refused for, or series.MinTime.
-func (s *server) cutoffOf(ctx context.Context, probes []stream.Request, who query.Client) (int64, error) {
+func (s *server) cutoffOf(ctx context.Context, probes []stream.Query, who query.Client) (int64, error) {
 	cutoff := series.MinTime
 	for _, probe := range probes {
 		probe.Start = max(probe.Start, cutoff)

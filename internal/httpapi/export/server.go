@@ -89,14 +89,14 @@ func (s *server) serveShards(w http.ResponseWriter, r *http.Request) error {
 }
 
 // clusterOf returns the topology by which a request that was read with ExportPlan numbers its shards.
-func (s *server) clusterOf(req stream.Request) *topology.Topology {
+func (s *server) clusterOf(req stream.Query) *topology.Topology {
 	return s.Topology.Snapshot().AsOf(req.ShardCount)
 }
 
 // aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
 // serve reads its own, and refuses the others.
 func (s *server) aboutExport(
-	serve func(http.ResponseWriter, *http.Request, *params.Form, stream.Request, *promql.Plan) error,
+	serve func(http.ResponseWriter, *http.Request, *params.Form, stream.Query, *promql.Plan) error,
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.Read(w, r, s.Ledger)

@@ -42,7 +42,7 @@ const (
 	refineTimeout = 5 * time.Second
 )
 
-func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
 	parts, err := strconv.Atoi(cmp.Or(form.Get("parts"), "1"))
 	if err != nil || parts < 1 || parts > result.MaxParts {
 		return fault.New(fault.BadRequest, "parts must be a number from 1 to %d", result.MaxParts)
@@ -78,7 +78,7 @@ type surveyor struct {
 }
 
 // survey takes a thin sample of req's keys, and a denser one if that proves too small.
-func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by result.Measure) (result.Survey, error) {
+func (s surveyor) survey(ctx context.Context, req stream.Query, parts int, by result.Measure) (result.Survey, error) {
 	cluster, all := s.server.clusterOf(req), req.Shards
 	if all == nil {
 		all = cluster.AllShards()
@@ -91,11 +91,11 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 		shards, thin = len(all), firstThin*max(len(all)/firstShards, 1)
 	}
 	// A step's look-back can reach series without a sample in the range, and can miss others.
-	looksBack := req.Query == "" && req.Step != 0 && req.Agg == ""
-	if req.Query == "" {
+	looksBack := req.PromQL == "" && req.Step != 0 && req.Agg == ""
+	if req.PromQL == "" {
 		req.Step, req.Agg = 0, ""
 	}
-	req.LastStepOnly = req.Query != ""
+	req.LastStepOnly = req.PromQL != ""
 	if req.AllowPartial { // then the other shards will do as a sample
 		req.ShardWait = min(req.ShardWait, time.Second)
 	}
@@ -117,7 +117,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 			}
 			found := int64(sample.seen) * int64(thin)
 			total := found * int64(len(all)) / int64(max(shards-sample.gaps, 1))
-			if by != result.BySeries && parts > 1 && req.Query == "" { // a query's series have the same steps
+			if by != result.BySeries && parts > 1 && req.PromQL == "" { // a query's series have the same steps
 				s.weigh(ctx, req, sample, by, total)
 			}
 			return result.Survey{
@@ -136,7 +136,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 
 // sampleAllSteps improves on the sample of a query's last step, which lacks the series that ended earlier,
 // if that looks cheap and proves to be. What a query that combines series reads cannot be told from its result.
-func (s surveyor) sampleAllSteps(ctx context.Context, req stream.Request, last *keySample) (_ *keySample, ok bool) {
+func (s surveyor) sampleAllSteps(ctx context.Context, req stream.Query, last *keySample) (_ *keySample, ok bool) {
 	if last.seen > 0 && (s.combines || (req.End-req.Start)/req.Step > surveyedPoints/int64(last.seen)) {
 		return last, false
 	}
@@ -159,8 +159,8 @@ func spread(shards []int, n int) []int {
 	return picked
 }
 
-func (s surveyor) sampleKeys(ctx context.Context, req stream.Request) (*keySample, error) {
-	if req.Query == "" {
+func (s surveyor) sampleKeys(ctx context.Context, req stream.Query) (*keySample, error) {
+	if req.PromQL == "" {
 		req.Content = stream.Keys
 	}
 	sample := &keySample{stride: 1}
@@ -180,7 +180,7 @@ func (s surveyor) sampleKeys(ctx context.Context, req stream.Request) (*keySampl
 
 // weigh reads some of the series that req has sampled from so many, and gives the sample their sizes.
 // Any borders give the same export, so a failure only leaves the sample as it is.
-func (s surveyor) weigh(ctx context.Context, req stream.Request, sample *keySample, by result.Measure, total int64) {
+func (s surveyor) weigh(ctx context.Context, req stream.Query, sample *keySample, by result.Measure, total int64) {
 	ctx, cancel := context.WithTimeout(ctx, refineTimeout)
 	defer cancel()
 	days := max((float64(req.End)-float64(req.Start))/float64(weighedTime.Milliseconds()), 1)
@@ -196,7 +196,7 @@ func (s surveyor) weigh(ctx context.Context, req stream.Request, sample *keySamp
 	}
 }
 
-func (s surveyor) weights(ctx context.Context, req stream.Request, keys []series.Key, by result.Measure) []int64 {
+func (s surveyor) weights(ctx context.Context, req stream.Query, keys []series.Key, by result.Measure) []int64 {
 	scale := newScale(keys)
 	err := s.read(ctx, req, func(record stream.Record) {
 		if record.Kind() != stream.Piece {
@@ -214,9 +214,9 @@ func (s surveyor) weights(ctx context.Context, req stream.Request, keys []series
 	return scale.weights()
 }
 
-func (s surveyor) read(ctx context.Context, req stream.Request, visit func(stream.Record)) error {
+func (s surveyor) read(ctx context.Context, req stream.Query, visit func(stream.Record)) error {
 	who := s.who
-	who.Task = req.Query == "" && len(req.Shards) <= firstShards // a whole job waits for these few
+	who.Task = req.PromQL == "" && len(req.Shards) <= firstShards // a whole job waits for these few
 	source, err := s.server.open(ctx, req, who)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 )
 
 // serveTally answers with what an export would be made from now.
-func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
+func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) error {
 	if err := form.RefuseUnread(); err != nil {
 		return err
 	}
@@ -22,26 +22,30 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request, form *params
 	return AnswerJSON(w, r, func() (any, error) {
 		answer, err := s.tally(r, reads)
 		if answer.Input != nil && plan != nil {
-			answer.Input.Engine = promql.Edition(req.Query)
+			answer.Input.Engine = promql.Edition(req.PromQL)
 		}
 		return answer, err
 	})
 }
 
-// tallyReads returns the requests for the tallies of all that req reads.
-func tallyReads(req stream.Request, plan *promql.Plan) []stream.Request {
-	reads := []stream.Request{req}
-	if plan != nil {
-		reads = plan.Reads(req)
-	}
-	for i, read := range reads {
+// tallyReads returns the queries for the tallies of all that req reads.
+func tallyReads(req stream.Query, plan *promql.Plan) (tallies []stream.Query) {
+	for _, read := range readsOf(req, plan) {
 		read.ShardCount = req.ShardCount
-		reads[i] = backend.TallyOf(read)
+		tallies = append(tallies, backend.TallyOf(read))
 	}
-	return reads
+	return tallies
 }
 
-func (s *server) tally(r *http.Request, reads []stream.Request) (answer result.TallyAnswer, _ error) {
+// readsOf returns the requests for the stored samples behind a query. A query for raw samples has no plan.
+func readsOf(req stream.Query, plan *promql.Plan) []stream.Request {
+	if plan == nil {
+		return []stream.Request{req.Request}
+	}
+	return plan.Reads(req)
+}
+
+func (s *server) tally(r *http.Request, reads []stream.Query) (answer result.TallyAnswer, _ error) {
 	input := result.Input{Generator: s.Topology.Snapshot().Synthetic.Name()}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "tally", Overrides: new(stream.OverrideSet)}
 	for _, read := range reads {
@@ -73,7 +77,7 @@ type rememberedTrailer struct {
 
 // rememberingTrailer returns what compute would, but for its warnings. It calls that only for an input that is new to it.
 func (s *server) rememberingTrailer(
-	r *http.Request, question []byte, reads []stream.Request, compute func() (result.Trailer, error),
+	r *http.Request, question []byte, reads []stream.Query, compute func() (result.Trailer, error),
 ) (result.Trailer, error) {
 	before, err := s.tally(r, reads)
 	if err != nil || before.Input == nil { // compute has its own answer to the cause, such as expired time

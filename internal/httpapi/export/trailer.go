@@ -19,7 +19,7 @@ import (
 )
 
 // serveTrailer answers with the trailer that an export would have now, and sends none of its samples.
-func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) (err error) {
+func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Query, plan *promql.Plan) (err error) {
 	last, remembers := series.After(req.Through, nil), form.Get("remember") == "true"
 	if text := form.Get("through_time"); text != "" {
 		if last.Time, err = strconv.ParseInt(text, 10, 64); err != nil || last.IsZero() {

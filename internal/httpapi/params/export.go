@@ -26,7 +26,7 @@ const MaxShardWait = time.Hour
 
 // ExportPlan reads an export's parameters, and compiles its plan if it has a step.
 // The request's Shards is empty but not nil if they leave no shard to read. shardCount, if set, is the default of shard_count.
-func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req stream.Request, plan *promql.Plan, err error) {
+func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req stream.Query, plan *promql.Plan, err error) {
 	if err := f.CheckCluster(holder.Snapshot()); err != nil {
 		return req, nil, err
 	}
@@ -35,7 +35,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 		return req, nil, err
 	}
 	req.ShardCount = cluster.Shards
-	for _, read := range []func(*stream.Request) error{
+	for _, read := range []func(*stream.Query) error{
 		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
 	} {
 		if err := read(&req); err != nil {
@@ -45,7 +45,7 @@ func (f *Form) ExportPlan(holder *topology.Holder, shardCount string) (req strea
 	if req.Shards, err = f.shardsToRead(cluster); err != nil {
 		return req, nil, err
 	}
-	req.Query, req.Zone, req.ZoneRules, req.CheckLookback = f.Get("query"), f.Get("tz"), f.Get("tz_rules"), true
+	req.PromQL, req.Zone, req.ZoneRules, req.CheckLookback = f.Get("query"), f.Get("tz"), f.Get("tz_rules"), true
 	if req.Selectors, err = f.Selectors(); err != nil {
 		return req, nil, err
 	}
@@ -78,14 +78,14 @@ func (f *Form) CheckCluster(cluster *topology.Topology) error {
 }
 
 // ReadLookback reads lookback_delta into req.
-func (f *Form) ReadLookback(req *stream.Request) error {
+func (f *Form) ReadLookback(req *stream.Query) error {
 	lookback, err := f.Duration("lookback_delta", 0)
 	req.Lookback = lookback.Milliseconds()
 	return err
 }
 
 // ReadRange reads start and end into req.
-func (f *Form) ReadRange(req *stream.Request) (err error) {
+func (f *Form) ReadRange(req *stream.Query) (err error) {
 	if f.Get("start") == "" || f.Get("end") == "" {
 		return badRequest("start and end are both needed, in RFC 3339 or Unix seconds")
 	}
@@ -98,7 +98,7 @@ func (f *Form) ReadRange(req *stream.Request) (err error) {
 	return err
 }
 
-func (f *Form) readStep(req *stream.Request) error {
+func (f *Form) readStep(req *stream.Query) error {
 	step, err := f.Duration("step", 0)
 	req.Step, req.Agg = step.Milliseconds(), stream.Agg(f.Get("agg"))
 	if err != nil || f.Get("step") == "" {
@@ -115,7 +115,7 @@ func (f *Form) readStep(req *stream.Request) error {
 	return nil
 }
 
-func (f *Form) readCutoff(req *stream.Request) error {
+func (f *Form) readCutoff(req *stream.Query) error {
 	if f.Get("cutoff") == "" {
 		return nil
 	}
@@ -132,8 +132,8 @@ func (f *Form) readCutoff(req *stream.Request) error {
 }
 
 // CheckExport reports why an export cannot have req's query, selectors, step, agg and look-back together.
-func CheckExport(req stream.Request) error {
-	switch hasQuery := req.Query != ""; {
+func CheckExport(req stream.Query) error {
+	switch hasQuery := req.PromQL != ""; {
 	case !hasQuery && len(req.Selectors) == 0:
 		return badRequest("match[] is missing: give one or more selectors, or a query")
 	case hasQuery && len(req.Selectors) > 0:
@@ -158,7 +158,7 @@ func CheckExport(req stream.Request) error {
 
 // checkWholeSteps refuses a sum or a count whose last step the range cuts short: that point would look like
 // a fall in the load. The other aggregations do not grow with their step, and no sample lies beyond all time.
-func checkWholeSteps(req stream.Request) error {
+func checkWholeSteps(req stream.Query) error {
 	if req.Agg != "sum" && req.Agg != "count" || req.End == series.MaxTime {
 		return nil
 	}
@@ -188,7 +188,7 @@ type CutStepError struct{ error }
 
 func (e CutStepError) Unwrap() error { return e.error }
 
-func (f *Form) readKeyRange(req *stream.Request) (err error) {
+func (f *Form) readKeyRange(req *stream.Query) (err error) {
 	if req.Through, err = f.key("through"); err != nil {
 		return err
 	}
@@ -228,7 +228,7 @@ func (f *Form) key(name string) (key series.Key, err error) {
 	return key, nil
 }
 
-func (f *Form) readThin(req *stream.Request) error {
+func (f *Form) readThin(req *stream.Query) error {
 	text := f.Get("thin")
 	if text == "" {
 		return nil
@@ -242,7 +242,7 @@ func (f *Form) readThin(req *stream.Request) error {
 }
 
 // readMissingShards reads what is to happen when a shard has no quorum.
-func (f *Form) readMissingShards(req *stream.Request) (err error) {
+func (f *Form) readMissingShards(req *stream.Query) (err error) {
 	if text := f.Get("allow_partial"); text != "" {
 		if req.AllowPartial, err = strconv.ParseBool(text); err != nil {
 			return badRequest("allow_partial is %.64q, and not true or false", text)
@@ -252,7 +252,7 @@ func (f *Form) readMissingShards(req *stream.Request) (err error) {
 }
 
 // ReadShardWait reads shard_wait into req.
-func (f *Form) ReadShardWait(req *stream.Request) (err error) {
+func (f *Form) ReadShardWait(req *stream.Query) (err error) {
 	req.ShardWait, err = f.Duration("shard_wait", stream.DefaultShardWait)
 	if req.ShardWait > MaxShardWait {
 		return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)

@@ -143,8 +143,8 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 }
 
 // Plan compiles a request with a Query or a Step, and sets req.Selectors to those that it reads.
-func (f *Form) Plan(req *stream.Request) (*promql.Plan, error) {
-	memory, err := f.reserveParser([]string{req.Query}, lexed.checkAsQuery)
+func (f *Form) Plan(req *stream.Query) (*promql.Plan, error) {
+	memory, err := f.reserveParser([]string{req.PromQL}, lexed.checkAsQuery)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func TestParsingTakesWhatWasReserved(t *testing.T) {
 				parse func()
 			}{
 				{lexed.checkAsSelectors, func() { _, _ = selector.Parse(texts...) }},
-				{lexed.checkAsQuery, func() { _, _ = promql.Compile(stream.Request{Query: texts[0]}) }},
+				{lexed.checkAsQuery, func() { _, _ = promql.Compile(stream.Query{PromQL: texts[0]}) }},
 			} {
 				memory, err := f.reserveParser(texts, way.check)
 				if err != nil {
@@ -96,7 +96,7 @@ func TestWhatUsersBringFitsTheSmallestServer(t *testing.T) {
 		if _, err := f.Selectors(); err != nil {
 			t.Errorf("%.40s: %v", text, err)
 		}
-		if _, err := f.Plan(&stream.Request{Query: "sum(" + text + ")"}); err != nil {
+		if _, err := f.Plan(&stream.Query{PromQL: "sum(" + text + ")"}); err != nil {
 			t.Errorf("%.40s: %v", text, err)
 		}
 	}

@@ -37,7 +37,7 @@ type answer struct {
 	limit    int // of series; 0 means none
 	held     int // bytes
 
-	req       stream.Request
+	req       stream.Query
 	plan      *promql.Plan // nil until the query has compiled
 	shape     parser.ValueType
 	overrides stream.OverrideSet
@@ -83,7 +83,7 @@ func (a *answer) close() {
 	}
 }
 
-func (a *answer) begin(req stream.Request, plan *promql.Plan) {
+func (a *answer) begin(req stream.Query, plan *promql.Plan) {
 	a.req, a.plan, a.shape = req, plan, plan.Type
 	if a.isRange {
 		a.shape = parser.ValueTypeMatrix

@@ -45,7 +45,7 @@ type fixture struct {
 	queries context.Context
 
 	mu       sync.Mutex
-	requests []stream.Request
+	requests []stream.Query
 	held     atomic.Int64 // open results, and frames that were not given back
 }
 
@@ -101,7 +101,7 @@ func saveNothing(_ context.Context, batch []write.Series, _ int64) (result write
 	return result, nil
 }
 
-func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Client) (backend.Source, error) {
+func (f *fixture) openScripted(_ context.Context, req stream.Query, _ query.Client) (backend.Source, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.requests = append(f.requests, req)
@@ -112,7 +112,7 @@ func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Cl
 	return &scriptedResult{f, f.records, make(chan struct{}, 2)}, nil
 }
 
-func (f *fixture) lastRequest() stream.Request {
+func (f *fixture) lastRequest() stream.Query {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.requests[len(f.requests)-1]

@@ -93,7 +93,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	return err
 }
 
-func (s *server) listRequest(form *params.Form, content stream.Content, label string) (req stream.Request, err error) {
+func (s *server) listRequest(form *params.Form, content stream.Content, label string) (req stream.Query, err error) {
 	selectors, err := form.Selectors()
 	if err != nil {
 		return req, err

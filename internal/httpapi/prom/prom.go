@@ -95,11 +95,11 @@ func (s *server) register(mux *http.ServeMux) {
 	}
 }
 
-// request returns the request for the part of a range in which samples can lie. If
+// request returns the query for the part of a range in which samples can lie. If
 // there is none, Start lies after End.
-func (s *server) request(selectors []selector.Selector, start, end int64) stream.Request {
-	return stream.Request{
+func (s *server) request(selectors []selector.Selector, start, end int64) stream.Query {
+	return stream.Query{Request: stream.Request{
 		Selectors: selectors, Start: max(start, series.MinTime), End: min(end, series.MaxTime),
 		ShardWait: stream.DefaultShardWait,
-	}
+	}}
 }

@@ -32,7 +32,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		case answer.plan != nil && fault.Is(err, fault.BadRequest):
 			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
 		case err == nil:
-			warnings, infos := answer.plan.Notes().AsStrings(answer.req.Query, 0, 0)
+			warnings, infos := answer.plan.Notes().AsStrings(answer.req.PromQL, 0, 0)
 			warnings, ending.SparseSeconds = append(warnings, answer.plan.ExportWarnings()...), answer.plan.SparseInterval().Seconds()
 			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
@@ -86,9 +86,9 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	return err
 }
 
-func queryRequest(form *params.Form, isRange bool) (req stream.Request, err error) {
-	req = stream.Request{Query: form.Get("query"), ShardWait: stream.DefaultShardWait, SkipExpired: true, CheckLookback: true}
-	if req.Query == "" {
+func queryRequest(form *params.Form, isRange bool) (req stream.Query, err error) {
+	req = stream.Query{PromQL: form.Get("query"), SkipExpired: true, CheckLookback: true, Request: stream.Request{ShardWait: stream.DefaultShardWait}}
+	if req.PromQL == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}
 	if err := form.ReadLookback(&req); err != nil {

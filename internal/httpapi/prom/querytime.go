@@ -72,7 +72,7 @@ func (l queryLog) note(endpoint string, r *http.Request, a *answer, took time.Du
 		return
 	}
 	l.slow.Inc()
-	l.log.Warn("slow query", "endpoint", endpoint, "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "query", fmt.Sprintf("%.1000s", a.req.Query),
+	l.log.Warn("slow query", "endpoint", endpoint, "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "query", fmt.Sprintf("%.1000s", a.req.PromQL),
 		"start", time.UnixMilli(a.req.Start).UTC(), "end", time.UnixMilli(a.req.End).UTC(), "step_ms", a.req.Step,
 		"series", a.count, "seconds", took.Seconds(), "error", err)
 }

@@ -35,7 +35,7 @@ func TestARunawayQueryIsEndedLoggedAndCounted(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, log := newIdleFixture(t), new(strings.Builder)
 			f.queryLog = newQueryLog(slog.New(slog.NewTextHandler(log, nil)), prometheus.NewRegistry())
-			f.open = func(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+			f.open = func(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 				select {
 				case <-time.After(c.needs):
 					return f.openScripted(ctx, req, who)

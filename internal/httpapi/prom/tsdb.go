@@ -86,7 +86,7 @@ func (s *server) countSeries(
 type nameReader struct {
 	ctx  context.Context
 	open backend.Opener
-	req  stream.Request
+	req  stream.Query
 	who  query.Client
 }
 

@@ -64,10 +64,10 @@ func New(open backend.Opener, t *topology.Holder, ledger *flow.Ledger, metrics p
 }
 
 // A Compiler plans a request, and sets its Selectors.
-type Compiler func(*stream.Request) (*promql.Plan, error)
+type Compiler func(*stream.Query) (*promql.Plan, error)
 
 // Open starts a query of Prometheus's API, whose plan is who.Plan. The caller closes the result.
-func (c *Cache) Open(ctx context.Context, req stream.Request, who query.Client, compile Compiler) (*Result, error) {
+func (c *Cache) Open(ctx context.Context, req stream.Query, who query.Client, compile Compiler) (*Result, error) {
 	r := &Result{cache: c, ctx: ctx, question: question{req, who, compile}}
 	err := r.lookUp()
 	// After any other failure, the query itself either gets by, or gives the better error.

@@ -28,8 +28,8 @@ type input struct {
 var errUnconfirmed = errors.New("two replicas differ")
 
 // versionOf returns the request for the versions behind a tally. It spares the replicas the selectors.
-func versionOf(t *topology.Topology, tally stream.Request) stream.Request {
-	tally.Shards, tally.ShardCount = query.ShardsOf(t, tally), t.Shards
+func versionOf(t *topology.Topology, tally stream.Query) stream.Query {
+	tally.Shards, tally.ShardCount = query.ShardsOf(t, tally.Request), t.Shards
 	tally.Selectors, tally.EveryShard, tally.Version = nil, true, true
 	return tally
 }

@@ -55,7 +55,7 @@ type cluster struct {
 	computedFrom  int64 // by the last computation
 }
 
-func (c *cluster) pieces(req stream.Request) (list recordList) {
+func (c *cluster) pieces(req stream.Query) (list recordList) {
 	filter := must(selector.Compile(req.Selectors))
 	for _, name := range slices.Sorted(maps.Keys(c.series)) {
 		key := series.Key(name)
@@ -74,13 +74,13 @@ func (c *cluster) pieces(req stream.Request) (list recordList) {
 	return list
 }
 
-func (c *cluster) open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+func (c *cluster) open(ctx context.Context, req stream.Query, who query.Client) (backend.Source, error) {
 	switch {
 	case who.Plan != nil:
 		happen(&c.before)
 		c.computedFrom = req.Start
-		raw := func(req stream.Request) stream.Source { return new(c.pieces(req)) }
-		return &frames{Source: who.Plan.OpenAlone(ctx, req, raw), cluster: c}, nil
+		raw := func(req stream.Request) stream.Source { return new(c.pieces(stream.Query{Request: req})) }
+		return &frames{Source: who.Plan.OpenAlone(ctx, req.Request, raw), cluster: c}, nil
 	case req.Tally == nil: // all shards have the same cutoff
 		return &frames{Source: new(recordList)}, nil
 	case req.Start < c.cutoff:
@@ -234,7 +234,7 @@ func TestModelOfTheCache(t *testing.T) {
 
 const modelQueries = 150
 
-func compile(req *stream.Request) (*promql.Plan, error) { return promql.Compile(*req) }
+func compile(req *stream.Query) (*promql.Plan, error) { return promql.Compile(*req) }
 
 func newCluster(r *rand.Rand) (*cluster, *Cache) {
 	c := &cluster{Rand: r, series: map[string]map[int64]float64{}, cutoff: series.MinTime, last: map[string]stream.Tally{}}
@@ -249,13 +249,13 @@ func newCluster(r *rand.Rand) (*cluster, *Cache) {
 func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 	c, cache := newCluster(r)
 	ledger := cache.ledger
-	var req stream.Request
+	var req stream.Query
 	var length, age int64
 	var sequel func()
 	byID := make(map[ID]string)
 	for i := range modelQueries {
 		if i == 0 || r.IntN(12) == 0 { // a dashboard mostly keeps its settings
-			req = stream.Request{Query: expression, Step: pick(r, hour, 3*hour, 3*hour, day, 0), Zone: pick(r, "", "", "", "Europe/Oslo")}
+			req = stream.Query{PromQL: expression, Step: pick(r, hour, 3*hour, 3*hour, day, 0), Zone: pick(r, "", "", "", "Europe/Oslo")}
 			length, age = pick(r, 3*day, 5*day+1), pick(r, 0, 0, day, -day)
 		}
 		if sequel != nil { // and then the same query again
@@ -273,8 +273,8 @@ func runModel(t *testing.T, r *rand.Rand, expression string) *Cache {
 		// The query sees what happens before its computation only if it computes those steps.
 		right := func() string {
 			plan := must(promql.Compile(req))
-			raw := func(req stream.Request) stream.Source { return new(c.pieces(req)) }
-			return must(describe(backend.Records(t.Context(), &frames{Source: plan.OpenAlone(t.Context(), req, raw)}), plan))
+			raw := func(req stream.Request) stream.Source { return new(c.pieces(stream.Query{Request: req})) }
+			return must(describe(backend.Records(t.Context(), &frames{Source: plan.OpenAlone(t.Context(), req.Request, raw)}), plan))
 		}
 		want, isRaced := right(), c.before != nil
 		who := query.Client{Plan: must(promql.Compile(req))}
@@ -300,7 +300,7 @@ func TestASlidingDashboardComputesOnlyToday(t *testing.T) {
 		c, cache := newCluster(rand.New(rand.NewPCG(1, 0)))
 		for i := range 30 {
 			now := time.Now().UnixMilli()
-			req := stream.Request{Query: "sum(max_over_time(a[1h]))", Start: now - 7*day, End: now, Step: hour}
+			req := stream.Query{PromQL: "sum(max_over_time(a[1h]))", Step: hour, Request: stream.Request{Start: now - 7*day, End: now}}
 			result := must(cache.Open(t.Context(), req, query.Client{Plan: must(compile(&req))}, compile))
 			must(describe(result.Records(), result.who.Plan))
 			want := chunk.WindowStart(now)

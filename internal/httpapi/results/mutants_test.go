@@ -24,7 +24,7 @@ func TestModelCatchesMutants(t *testing.T) {
 		"earlier steps count as known":      {"result.go", "known.first <= settled.first &&", ""},
 		"computed steps come first":         {"result.go", "record.Key()) <= 0", "record.Key()) < 0"},
 		"today's steps are replayed":        {"replay.go", "&& s.MaxTime <= r.wanted.last", ""},
-		"every range may slide":             {"question.go", "|| knowsItsRange.MatchString(req.Query)", ""},
+		"every range may slide":             {"question.go", "|| knowsItsRange.MatchString(req.PromQL)", ""},
 		"steps need not line up":            {"question.go", "s.first % req.Step", "0"},
 		"the look-back does not count":      {"question.go", "req.Lookback", "0"},
 	} {

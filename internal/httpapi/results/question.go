@@ -22,7 +22,7 @@ const (
 
 // A question is a client's query.
 type question struct {
-	req     stream.Request
+	req     stream.Query
 	who     query.Client
 	compile Compiler
 }
@@ -54,8 +54,8 @@ func (q question) settled() (_ key, _ steps, isWorthIt bool) {
 		return key{}, steps{}, false
 	}
 	s := steps{req.Start, req.End}
-	k := key{strings.Clone(req.Query), strings.Clone(req.Zone), req.Step, req.Lookback, s, chunk.WindowStart(s.first)} // or it would keep their whole form
-	if req.Step == 0 || q.who.Plan.Zone != nil || knowsItsRange.MatchString(req.Query) {
+	k := key{strings.Clone(req.PromQL), strings.Clone(req.Zone), req.Step, req.Lookback, s, chunk.WindowStart(s.first)} // or it would keep their whole form
+	if req.Step == 0 || q.who.Plan.Zone != nil || knowsItsRange.MatchString(req.PromQL) {
 		return k, s, newest < today
 	}
 	s.last -= (s.last - s.first) % req.Step

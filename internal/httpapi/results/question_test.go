@@ -12,7 +12,7 @@ import (
 func TestAQueryThatKnowsItsStepIsNotComputedInParts(t *testing.T) {
 	today := chunk.WindowStart(time.Now().UnixMilli())
 	for text, isSplit := range map[string]bool{"avg_over_time(kw[1d]) * 86400": true, "avg_over_time(kw[1d]) * step()": false} {
-		q := question{req: stream.Request{Query: text, Start: today - 5*day, End: today + day, Step: day}}
+		q := question{req: stream.Query{PromQL: text, Step: day, Request: stream.Request{Start: today - 5*day, End: today + day}}}
 		q.who.Plan = must(promql.Compile(q.req))
 		if _, _, isWorthIt := q.settled(); isWorthIt != isSplit {
 			t.Errorf("%s is remembered in part: %t", text, isWorthIt)

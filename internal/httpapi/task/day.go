@@ -18,7 +18,7 @@ import (
 )
 
 // doDay does a task of a backup or a restore. req is what its parameters ask for.
-func (s *server) doDay(ctx context.Context, t task.Task, req stream.Request, who query.Client) (task.Outcome, error) {
+func (s *server) doDay(ctx context.Context, t task.Task, req stream.Query, who query.Client) (task.Outcome, error) {
 	if !t.Day.Part.IsValid() || who.Plan != nil || req.AllowPartial {
 		return task.Outcome{}, fault.New(fault.BadRequest, "the task of a day needs a valid residue, and all raw samples")
 	}
@@ -33,7 +33,7 @@ func (s *server) doDay(ctx context.Context, t task.Task, req stream.Request, who
 	return s.worker.RunDay(ctx, t, job)
 }
 
-func (s *server) scan(ctx context.Context, req stream.Request, who query.Client) iter.Seq2[stream.Record, error] {
+func (s *server) scan(ctx context.Context, req stream.Query, who query.Client) iter.Seq2[stream.Record, error] {
 	return func(yield func(stream.Record, error) bool) {
 		source, err := s.Open(ctx, req, who)
 		if err != nil {

@@ -42,7 +42,7 @@ func FuzzMessage(f *testing.F) {
 		s := newServer(Config{
 			Topology: topology.Hold(cluster), Self: cluster.Node("root-0"), Ledger: flow.NewLedger(flow.Capacity(64 << 20)),
 			Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler), Store: noStore{},
-			Open: func(_ context.Context, _ stream.Request, who query.Client) (backend.Source, error) {
+			Open: func(_ context.Context, _ stream.Query, who query.Client) (backend.Source, error) {
 				if who.Overhead < 0 {
 					t.Errorf("the task reserves %d bytes", who.Overhead)
 				}

@@ -21,7 +21,7 @@ func (s *server) registerInventory(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+task.TalliesPath, s.serveInventory(s.tallies))
 }
 
-func (s *server) serveInventory(answer func(context.Context, stream.Request, query.Client) (any, error)) http.HandlerFunc {
+func (s *server) serveInventory(answer func(context.Context, stream.Query, query.Client) (any, error)) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.Read(w, r, s.Ledger)
 		if err != nil {
@@ -40,7 +40,7 @@ func (s *server) serveInventory(answer func(context.Context, stream.Request, que
 	})
 }
 
-func (s *server) shape(context.Context, stream.Request, query.Client) (any, error) {
+func (s *server) shape(context.Context, stream.Query, query.Client) (any, error) {
 	t := s.Topology.Snapshot()
 	hosts := make(map[string]string)
 	for _, node := range t.Nodes {
@@ -51,7 +51,7 @@ func (s *server) shape(context.Context, stream.Request, query.Client) (any, erro
 	return task.Shape{Cluster: t.Cluster, Copy: t.Copy, Shards: t.Shards, FirstShards: t.FirstShards(), ShardBy: t.ShardBy, Hosts: hosts}, nil
 }
 
-func (s *server) occupied(ctx context.Context, req stream.Request, who query.Client) (any, error) {
+func (s *server) occupied(ctx context.Context, req stream.Query, who query.Client) (any, error) {
 	req.Content = stream.Keys
 	for record, err := range s.scan(ctx, req, who) {
 		if err != nil || record.Kind() == stream.Name {
@@ -61,7 +61,7 @@ func (s *server) occupied(ctx context.Context, req stream.Request, who query.Cli
 	return task.Occupied{}, nil
 }
 
-func (s *server) tallies(ctx context.Context, req stream.Request, who query.Client) (any, error) {
+func (s *server) tallies(ctx context.Context, req stream.Query, who query.Client) (any, error) {
 	req.Tally = &stream.Bounds{Unhurried: true}
 	var all task.Tallies
 	for record, err := range s.scan(ctx, req, who) {

@@ -1,5 +1,3 @@
-// Package stream defines the one request that every edge of the tree uses, and
-// the records that answer it.
 package stream
 
 import (
@@ -8,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"kestrelgrid.example/sluice/internal/base/remote"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -31,14 +28,10 @@ const (
 	LabelValues
 )
 
-// Agg names how the samples of one step are combined: min, max, avg, sum, count
-// or last. Empty means the newest sample within the look-back, as in PromQL.
-type Agg string
-
-// A Request describes a stream. With a later After it describes the rest of that
-// stream, which is how every kind of resuming works.
+// A Request is what a node of the tree asks of its child. With a later After it describes the
+// rest of the same stream, which is how every kind of resuming works.
 //
-// The tags number the fields on the wire. feed.OpenRequest has the rules for adding one.
+// Every field travels. The tags number the fields on the wire. feed.OpenRequest has the rules for adding one.
 type Request struct {
 	// Selectors picks the series that any of them picks.
 	Selectors []selector.Selector `cbor:"1,keyasint,omitzero"`
@@ -77,17 +70,11 @@ type Request struct {
 	Confirmed Floors `cbor:"60,keyasint,omitzero"`
 
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
-	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
-	Groups []byte                `cbor:"11,keyasint,omitzero"`
-	Wanted func(series.Key) bool `cbor:"-"`
+	// sets it. A storage node turns it into Scan.Wanted, by promql.GroupFilter.
+	Groups []byte `cbor:"11,keyasint,omitzero"`
 
 	// Modulus is topology.Topology.Modulus for the replica's shard. Only a leaf sets it.
 	Modulus int `cbor:"40,keyasint,omitzero"`
-	// Borrow, which a storage node may set, changes the memory that a scan has beyond its usual share to at most
-	// so many bytes, and returns how many it has.
-	Borrow func(bytes int64) int64 `cbor:"-"`
-	// Archive holds what a storage node has fetched for the stream of archived days. Only that node sets it.
-	Archive *remote.Batch `cbor:"-"`
 
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
@@ -109,41 +96,12 @@ type Request struct {
 	AllowPartial bool `cbor:"12,keyasint,omitzero"`
 	// ShardWait is how long to wait for a shard's quorum.
 	ShardWait time.Duration `cbor:"13,keyasint,omitzero"`
-
-	// The root turns the fields below into a Stage. They never travel.
-
-	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
-	Step int64 `cbor:"-"`
-	Agg  Agg   `cbor:"-"`
-	// Zone names the time zone whose calendar a Step of whole days follows, and a Query's ranges and offsets of whole days.
-	Zone string `cbor:"-"`
-	// ZoneRules, if set, are that zone's, as calendar.Zone gives them. Otherwise the root looks them up.
-	ZoneRules string `cbor:"-"`
-	// Query is a PromQL expression, in place of Selectors. Without a Step it is an instant query at Start.
-	Query string `cbor:"-"`
-	// Lookback, in milliseconds, is how long a sample stands for its series, if not the usual five minutes.
-	Lookback int64 `cbor:"-"`
-	// CheckLookback reads enough of a short range to tell whether Lookback is too short for some series.
-	CheckLookback bool `cbor:"-"`
-	// LastStepOnly evaluates Query at its last step alone. start(), end() and range() still mean the whole range.
-	LastStepOnly bool `cbor:"-"`
-	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
-	SkipExpired bool `cbor:"-"`
-	// EveryShard reads all of Shards, and not only those on which the Selectors can find a series.
-	EveryShard bool `cbor:"-"`
-	// Cutoff, if set, is the one retention cutoff that the steps are computed from, for a result that takes several requests.
-	Cutoff *int64 `cbor:"-"`
 }
 
 // Keeps reports whether a thinned stream holds the series. The choice is
 // independent of the series' shard.
 func (r *Request) Keeps(key series.Key) bool {
 	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
-}
-
-// Wants reports whether a series' samples are worth reading.
-func (r *Request) Wants(key series.Key) bool {
-	return r.Keeps(key) && (r.Wanted == nil || r.Wanted(key))
 }
 
 // DropShard takes a shard with a gap out of the rest of its stream, so that the

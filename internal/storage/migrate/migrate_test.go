@@ -147,7 +147,7 @@ func contents(t *testing.T, all disks) (held model) {
 		id := Config{Topology: cluster, Self: node}.identity()
 		s, err := store.Open("/"+node.Name+"/"+storeDir, id, store.Options{FS: all[i]})
 		must(t, err)
-		scan, err := s.Scan(stream.Request{Start: series.MinTime, End: series.MaxTime}, selector.Filter{nil})
+		scan, err := s.Scan(stream.Scan{Request: stream.Request{Start: series.MinTime, End: series.MaxTime}}, selector.Filter{nil})
 		must(t, err)
 		own := readAll(t, scan)
 		must(t, s.Close())

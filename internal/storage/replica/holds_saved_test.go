@@ -39,7 +39,7 @@ func (s *shard) confirmed() stream.Floors {
 // standingFor returns what a replica tells a reader who knows that an entry is saved.
 func (s *shard) standingFor(replica int, confirmed stream.Floors) (*stream.Standing, error) {
 	req := stream.Request{Confirmed: confirmed, KnownEdit: stream.NoEditKnown}
-	source, err := s.live(replica).Scan(s.t.Context(), req, selector.Filter{})
+	source, err := s.live(replica).Scan(s.t.Context(), stream.Scan{Request: req}, selector.Filter{})
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +193,7 @@ func TestANewShardMustHoldWhatItsParentHadConfirmed(t *testing.T) {
 				f.arm()()
 				f.pass(time.Minute)
 				for _, i := range f.heirs {
-					source, err := f.live(i).Scan(f.t.Context(), stream.Request{Confirmed: f.confirmed(), Modulus: 2}, selector.Filter{})
+					source, err := f.live(i).Scan(f.t.Context(), stream.Scan{Request: stream.Request{Confirmed: f.confirmed(), Modulus: 2}}, selector.Filter{})
 					if err == nil {
 						source.Close()
 					}

@@ -26,7 +26,7 @@ const (
 // Its first record is an Edit, by which a leaf finds a replica that has missed one, or a process that was replaced,
 // unless the leaf knows what it says.
 // Scan fails with fault.Unavailable while the replica catches up.
-func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	awaitCut(ctx, s, req.Modulus)
 	v := s.view.Load()

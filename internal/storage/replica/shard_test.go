@@ -459,7 +459,7 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 
 func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) error {
 	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, Modulus: shown.modulus, MinEdit: minEdit, KnownEdit: stream.NoEditKnown}
-	source, err := r.Scan(ctx, req, selector.Filter{{}})
+	source, err := r.Scan(ctx, stream.Scan{Request: req}, selector.Filter{{}})
 	if err != nil {
 		return err
 	}

@@ -251,7 +251,7 @@ func TestACutOfWhichOneVoterKnowsIsNotRecorded(t *testing.T) {
 func TestACutFailsTheScansThatExpectTheWholeShard(t *testing.T) {
 	inFamily(t, func(f *family) {
 		open := func() (stream.Source, error) {
-			return f.live(A).Scan(f.t.Context(), stream.Request{End: series.MaxTime}, selector.Filter{{}})
+			return f.live(A).Scan(f.t.Context(), stream.Scan{Request: stream.Request{End: series.MaxTime}}, selector.Filter{{}})
 		}
 		overtaken, err := open()
 		f.must(err)

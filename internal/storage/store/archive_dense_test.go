@@ -80,7 +80,7 @@ func TestSlowReadersDoNotHoldUpALateWrite(t *testing.T) {
 		const count, readers = 2000, 200
 		a := newArchivedStore(t, count, 1, 12<<20)
 		for range readers {
-			req := stream.Request{End: series.MaxTime, Archive: a.Batch()}
+			req := stream.Scan{Archive: a.Batch(), Request: stream.Request{End: series.MaxTime}}
 			defer req.Archive.Close()
 			scan := must(a.Scan(req, filterFor("*")))
 			for !req.Archive.HasFetched() {

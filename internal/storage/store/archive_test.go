@@ -48,9 +48,9 @@ func newArchivedStore(t *testing.T, seriesCount int, days, ledgerBytes int64) *a
 func (a *archivedStore) read(req stream.Request, selector string) int64 {
 	a.t.Helper()
 	before := a.Requests.Load()
-	req.Archive = a.Batch()
-	defer req.Archive.Close()
-	check(a.t, compare(must(drain(a.Scan(req, filterFor(selector)))), a.model.records(req, filterFor(selector))))
+	scan := stream.Scan{Request: req, Archive: a.Batch()}
+	defer scan.Archive.Close()
+	check(a.t, compare(must(drain(a.Scan(scan, filterFor(selector)))), a.model.records(req, filterFor(selector))))
 	return a.Requests.Load() - before
 }
 
@@ -216,7 +216,7 @@ func TestABadArchiveFailsReadsAndIsNoDamage(t *testing.T) {
 	} {
 		a := newArchivedStore(t, 5, 1, 1<<30)
 		spoil(a)
-		for _, req := range []stream.Request{{End: series.MaxTime}, {End: series.MaxTime, Archive: a.Batch()}} {
+		for _, req := range []stream.Scan{{Request: stream.Request{End: series.MaxTime}}, {Archive: a.Batch(), Request: stream.Request{End: series.MaxTime}}} {
 			_, err := drain(a.Scan(req, everything))
 			if !fault.Is(err, fault.Unavailable) || !strings.Contains(err.Error(), symptom) || a.Stats().DamagedFiles > 0 {
 				t.Errorf("%s: the scan ends with %v, and %d files are damaged", symptom, err, a.Stats().DamagedFiles)
@@ -253,7 +253,7 @@ func TestAScanAsksForAllItsDaysAtOnce(t *testing.T) {
 func TestAScanThatIsParkedFetchesNothingTwice(t *testing.T) {
 	for _, selector := range []string{"*", `{zone="2"}`, `{zone=~"1|3"}`} {
 		a := newArchivedStore(t, 100, 10, 2<<20)
-		req, chunks := stream.Request{End: series.MaxTime, Archive: a.Batch()}, 0
+		req, chunks := stream.Scan{Archive: a.Batch(), Request: stream.Request{End: series.MaxTime}}, 0
 		var records []stream.Record
 		for ; ; req.After = records[len(records)-1].Position() {
 			scan := must(a.Scan(req, filterFor(selector)))

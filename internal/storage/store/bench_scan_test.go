@@ -19,7 +19,7 @@ import (
 func (f *fleet) fastest(req stream.Request, match string) (least time.Duration, records int) {
 	least = time.Hour
 	for range 9 {
-		began, source := time.Now(), must(f.store.Scan(req, filterFor(match)))
+		began, source := time.Now(), must(f.store.Scan(stream.Scan{Request: req}, filterFor(match)))
 		records = 0
 		for record, err := source.Next(); !errors.Is(err, io.EOF); record, err = source.Next() {
 			if must(record, err).Kind() != stream.Progress {
@@ -63,7 +63,7 @@ func BenchmarkRanges(b *testing.B) {
 	f := newFleet(b, *benchSeries)
 	f.backfill(0)
 	flush(b, f.store)
-	names := must(drain(f.store.Scan(stream.Request{End: series.MaxTime, Content: stream.Keys}, everything)))
+	names := must(drain(f.store.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime, Content: stream.Keys}}, everything)))
 	for name, content := range map[string]stream.Content{"data": stream.Samples, "witness": stream.Digests} {
 		req, all := stream.Request{Start: firstDay, End: firstDay + day - 1, Content: content}, time.Duration(0)
 		for part := range slices.Chunk(names, len(names)/ranges+1) {
@@ -170,7 +170,7 @@ func BenchmarkMemtable(b *testing.B) {
 	took, records := f.fastest(req, "*")
 	b.ReportMetric(float64(took)/float64(records), "all-ns/series")
 	const match = `{plan="p07"}`
-	names := must(drain(f.store.Scan(stream.Request{End: series.MaxTime, Content: stream.Keys}, filterFor(match))))
+	names := must(drain(f.store.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime, Content: stream.Keys}}, filterFor(match))))
 	var all time.Duration
 	for part := range slices.Chunk(names, len(names)/128+1) {
 		req.After, req.Through = series.After(req.Through, nil), part[len(part)-1].Key()

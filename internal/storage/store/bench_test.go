@@ -237,7 +237,7 @@ func (f *fleet) rate(name string, samples int, work func()) {
 func (f *fleet) scan(day int64, match string, content stream.Content) (records, bytes int) {
 	start := firstDay + day*chunk.Window
 	req := stream.Request{Start: start, End: start + chunk.Window - 1, Content: content}
-	source := must(f.store.Scan(req, filterFor(match)))
+	source := must(f.store.Scan(stream.Scan{Request: req}, filterFor(match)))
 	defer source.Close()
 	for {
 		r, err := source.Next()
@@ -393,7 +393,7 @@ func BenchmarkAllTime(b *testing.B) {
 		check(b, f.store.Flush(b.Context()))
 	})
 	before, _, _ := usage()
-	source := must(f.store.Scan(stream.Request{End: series.MaxTime}, everything))
+	source := must(f.store.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything))
 	defer source.Close()
 	for _, err := source.Next(); !errors.Is(err, io.EOF); _, err = source.Next() {
 		check(b, err)

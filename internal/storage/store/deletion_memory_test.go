@@ -174,7 +174,7 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		if n := countCompiled(s); n > fittingLists {
 			t.Fatalf("it holds %d long lists", n)
 		}
-		if _, err := s.Scan(stream.Request{End: epoch + day}, everything); !fault.Is(err, fault.Unavailable) {
+		if _, err := s.Scan(stream.Scan{Request: stream.Request{End: epoch + day}}, everything); !fault.Is(err, fault.Unavailable) {
 			t.Errorf("a scan gave %v", err)
 		}
 		if _, err := s.Supply(t.Context(), Want{End: epoch + day, AnyEdit: true}, 1); !errors.Is(err, ErrOutOfStep) {

@@ -86,7 +86,7 @@ func (n *nights) read(req stream.Request, match string, borders ...series.Key) (
 	n.Store = openStore(n, n.options(slow))
 	for _, through := range append(borders, nil) {
 		req.After, req.Through = series.After(req.Through, nil), through
-		records = append(records, must(drain(n.Scan(req, filterFor(match))))...)
+		records = append(records, must(drain(n.Scan(stream.Scan{Request: req}, filterFor(match))))...)
 	}
 	synctest.Wait()
 	check(n, n.Close())
@@ -176,7 +176,7 @@ func TestEachRangeOfANightTakesFewReads(t *testing.T) {
 		if disk.reads > 4*ranges*files || disk.waits > files || disk.bytes() > whole.bytes() {
 			n.Errorf("%d reads, of which %d wait, fetch %d bytes; one scan %d", disk.reads, disk.waits, disk.bytes(), whole.bytes())
 		}
-		must(drain(n.Scan(stream.Request{End: series.MaxTime, Through: series.Key{0}}, filterFor(tenth))))
+		must(drain(n.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime, Through: series.Key{0}}}, filterFor(tenth))))
 		if all := n.view.Load().Excerpts; all[len(all)-1].Parts[0].announced.Load() != 0 {
 			n.Error("a scan of no series has fetched pages")
 		}
@@ -217,7 +217,7 @@ func TestADamagedExcerptIsMadeAgainAndFailsNothing(t *testing.T) {
 		n.learn(dailyJob(tenth, oslo, 1))
 		for name, find := range map[string]func(){
 			"a scan": func() {
-				_, err := drain(n.Scan(stream.Request{End: series.MaxTime}, filterFor(tenth)))
+				_, err := drain(n.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, filterFor(tenth)))
 				check(n, err)
 			},
 			"the scrub": func() { scrubAll(n, n.Store) },
@@ -238,7 +238,7 @@ func TestADamagedExcerptIsMadeAgainAndFailsNothing(t *testing.T) {
 			if now := n.excerptFiles(); len(now) != len(damaged) || now[0] <= slices.Max(damaged) || n.Stats().DamagedFiles > 0 {
 				n.Errorf("after %s, %q have become %q, with %+v", name, damaged, now, n.Stats())
 			}
-			check(n, compare(must(drain(n.Scan(lastNight, filterFor(tenth)))), want))
+			check(n, compare(must(drain(n.Scan(stream.Scan{Request: lastNight}, filterFor(tenth)))), want))
 		}
 	})
 }

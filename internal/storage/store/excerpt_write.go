@@ -127,7 +127,7 @@ func (w *excerptWriter) partStarts() (starts []int64) {
 func (w *excerptWriter) fill(out *segmentWriter) error {
 	w.out, w.written, out.pause = out, 0, w.throttle.pause
 	r := newReader([]*segmentFile{w.order.segment}, newTombstoneSet(nil).pick(func(*tombstone) bool { return false }), readAheadBytes)
-	walk := newWalk(r, &stream.Request{Content: stream.Samples})
+	walk := newWalk(r, &stream.Scan{Request: stream.Request{Content: stream.Samples}})
 	defer walk.close()
 	tables := standIns{contents: w.contents, subjects: []*subject{w.order.subject}, exact: w.order.subject, open: (*tableFile).cursor}
 	err := walk.seek(tables.tableCursors(r.numbers, w.selection(), nil), nil, nil)

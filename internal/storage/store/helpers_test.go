@@ -301,7 +301,7 @@ func compare(got, want []stream.Record) error {
 func holds(t testing.TB, s *Store, m model) {
 	t.Helper()
 	req := stream.Request{Start: s.Cutoff(), End: series.MaxTime}
-	got, err := drain(s.Scan(req, everything))
+	got, err := drain(s.Scan(stream.Scan{Request: req}, everything))
 	check(t, err)
 	check(t, compare(got, m.records(req, everything)))
 }

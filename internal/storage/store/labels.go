@@ -20,7 +20,7 @@ const (
 // pass over them keeps the least fields that fit in memory, and the next pass starts after those.
 type labelScan struct {
 	store  *Store
-	req    stream.Request
+	req    stream.Scan
 	filter selector.Filter
 
 	pass   *labelPass
@@ -29,7 +29,7 @@ type labelScan struct {
 	record stream.Record
 }
 
-func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (_ stream.Source, err error) {
+func newLabelScan(s *Store, req stream.Scan, filter selector.Filter) (_ stream.Source, err error) {
 	l, limit := &labelScan{store: s, req: req, filter: filter}, passBytes
 	if !req.After.IsZero() {
 		limit = resumedPassBytes

@@ -50,7 +50,7 @@ func (l *labelScan) startPass(from series.Key, limit int) (*labelPass, error) {
 			p.known, p.listing.Before = known, known.cutoff
 		}
 	}
-	p.scan = newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys, Archive: l.req.Archive}, l.filter)
+	p.scan = newScan(l.store, stream.Scan{Archive: l.req.Archive, Request: stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}}, l.filter)
 	p.scan.listing, p.scan.narrow = &p.listing, p.narrow
 	p.scan.sharePages()
 	p.source = p.scan.source()

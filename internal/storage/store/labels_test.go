@@ -16,7 +16,7 @@ import (
 
 // listInFrames closes the scan after every so many records, and opens it again at its cursor, as a pump does for a slow reader.
 func listInFrames(t *testing.T, s *Store, req stream.Request, frameRecords int) (records []stream.Record) {
-	for source := must(s.Scan(req, everything)); ; {
+	for source := must(s.Scan(stream.Scan{Request: req}, everything)); ; {
 		record, err := source.Next()
 		if errors.Is(err, io.EOF) {
 			source.Close()
@@ -28,7 +28,7 @@ func listInFrames(t *testing.T, s *Store, req stream.Request, frameRecords int) 
 		if records = append(records, slices.Clone(record)); len(records)%frameRecords == 0 {
 			req.After.Set(record.Position())
 			source.Close()
-			source = must(s.Scan(req, everything))
+			source = must(s.Scan(stream.Scan{Request: req}, everything))
 		}
 	}
 }
@@ -72,7 +72,7 @@ func TestAListWithinADayReadsChunksOnlyWhereAGapMayCoverItsRange(t *testing.T) {
 			for _, end := range []int64{11*hour - 1, 11 * hour, 12*hour - 1, 12 * hour, 15*hour - 1, 15 * hour} {
 				metered.pages.Store(0)
 				req := stream.Request{Start: epoch + start, End: epoch + end, Content: stream.LabelValues, Label: "id"}
-				check(t, compare(must(drain(s.Scan(req, everything))), m.records(req, everything)))
+				check(t, compare(must(drain(s.Scan(stream.Scan{Request: req}, everything))), m.records(req, everything)))
 				if reads := metered.pages.Load(); reads > 10 {
 					t.Errorf("listing 300 series from %d to %d took %d reads", start, end, reads)
 				}
@@ -102,7 +102,7 @@ func newLister(t *testing.T, count int) lister {
 func (l lister) list() int64 {
 	l.Helper()
 	filter, counter := filterFor(`{id=~"m.+"}`), &tryCounter{Context: l.Context()}
-	check(l, compare(must(drain(l.store.Scan(l.req, filter.WithContext(counter, func() {})))), l.model.records(l.req, filter)))
+	check(l, compare(must(drain(l.store.Scan(stream.Scan{Request: l.req}, filter.WithContext(counter, func() {})))), l.model.records(l.req, filter)))
 	return int64(counter.tries)
 }
 
@@ -146,7 +146,7 @@ func TestACancelledListLeavesNoWrongInventory(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, l.req.Content = range []stream.Content{stream.LabelValues, stream.Keys} {
-		must(drain(l.store.Scan(l.req, filterFor(`{id=~"m.+"}`).WithContext(ctx, func() {}))))
+		must(drain(l.store.Scan(stream.Scan{Request: l.req}, filterFor(`{id=~"m.+"}`).WithContext(ctx, func() {}))))
 		if first, again := l.list(), l.list(); first < 100 || again > 10 {
 			t.Errorf("the selector was tried %d times, and then %d", first, again)
 		}

@@ -81,7 +81,7 @@ func leaveAlone() {
 func (m *meters) readDay(n int64, match string, want int) {
 	m.Helper()
 	req := stream.Request{Start: m.first + n*day, End: m.first + (n+1)*day - 1}
-	for _, record := range must(drain(m.store.Scan(req, filterFor(match)))) {
+	for _, record := range must(drain(m.store.Scan(stream.Scan{Request: req}, filterFor(match)))) {
 		want -= record.Summary().Count
 	}
 	if want != 0 {
@@ -232,7 +232,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 		}
 		holds(t, s, m)
 		req, one := stream.Request{End: series.MaxTime}, filterFor(`{id="meter-0000001"}`)
-		check(t, compare(must(drain(s.Scan(req, one))), m.records(req, one)))
+		check(t, compare(must(drain(s.Scan(stream.Scan{Request: req}, one))), m.records(req, one)))
 	})
 }
 
@@ -265,7 +265,7 @@ func TestALastMergeRestsWhileAScanIsOpen(t *testing.T) {
 		}
 		alone := rest(lastMerge, func() {})
 		besideWrites := rest(lastMerge, func() { save(t, s, numbered(0), evenly(epoch, 1, 1, 1)) })
-		defer must(s.Scan(stream.Request{End: series.MaxTime}, everything)).Close()
+		defer must(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)).Close()
 		besideScan, ofUpkeep := rest(lastMerge, func() {}), rest(merge, func() {})
 		if alone != 0 || besideWrites < turn || besideScan < 5*turn || ofUpkeep != 0 {
 			t.Errorf("the rests are %v, %v, %v and %v", alone, besideWrites, besideScan, ofUpkeep)

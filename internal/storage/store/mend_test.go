@@ -44,11 +44,11 @@ func TestReplicasThatAreAllDamagedMendOneAnother(t *testing.T) {
 		scrubAll(t, s)
 	}
 	for r, s := range stores {
-		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrCorrupt) {
+		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("a scan of replica %d gave %v", r, err)
 		}
 		req, first := stream.Request{End: series.MaxTime}, filterFor(`{id="meter-0000000"}`)
-		check(t, compare(must(drain(s.Scan(req, first))), m.records(req, first)))
+		check(t, compare(must(drain(s.Scan(stream.Scan{Request: req}, first))), m.records(req, first)))
 		save(t, s, numbered(0), evenly(epoch+20*day, 1, 1, 1))
 	}
 	m.set(numbered(0), epoch+20*day, 1)
@@ -143,7 +143,7 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 		t.Errorf("a verdict by samples from the future is admitted: %v", err)
 	}
 	for i, cmd := range log {
-		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
+		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrOutOfStep) {
 			t.Fatalf("%d entries before the peer's place, a scan gave %v", len(log)-i, err)
 		}
 		must(apply(s, cmd))
@@ -164,7 +164,7 @@ func TestAStoreThatAMendHasPutAheadIsCopiedAsItIs(t *testing.T) {
 	defer snapshot.Close()
 	check(t, Restore(fs, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
 	copied := openStore(t, Options{FS: fs})
-	if _, err := drain(copied.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
+	if _, err := drain(copied.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrOutOfStep) {
 		t.Fatalf("before the peer's place, a scan of the copy gave %v", err)
 	}
 	must(apply(copied, cmd))
@@ -314,7 +314,7 @@ func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 		flipBit(t, s.fs, f.disk.Path, 0.02+0.05*float64(r))
 		flipBit(t, s.fs, f.disk.Path, float64(f.Postings.Offset+8)/float64(f.Size)) // or it would need no peer
 		scrubAll(t, s)
-		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrCorrupt) {
+		if _, err := drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("a scan of replica %d gave %v", r, err)
 		}
 		stores[r] = s

@@ -254,16 +254,17 @@ func (h *history) scan(r *replica) {
 		filter, req.Start, req.End = must(selector.Compile(job.Selectors)), min(a, b), max(a, b)-1
 	}
 	if max(req.Start, series.MinTime) < h.cutoff && req.Content <= stream.Digests {
-		if _, err := r.Scan(req, filter); err == nil {
+		if _, err := r.Scan(stream.Scan{Request: req}, filter); err == nil {
 			h.t.Fatal("a scan may start before the cutoff")
 		}
 		req.Start = h.cutoff
 	}
+	withArchive := stream.Scan{Request: req}
 	if r.archive != nil {
-		req.Archive = r.archive.Batch()
-		defer req.Archive.Close()
+		withArchive.Archive = r.archive.Batch()
+		defer withArchive.Archive.Close()
 	}
-	scan := must(r.Scan(req, filter))
+	scan := must(r.Scan(withArchive, filter))
 	got := must(drain(&interrupted{scan, func() {
 		if h.rand.IntN(200) == 0 {
 			h.retry(r, func() error { return r.Flush(context.Background()) })
@@ -276,7 +277,7 @@ func (h *history) scan(r *replica) {
 	// These lists are asked for after every scan, so they come from inventories.
 	for _, content := range []stream.Content{stream.LabelNames, stream.LabelValues} {
 		list := stream.Request{Start: req.Start, End: req.End, Content: content, Label: "id"}
-		if err := compare(must(drain(r.Scan(list, everything))), h.model.records(list, everything)); err != nil {
+		if err := compare(must(drain(r.Scan(stream.Scan{Request: list}, everything))), h.model.records(list, everything)); err != nil {
 			h.t.Fatalf("at index %d, %+v: %v", len(h.log), list, err)
 		}
 	}

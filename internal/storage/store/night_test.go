@@ -38,7 +38,7 @@ func nightStore(t *testing.T, opts Options, count, samples int) (*Store, []serie
 func coldScan(t *testing.T, fs vfs.FS, req stream.Request, match string) ([]stream.Record, *slowDisk) {
 	slow := &slowDisk{FS: fs}
 	s := openStore(t, Options{FS: slow})
-	records := must(drain(s.Scan(req, filterFor(match))))
+	records := must(drain(s.Scan(stream.Scan{Request: req}, filterFor(match))))
 	synctest.Wait()
 	check(t, s.Close())
 	return records, slow
@@ -107,7 +107,7 @@ func TestAScanReusesTheMemoryOfTheLast(t *testing.T) {
 	s, keys := nightStore(t, Options{}, 1000, 300)
 	req, filter := stream.Request{End: day, Through: keys[300]}, filterFor(`{plan!="none",phase=~".+"}`)
 	scan := func() {
-		source := must(s.Scan(req, filter))
+		source := must(s.Scan(stream.Scan{Request: req}, filter))
 		defer source.Close()
 		for range 300 {
 			must(source.Next())

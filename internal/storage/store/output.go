@@ -163,7 +163,7 @@ func (w *segmentWriter) copy(files []*tableFile, fresh []*table.Fresh, r *reader
 	if err != nil {
 		return err
 	}
-	walk := newWalk(r, &stream.Request{Content: stream.Samples})
+	walk := newWalk(r, &stream.Scan{Request: stream.Request{Content: stream.Samples}})
 	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), w.from, w.through.Key)
 	for err == nil && walk.row.Key != nil {
 		if bytes.Equal(walk.row.Key, w.through.Key) {

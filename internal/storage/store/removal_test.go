@@ -97,7 +97,7 @@ func TestExpiredDaysGoBesideASampleACenturyAhead(t *testing.T) {
 func TestACutoffEndsAScanThatItOvertakes(t *testing.T) {
 	s := newStore(t, Options{})
 	saveMinute(t, s, model{}, 0, 2, epoch)
-	scan := must(s.Scan(stream.Request{Start: epoch, End: epoch + day}, everything))
+	scan := must(s.Scan(stream.Scan{Request: stream.Request{Start: epoch, End: epoch + day}}, everything))
 	defer scan.Close()
 	must(scan.Next())
 	must(apply(s, CutoffCommand(epoch+day)))
@@ -110,7 +110,7 @@ func TestGraceLastsADayAndEndsWithAPurge(t *testing.T) {
 	s := newStore(t, Options{})
 	saveMinute(t, s, model{}, 0, 1, epoch+day)
 	read := func(start int64) error {
-		scan, err := s.Scan(stream.Request{Start: start, End: epoch + 2*day - 1, Grace: true}, everything)
+		scan, err := s.Scan(stream.Scan{Request: stream.Request{Start: start, End: epoch + 2*day - 1, Grace: true}}, everything)
 		if err != nil {
 			return err
 		}

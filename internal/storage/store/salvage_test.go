@@ -260,7 +260,7 @@ func (f peerFunc) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 
 func shownBy(t *testing.T, s *Store) model {
 	shown, decoder := model{}, new(chunk.Decoder)
-	for _, record := range must(drain(s.Scan(stream.Request{End: series.MaxTime}, everything))) {
+	for _, record := range must(drain(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, everything))) {
 		samples, err := record.Samples(decoder)
 		check(t, err)
 		shown.add(record.Key(), samples)

@@ -124,7 +124,7 @@ func TestMemoryIsBounded(t *testing.T) {
 
 func measureScan(s *Store) (samples, peak int64) {
 	base := liveHeap()
-	source := must(s.Scan(stream.Request{End: series.MaxTime}, filterFor(`{id=~".*[0-9a-f].*"}`)))
+	source := must(s.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, filterFor(`{id=~".*[0-9a-f].*"}`)))
 	defer source.Close()
 	for n := 0; ; n++ {
 		r, err := source.Next()
@@ -148,7 +148,7 @@ func TestCostFollowsTheResult(t *testing.T) {
 	scan := func(match string, start int64) (records int, pages int64) {
 		metered.pages.Store(0)
 		req := stream.Request{Start: start, End: series.MaxTime, Content: stream.Digests}
-		found := must(drain(s.Scan(req, filterFor(match))))
+		found := must(drain(s.Scan(stream.Scan{Request: req}, filterFor(match))))
 		return len(found), metered.pages.Load()
 	}
 	_, whole := scan("*", 0)
@@ -183,7 +183,7 @@ func TestALongFruitlessScanReportsProgress(t *testing.T) {
 		saveMinute(t, s, model{}, 0, count, 0)
 		save(t, s, numbered(3*count+5), evenly(0, 1, 2, 1))
 		for match, start := range map[string]int64{`{id=~".*x.*|meter-012000."}`: 0, "*": 1} {
-			source := must(s.Scan(stream.Request{Start: start, End: day}, filterFor(match)))
+			source := must(s.Scan(stream.Scan{Request: stream.Request{Start: start, End: day}}, filterFor(match)))
 			if first := must(source.Next()); first.Kind() != stream.Progress || bytes.Compare(first.Key(), last) >= 0 {
 				t.Errorf("with %d bytes, the first record of %s is of kind %d at %v", memory, match, first.Kind(), first.Key())
 			}
@@ -198,7 +198,7 @@ func TestAWaitingScanKeepsNoSealedMemtable(t *testing.T) {
 	s, m := newStore(t, Options{}), model{}
 	saveMinute(t, s, m, 0, 10, 0)
 	req := stream.Request{End: series.MaxTime}
-	source := must(s.Scan(req, everything))
+	source := must(s.Scan(stream.Scan{Request: req}, everything))
 	must(source.Next())
 	first := weak.Make(s.view.Load().active)
 	flush(t, s)
@@ -306,7 +306,7 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 		flush(t, s)
 		check(t, s.Close())
 		slow := &slowDisk{FS: mem}
-		records := must(drain(openStore(t, Options{FS: slow}).Scan(stream.Request{End: day}, filterFor(`{id=~".*0"}`))))
+		records := must(drain(openStore(t, Options{FS: slow}).Scan(stream.Scan{Request: stream.Request{End: day}}, filterFor(`{id=~".*0"}`))))
 		if len(records) != count/10 || slow.waits > len(records)/10 {
 			t.Errorf("%d series took %d reads that were not announced", len(records), slow.waits)
 		}
@@ -337,7 +337,7 @@ func TestAColdScanOfDigestsAnnouncesTheChunksOfFragmentsThatInterleave(t *testin
 		check(t, s.Close())
 		slow := &slowDisk{FS: mem}
 		s = openStore(t, Options{FS: slow})
-		records := must(drain(s.Scan(stream.Request{End: day, Content: stream.Digests}, filterFor(`{id=~".*0"}`))))
+		records := must(drain(s.Scan(stream.Scan{Request: stream.Request{End: day, Content: stream.Digests}}, filterFor(`{id=~".*0"}`))))
 		if segments := len(s.view.Load().Segments); segments != 2 || len(records) != count/10 || slow.waits > len(records) {
 			t.Errorf("%d series in %d segments took %d reads that were not announced", len(records), segments, slow.waits)
 		}

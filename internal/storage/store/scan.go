@@ -34,7 +34,7 @@ const (
 // If req wants samples or their digests and starts before the Cutoff, the scan fails with
 // fault.Expired unless it asks for Hidden ones, even if the Cutoff passes its start midway. Grace allows a day more.
 // Lists of series and labels only leave the hidden time out.
-func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
+func (s *Store) Scan(req stream.Scan, filter selector.Filter) (stream.Source, error) {
 	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
 	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
 		return newLabelScan(s, req, filter)
@@ -51,7 +51,7 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 // sealed memtables in memory nor merged segments on disk.
 type scan struct {
 	store  *Store
-	req    stream.Request
+	req    stream.Scan
 	filter *selector.Prefilter
 	shared *tree.SharedPages
 	// listing, if set, passes over the series that would add nothing to a list of labels.
@@ -84,7 +84,7 @@ type scan struct {
 	err      error
 }
 
-func newScan(s *Store, req stream.Request, filter selector.Filter) *scan {
+func newScan(s *Store, req stream.Scan, filter selector.Filter) *scan {
 	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
 }
 
@@ -186,10 +186,10 @@ func (s *scan) tableCursors(files standIns) []table.Cursor {
 	} else if s.narrow != nil {
 		numbers = s.narrow(s)
 	}
-	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
+	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req.Request))
 	var unfiltered *table.Selection
 	if files.exact != nil {
-		unfiltered = table.NewSelection(everything, s.listing, piece.WithinSample(&s.req))
+		unfiltered = table.NewSelection(everything, s.listing, piece.WithinSample(&s.req.Request))
 	}
 	return append(files.tableCursors(numbers, selection, unfiltered), tableCursors(nil, fresh, numbers, selection)...)
 }

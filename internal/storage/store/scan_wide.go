@@ -12,7 +12,7 @@ const wideReadAheadBytes = 22 << 10
 
 // widen borrows for a reader of more segments than ScanBytes is made for. It takes each series through all of them,
 // so a cursor that cannot keep its page reads that again for every series. The pages come first, and then reading ahead.
-func (r *reader) widen(req *stream.Request) {
+func (r *reader) widen(req *stream.Scan) {
 	var pages, ahead int64
 	for _, f := range r.segments {
 		pages += int64(2*f.CursorBytes() + segment.IdleCursorBytes) // used buffers may be twice as large

@@ -23,9 +23,9 @@ func testAYearReadsNoMoreThanItsMonths(t *testing.T) {
 		flush(t, s)
 	}
 	pagesRead := func(first, end, lendable int64) int64 {
-		req := stream.Request{Start: first * day, End: end*day - 1, Borrow: func(bytes int64) int64 { return min(bytes, lendable) }}
+		req := stream.Scan{Borrow: func(bytes int64) int64 { return min(bytes, lendable) }, Request: stream.Request{Start: first * day, End: end*day - 1}}
 		before := disk.pages.Load()
-		check(t, compare(must(drain(s.Scan(req, everything))), m.records(req, everything)))
+		check(t, compare(must(drain(s.Scan(req, everything))), m.records(req.Request, everything)))
 		return disk.pages.Load() - before
 	}
 	var months int64

@@ -81,7 +81,7 @@ func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
 	s, m := churned(t, vfs.NewMem(), count)
 	for _, match := range []string{"*", `{zone=~"0|2"}`} {
 		req, filter := stream.Request{Start: epoch + day, End: epoch + 2*day}, filterFor(match)
-		source := must(s.Scan(req, filter))
+		source := must(s.Scan(stream.Scan{Request: req}, filter))
 		var records []stream.Record
 		for record, err := source.Next(); !errors.Is(err, io.EOF); record, err = source.Next() {
 			if must(record, err).Kind() != stream.Progress {
@@ -122,7 +122,7 @@ func listLabelsAndCountPages(t *testing.T) {
 				req.Content = stream.LabelNames
 			}
 			before := metered.pages.Load()
-			check(t, compare(must(drain(s.Scan(req, everything))), m.records(req, everything)))
+			check(t, compare(must(drain(s.Scan(stream.Scan{Request: req}, everything))), m.records(req, everything)))
 			// On the second day, four zones in five have ended. Only a look at all their series shows that.
 			if pages := metered.pages.Load() - before; pages > 40 && (label != "zone" || start == epoch) {
 				t.Errorf("listing %q from %d took %d pages of samples", label, start, pages)

@@ -42,7 +42,7 @@ func (s state) isUnswept() bool { return s.Removed > s.Swept }
 // and then drops it. A write after the mark takes the mark off, and one before it is found.
 func (s *Store) Sweep(ctx context.Context, propose func(context.Context, []byte) error) error {
 	removed := s.view.Load().state.Removed
-	req := stream.Request{Start: series.MinTime, End: series.MaxTime, Content: stream.Keys}
+	req := stream.Scan{Request: stream.Request{Start: series.MinTime, End: series.MaxTime, Content: stream.Keys}}
 	for {
 		empty, last, err := s.findEmpty(ctx, req)
 		if err != nil {
@@ -62,7 +62,7 @@ func (s *Store) Sweep(ctx context.Context, propose func(context.Context, []byte)
 }
 
 func (s *Store) drop(
-	ctx context.Context, req stream.Request, empty *roaring64.Bitmap, propose func(context.Context, []byte) error,
+	ctx context.Context, req stream.Scan, empty *roaring64.Bitmap, propose func(context.Context, []byte) error,
 ) error {
 	mark, err := command.WithNumbers(command.Mark, 0, empty)
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *Store) drop(
 }
 
 // findEmpty returns the series without samples. If it stops at sweepSeries of them, last is the key of the last.
-func (s *Store) findEmpty(ctx context.Context, req stream.Request) (_ *roaring64.Bitmap, last series.Key, _ error) {
+func (s *Store) findEmpty(ctx context.Context, req stream.Scan) (_ *roaring64.Bitmap, last series.Key, _ error) {
 	sc := newScan(s, req, everything)
 	sc.req.Hidden, sc.listed = true, allNumbers
 	sc.list = func(sc *scan, row table.Row) (bool, error) {

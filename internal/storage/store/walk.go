@@ -18,8 +18,8 @@ import (
 type walk struct {
 	rows     table.Merged
 	reader   *reader
-	req      *stream.Request // says which series and chunks the reader needs
-	flushing chan struct{}   // holds a token for each flush under way
+	req      *stream.Scan  // says which series and chunks the reader needs
+	flushing chan struct{} // holds a token for each flush under way
 
 	row     table.Row
 	ahead   []table.Row // the rest of the first batch
@@ -65,7 +65,7 @@ const maxColdBatches = 32
 var idleWalks reuse.Pool[walk]
 
 // newWalk returns a walk for the reader of a request.
-func newWalk(r *reader, req *stream.Request) *walk {
+func newWalk(r *reader, req *stream.Scan) *walk {
 	w := idleWalks.Take()
 	*w = walk{
 		reader: r, req: req, recodes: r.union.Recodes,

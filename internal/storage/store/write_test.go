@@ -91,7 +91,7 @@ func FuzzPrepare(f *testing.F) {
 		}
 		must(apply(s, cmd))
 		flush(t, s)
-		must(drain(s.Scan(stream.Request{Start: math.MinInt64, End: math.MaxInt64}, everything)))
+		must(drain(s.Scan(stream.Scan{Request: stream.Request{Start: math.MinInt64, End: math.MaxInt64}}, everything)))
 	})
 }
 

@@ -38,8 +38,8 @@ func BenchmarkExport(b *testing.B) {
 				b.ReportMetric(size/samples, "B/sample")
 			})
 		}
-		run("pieces", func(*testing.B) { drain(g.Scan(request(stream.Samples), filter)) })
-		run("digests", func(*testing.B) { drain(g.Scan(request(stream.Digests), filter)) })
+		run("pieces", func(*testing.B) { drain(g.Scan(stream.Scan{Request: request(stream.Samples)}, filter)) })
+		run("digests", func(*testing.B) { drain(g.Scan(stream.Scan{Request: request(stream.Digests)}, filter)) })
 		var decoder chunk.Decoder
 		run("verify", func(b *testing.B) {
 			for _, r := range pieces {
@@ -72,7 +72,7 @@ func BenchmarkSelect(b *testing.B) {
 		b.Run(c[0], func(b *testing.B) {
 			filter := compile(b, c[1])
 			for b.Loop() {
-				drain(g.Scan(wholeDay(stream.Samples), filter))
+				drain(g.Scan(stream.Scan{Request: wholeDay(stream.Samples)}, filter))
 			}
 		})
 	}
@@ -88,7 +88,7 @@ func BenchmarkReopen(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			filter := compile(b, text)
 			for b.Loop() {
-				if _, err := g.Scan(req, filter).Next(); err != nil {
+				if _, err := g.Scan(stream.Scan{Request: req}, filter).Next(); err != nil {
 					b.Fatal(err)
 				}
 			}

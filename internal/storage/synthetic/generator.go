@@ -44,14 +44,14 @@ func New(cfg topology.Synthetic, firstShards, shard, replica int) *Generator {
 }
 
 // Scan returns the records that answer req, whose selectors filter is compiled from.
-func (g *Generator) Scan(req stream.Request, filter selector.Filter) stream.Source {
+func (g *Generator) Scan(req stream.Scan, filter selector.Filter) stream.Source {
 	req.Start, req.End = max(req.Start, series.MinTime), min(req.End, series.MaxTime)
 	var patterns []pattern
 	if req.Start <= req.End {
 		patterns = g.fleet.compile(filter)
 	}
 	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
-		return newLabelScan(g, req, patterns)
+		return newLabelScan(g, req.Request, patterns)
 	}
 	return newSeriesScan(g, req, patterns)
 }

@@ -49,7 +49,7 @@ func compile(t testing.TB, texts ...string) selector.Filter {
 // scan returns a stream's records, having checked their order, and counts its Progress records.
 func scan(t testing.TB, g *synthetic.Generator, req stream.Request, filter selector.Filter) (records []stream.Record, progress int) {
 	t.Helper()
-	source := g.Scan(req, filter)
+	source := g.Scan(stream.Scan{Request: req}, filter)
 	defer source.Close()
 	for cursor := req.After.Clone(); ; {
 		r, err := source.Next()
@@ -249,7 +249,7 @@ func TestLongSearchesReportProgress(t *testing.T) {
 	for _, content := range []stream.Content{stream.Samples, stream.Keys, stream.LabelNames, stream.LabelValues} {
 		// Nothing reports in the first second of a minute.
 		req := stream.Request{Start: midnight, End: midnight + 1, Content: content, Label: "device"}
-		source := g.Scan(req, compile(t, everything))
+		source := g.Scan(stream.Scan{Request: req}, compile(t, everything))
 		if r, err := source.Next(); err != nil || r.Kind() != stream.Progress {
 			t.Errorf("content %d: got %q, %v", content, r, err)
 		}
@@ -407,7 +407,7 @@ func TestOpenScansStayWithinScanBytes(t *testing.T) {
 		req.Label = "device"
 		sources := make([]stream.Source, 100)
 		for i := range sources {
-			sources[i] = g.Scan(req, compile(t, everything))
+			sources[i] = g.Scan(stream.Scan{Request: req}, compile(t, everything))
 			for range 50 {
 				if _, err := sources[i].Next(); err != nil {
 					t.Fatal(err)

@@ -14,7 +14,7 @@ const stepsPerProgress = 8192
 // A seriesScan yields the Piece, Digest or Name records of the selected series.
 type seriesScan struct {
 	g    *Generator
-	req  stream.Request
+	req  stream.Scan
 	walk walk
 	// resumed is the number of the series that the request's cursor lies in, which
 	// goes on at resumeAt.
@@ -26,7 +26,7 @@ type seriesScan struct {
 	record stream.Record
 }
 
-func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *seriesScan {
+func newSeriesScan(g *Generator, req stream.Scan, patterns []pattern) *seriesScan {
 	s := &seriesScan{g: g, req: req, resumed: none, from: req.End + 1}
 	first, end := int64(0), g.fleet.size
 	var found bool
@@ -45,7 +45,7 @@ func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *series
 			s.resumed, s.resumeAt = first, max(req.Start, req.After.Time+1)
 		}
 	}
-	s.walk = newWalk(g.placementFor(req), patterns, first, end)
+	s.walk = newWalk(g.placementFor(req.Request), patterns, first, end)
 	return s
 }
 

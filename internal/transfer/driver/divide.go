@@ -76,8 +76,9 @@ func inTurn(ranges []Range) (unfinished []int) {
 
 // combinesSeries is false for a query that does not compile, which the servers then explain.
 func combinesSeries(q fetch.Query) bool {
-	plan, err := promql.Compile(stream.Request{
-		Query: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Zone: q.Zone, ZoneRules: q.ZoneRules,
+	plan, err := promql.Compile(stream.Query{
+		PromQL: q.PromQL, Step: q.Step, Zone: q.Zone, ZoneRules: q.ZoneRules,
+		Request: stream.Request{Start: q.Start, End: q.End},
 	})
 	return q.PromQL != "" && err == nil && plan.CombinesSeries()
 }

@@ -18,7 +18,10 @@ func (j Job) selectors() ([]selector.Selector, error) {
 	if q.PromQL == "" {
 		return selector.Parse(q.Match...)
 	}
-	plan, err := promql.Compile(stream.Request{Query: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Zone: q.Zone, ZoneRules: q.ZoneRules})
+	plan, err := promql.Compile(stream.Query{
+		PromQL: q.PromQL, Step: q.Step, Zone: q.Zone, ZoneRules: q.ZoneRules,
+		Request: stream.Request{Start: q.Start, End: q.End},
+	})
 	if err != nil {
 		return nil, err
 	}

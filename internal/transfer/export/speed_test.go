@@ -47,7 +47,7 @@ func (r *replay) Next(context.Context) (frame *flow.Buffer, err error) {
 func serveReplay(b *testing.B) (url string, samples int) {
 	const midnight = 1798934400000 // 2027-01-03
 	day := stream.Request{Start: midnight, End: midnight + synthetic.DayMillis - 1, Selectors: []selector.Selector{{}}}
-	source := synthetic.New(topology.Synthetic{Series: 200_000, Seed: 1}, 1, 0, 0).Scan(day, selector.Filter{{}})
+	source := synthetic.New(topology.Synthetic{Series: 200_000, Seed: 1}, 1, 0, 0).Scan(stream.Scan{Request: day}, selector.Filter{{}})
 	defer source.Close()
 	frames := []*flow.Buffer{flow.NewBuffer(flow.MaxBuffer)}
 	for {
@@ -66,7 +66,7 @@ func serveReplay(b *testing.B) (url string, samples int) {
 
 	mux := http.NewServeMux()
 	config := endpoints.Config{Topology: topology.Hold(&topology.Topology{Shards: 1}), Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
-	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Request, _ query.Client) (backend.Source, error) {
+	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Query, _ query.Client) (backend.Source, error) {
 		return &replay{ctx, frames}, nil
 	})
 	server := httptest.NewServer(mux)

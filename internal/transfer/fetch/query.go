@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// A Query describes an export. Its fields mean what they do in a stream.Request.
+// A Query describes an export. Its fields mean what they do in a stream.Query.
 type Query struct {
 	Match        []string
 	PromQL       string // in place of Match

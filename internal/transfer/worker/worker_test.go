@@ -57,7 +57,7 @@ func runTask(t *testing.T, options apitest.Options, work task.Task, url string, 
 	work.ID, work.List = "1", true
 	_, err := w.Run(ctx, work, func(ctx context.Context, bytes int64, _ func()) (Source, error) {
 		reserved = bytes
-		return tree.Open(ctx, stream.Request{End: series.MaxTime}, query.Client{Overhead: bytes})
+		return tree.Open(ctx, stream.Query{Request: stream.Request{End: series.MaxTime}}, query.Client{Overhead: bytes})
 	})
 	if tree.Held() != 0 {
 		t.Errorf("the task has left %d queries and frames", tree.Held())

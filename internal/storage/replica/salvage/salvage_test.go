@@ -80,7 +80,7 @@ func newReplica(t *testing.T) *replica {
 
 func (r *replica) shown() values {
 	all, decoder := values{}, new(chunk.Decoder)
-	scan := must(r.Scan(stream.Request{End: series.MaxTime}, selector.Filter{{}}))
+	scan := must(r.Scan(stream.Scan{Request: stream.Request{End: series.MaxTime}}, selector.Filter{{}}))
 	defer scan.Close()
 	for record, err := scan.Next(); !errors.Is(err, io.EOF); record, err = scan.Next() {
 		samples := must(must(record, err).Samples(decoder))
