@@ -9,7 +9,9 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/ingest"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
@@ -67,8 +69,12 @@ func newQueryServer(n *node) (*queryServer, error) {
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled, Abandon: q.engine.AbandonTask, Coordinator: q.writer,
 	})
-	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
-		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled})
+	outcomes := respond.NewOutcomes(n.Log, n.metrics)
+	prom.Register(n.mux, prom.Config{
+		Engine: q.engine, Coordinator: q.writer, Topology: n.topology, Ledger: n.ledger,
+		Log: n.Log, Metrics: n.metrics, Outcomes: outcomes, Cancelled: cancelled,
+	})
+	ingest.Register(n.mux, ingest.Config{Coordinator: q.writer, Ledger: n.ledger, Log: n.Log, Outcomes: outcomes})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	service := status.New(status.Config{

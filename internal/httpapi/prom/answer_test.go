@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 )
 
 // An endingContext is cancelled by a certain look at it.
@@ -27,7 +29,7 @@ func TestSortingAnAnswerCanBeCancelled(t *testing.T) {
 	const series = 5000
 	f := newIdleFixture(t)
 	for i := range series {
-		f.hold(keyOf(i*7919%series), minutes(1, i))
+		f.hold(promtest.Key(i*7919%series), promtest.Minutes(1, i))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -26,8 +27,8 @@ func TestACancelledQueryDoesNotWaitForItsReader(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newIdleFixture(t)
 			for i := range 2000 {
-				f.hold(keyOf(i), minutes(100, i))
-				f.records = append(f.records, stream.AppendName(nil, keyOf(i)))
+				f.hold(promtest.Key(i), promtest.Minutes(100, i))
+				f.records = append(f.records, stream.AppendName(nil, promtest.Key(i)))
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

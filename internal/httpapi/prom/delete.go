@@ -14,6 +14,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/httpapi/ticket"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
@@ -31,14 +33,14 @@ var deletionParameters = []string{"match[]", "start", "end"}
 func (s *server) serveDelete(w http.ResponseWriter, r *http.Request) {
 	err := s.deleteSeries(w, r)
 	if err == nil {
-		s.conclude(w, r, "delete_series", http.StatusNoContent, nil)
+		s.outcomes.Record(w, r, "delete_series", http.StatusNoContent, nil)
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	s.conclude(w, r, "delete_series", statusOf(err), err)
+	s.outcomes.Record(w, r, "delete_series", respond.PrometheusStatus(err), err)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(statusOf(err))
+	w.WriteHeader(respond.PrometheusStatus(err))
 	_ = json.NewEncoder(w).Encode(outcomeOf(err, false)) // fails only if the client is gone
 }
 
@@ -72,7 +74,7 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 			"selectors", form.All("match[]"), "start", req.Start, "end", req.End, "error", err)
 		return err
 	}
-	if !needsTicket(r) {
+	if !ticket.IsNeeded(r) {
 		return carryOut(r.Context())
 	}
 	scope := wire.Scope{Selectors: req.Selectors, Start: req.Start, End: req.End}
@@ -81,7 +83,7 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	err = s.withTicket(r.Context(), r.Header.Get(writeproto.TicketHeader), write.Edit{Scope: scope, Hash: sha256.Sum256(text), Run: carryOut})
-	return offerTicket(w, r, err, curlData(form))
+	return ticket.Offer(w, r, err, curlData(form))
 }
 
 // curlData returns the options that send a deletion's parameters.
@@ -89,7 +91,7 @@ func curlData(form *params.Form) string {
 	var options []string
 	for _, name := range deletionParameters {
 		for _, value := range form.All(name) {
-			options = append(options, "-d "+shellQuote(name+"="+url.QueryEscape(value)))
+			options = append(options, "-d "+ticket.ShellQuote(name+"="+url.QueryEscape(value)))
 		}
 	}
 	return strings.Join(options, " ")

@@ -1,26 +1,22 @@
 package prom
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
-	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -62,7 +58,8 @@ func newFixture(t testing.TB) *fixture {
 func newIdleFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
 	cfg := Config{Topology: topology.Hold(new(topology.Topology)), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
-	f.server = newServer(cfg, f.openScripted, inBatches(saveNothing))
+	cfg.Outcomes = respond.NewOutcomes(cfg.Log, cfg.Metrics)
+	f.server = newServer(cfg, f.openScripted)
 	f.withTicket = func(ctx context.Context, _ string, edit write.Edit) error {
 		return edit.Run(ctx)
 	}
@@ -73,32 +70,6 @@ func newIdleFixture(t testing.TB) *fixture {
 		}
 	})
 	return f
-}
-
-// inBatches stands in for a coordinator that keeps its series, up to half of what is prepaid for them.
-func inBatches(save func(context.Context, []write.Series, int64) (write.Result, error)) coordinatorFunc {
-	return func(ctx context.Context, _ wire.Kind, source write.Source, prepaid int64) (write.Result, error) {
-		var batch []write.Series
-		var held int64
-		source.Read(func(key series.Key, samples *chunk.Samples) bool {
-			kept := chunk.Samples{Times: slices.Clone(samples.Times), Values: slices.Clone(samples.Values)}
-			batch = append(batch, write.Series{Key: slices.Clone(key), Samples: kept})
-			held += int64(len(key) + 16*samples.Len())
-			return held < prepaid/2
-		})
-		source.Shrink(held, false)
-		if len(batch) == 0 {
-			return write.Result{}, nil
-		}
-		return save(ctx, batch, min(held, prepaid))
-	}
-}
-
-func saveNothing(_ context.Context, batch []write.Series, _ int64) (result write.Result, _ error) {
-	for _, s := range batch {
-		result.Saved += s.Len()
-	}
-	return result, nil
 }
 
 func (f *fixture) openScripted(_ context.Context, req stream.Query, _ query.Client) (backend.Source, error) {
@@ -163,57 +134,9 @@ func (f *fixture) hold(key series.Key, samples chunk.Samples) {
 	f.records = append(f.records, stream.AppendProgress(nil, key))
 }
 
-type reply struct {
-	status int
-	header http.Header
-	body   []byte
-	cut    error // why the body did not end properly
-}
-
-func (f *fixture) do(method, path string, body io.Reader, header ...string) reply {
-	f.t.Helper()
-	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+path, body)
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	for pair := range slices.Chunk(header, 2) {
-		request.Header.Set(pair[0], pair[1])
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return reply{response.StatusCode, response.Header, content, err}
-}
-
-func (r reply) expect(t testing.TB, status int, phrase string) {
-	t.Helper()
-	if r.status != status || !bytes.Contains(r.body, []byte(phrase)) {
-		t.Errorf("got %d %.300q, want %d with %q", r.status, r.body, status, phrase)
-	}
-}
-
-func pack(t testing.TB, m interface{ Marshal() ([]byte, error) }) []byte {
-	message, err := m.Marshal()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return snappy.Encode(nil, message)
-}
-
-func keyOf(i int) series.Key {
-	key, _ := series.NewKey(series.Label{Name: "__name__", Value: "volts"}, series.Label{Name: "id", Value: fmt.Sprintf("%07d", i)})
-	return key
-}
-
-// minutes returns n samples of a noisy gauge.
-func minutes(n, seed int) (s chunk.Samples) {
-	for i := range n {
-		s.Append(1767225600000+int64(i)*time.Minute.Milliseconds(), float64(23000+series.Mix(uint64(seed<<32+i))%200)/100)
-	}
-	return s
-}
-
 func (*scriptedResult) ID() string { return "scripted" }
+
+func (f *fixture) do(method, path string, content io.Reader, header ...string) promtest.Reply {
+	f.t.Helper()
+	return promtest.Do(f.t, method, f.url+path, content, header...)
+}

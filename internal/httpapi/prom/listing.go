@@ -36,7 +36,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		l := &list{out: respond.NewCompressor(w, r, s.ledger), content: content}
 		defer l.out.Release()
 		err := s.list(w, r, l)
-		s.conclude(w, r, endpoint, statusOf(err), err)
+		s.outcomes.Record(w, r, endpoint, respond.PrometheusStatus(err), err)
 
 		outcome := outcomeOf(err, l.truncated)
 		outcome.Warnings = result.WithOverrides(outcome.Warnings, l.overrides.All())
@@ -47,7 +47,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 		case err == nil:
 			l.out.End(append([]byte(listOpening+"],"), ending[1:]...), false)
 		default:
-			w.WriteHeader(statusOf(err))
+			w.WriteHeader(respond.PrometheusStatus(err))
 			_, _ = w.Write(ending) // fails only if the client is gone
 		}
 	}

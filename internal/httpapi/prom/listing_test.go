@@ -9,11 +9,12 @@ import (
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-func (f *fixture) get(path string) reply { return f.do(http.MethodGet, path, nil) }
+func (f *fixture) get(path string) promtest.Reply { return f.do(http.MethodGet, path, nil) }
 
 func (f *fixture) client() *client.Client {
 	c, err := client.New(client.Config{Servers: []string{f.url}})
@@ -26,19 +27,19 @@ func (f *fixture) client() *client.Client {
 
 func TestListEnvelopes(t *testing.T) {
 	f := newFixture(t)
-	f.get("/api/v1/labels").expect(t, 200, `{"data":[],"status":"success"}`)
+	f.get("/api/v1/labels").Expect(t, 200, `{"data":[],"status":"success"}`)
 	if req := f.lastRequest(); req.Content != stream.LabelNames || len(req.Selectors) != 1 || len(req.Selectors[0]) != 0 || req.Start != series.MinTime || req.End != series.MaxTime {
 		t.Errorf("got %+v", req)
 	}
 
 	f.records = []stream.Record{stream.AppendName(nil, series.AppendField(nil, "a\x00\"")), stream.AppendProgress(nil, nil), stream.AppendName(nil, series.AppendField(nil, "b"))}
-	f.get("/api/v1/label/x/values?limit=2").expect(t, 200, `{"data":["a\u0000\"","b"],"status":"success"}`)
-	f.get("/api/v1/label/x/values?limit=1").expect(t, 200, `{"data":["a\u0000\""],"status":"success","warnings":["results truncated due to limit"]}`)
+	f.get("/api/v1/label/x/values?limit=2").Expect(t, 200, `{"data":["a\u0000\"","b"],"status":"success"}`)
+	f.get("/api/v1/label/x/values?limit=1").Expect(t, 200, `{"data":["a\u0000\""],"status":"success","warnings":["results truncated due to limit"]}`)
 
-	f.records = []stream.Record{stream.AppendName(nil, keyOf(1))}
+	f.records = []stream.Record{stream.AppendName(nil, promtest.Key(1))}
 	form := strings.NewReader("match[]=a&match[]=b&start=1.5&end=" + "292277025-08-18T07:12:54.999999999Z")
 	f.do(http.MethodPost, "/api/v1/series", form, "Content-Type", "application/x-www-form-urlencoded").
-		expect(t, 200, `{"data":[{"__name__":"volts","id":"0000001"}],"status":"success"}`)
+		Expect(t, 200, `{"data":[{"__name__":"volts","id":"0000001"}],"status":"success"}`)
 	if req := f.lastRequest(); req.Content != stream.Keys || len(req.Selectors) != 2 || req.Start != 1500 || req.End != series.MaxTime {
 		t.Errorf("got %+v", req)
 	}
@@ -58,8 +59,8 @@ func TestListRefusals(t *testing.T) {
 		"label/a/values?limit=a+couple": "limit:",
 	} {
 		r := f.get("/api/v1/" + path)
-		r.expect(t, 400, `{"status":"error","errorType":"bad_data","error":"`)
-		r.expect(t, 400, phrase)
+		r.Expect(t, 400, `{"status":"error","errorType":"bad_data","error":"`)
+		r.Expect(t, 400, phrase)
 	}
 }
 
@@ -78,19 +79,19 @@ func TestAnyLabelNameSurvivesThePath(t *testing.T) {
 func TestAFailedListNeverLooksWhole(t *testing.T) {
 	f := newFixture(t)
 	f.ending = &fault.Error{Code: fault.ShardUnavailable, Message: "shard 7 has no quorum", Shards: []int{7}}
-	f.get("/api/v1/labels").expect(t, 503, `"errorType":"unavailable","error":"shard 7 has no quorum"`)
+	f.get("/api/v1/labels").Expect(t, 503, `"errorType":"unavailable","error":"shard 7 has no quorum"`)
 
 	for i := range 10000 {
-		f.records = append(f.records, stream.AppendName(nil, keyOf(i)))
+		f.records = append(f.records, stream.AppendName(nil, promtest.Key(i)))
 	}
 	var envelope struct{ Status string }
-	if r := f.get("/api/v1/series?match[]=volts"); json.Unmarshal(r.body, &envelope) != nil || envelope.Status != "error" || r.cut == nil {
-		t.Errorf("the status is %q, and the transfer's error %v", envelope.Status, r.cut)
+	if r := f.get("/api/v1/series?match[]=volts"); json.Unmarshal(r.Body, &envelope) != nil || envelope.Status != "error" || r.Cut == nil {
+		t.Errorf("the status is %q, and the transfer's error %v", envelope.Status, r.Cut)
 	}
 
 	count, last := 0, error(nil)
 	for labels, err := range f.client().FindSeries(t.Context(), client.Search{Match: []string{"volts"}}) {
-		if last = err; err == nil && labels["id"] != string(keyOf(count).Get("id")) {
+		if last = err; err == nil && labels["id"] != string(promtest.Key(count).Get("id")) {
 			t.Fatalf("series %d is %v", count, labels)
 		}
 		count++

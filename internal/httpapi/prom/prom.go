@@ -1,5 +1,5 @@
-// Package prom serves Prometheus's protocols: remote write, remote read, PromQL queries,
-// and the lists of series, label names and label values.
+// Package prom serves Prometheus's protocols for stored series: PromQL queries, remote read,
+// deletions, and the lists of series, label names and label values. Package ingest has remote write.
 package prom
 
 import (
@@ -8,15 +8,14 @@ import (
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/sluice/internal/base/cache"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/results"
+	"kestrelgrid.example/sluice/internal/httpapi/ticket"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -34,53 +33,41 @@ type Config struct {
 	Ledger      *flow.Ledger
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
+	Outcomes    *respond.Outcomes
 	// Cancelled may be nil.
 	Cancelled *export.Cancellations
 }
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	s := newServer(cfg, backend.EngineOpener(cfg.Engine), cfg.Coordinator.Save)
+	s := newServer(cfg, backend.EngineOpener(cfg.Engine))
 	s.delete, s.withTicket = cfg.Coordinator.Delete, cfg.Coordinator.WithTicket
 	s.register(mux)
 }
-
-// A coordinatorFunc is Coordinator.Save, except in tests.
-type coordinatorFunc func(ctx context.Context, kind wire.Kind, source write.Source, prepaid int64) (write.Result, error)
 
 type server struct {
 	open       backend.Opener
 	results    *results.Cache
 	answers    *keptAnswers
-	save       coordinatorFunc
 	delete     func(context.Context, wire.Deletion) error
-	withTicket ticketFunc
+	withTicket ticket.Runner
 	topology   *topology.Holder
 	ledger     *flow.Ledger
 	log        *slog.Logger
-	requests   *prometheus.CounterVec
+	outcomes   *respond.Outcomes
 	queryLog   queryLog
 	cancelled  *export.Cancellations
-
-	writeLimits writeLimits
 }
 
-func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
+func newServer(cfg Config, open backend.Opener) *server {
 	return &server{
-		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
+		open: open, topology: cfg.Topology, ledger: cfg.Ledger, outcomes: cfg.Outcomes, log: cfg.Log,
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics), results: results.New(open, cfg.Topology, cfg.Ledger, cfg.Metrics),
 		answers: cache.New[answerID, respond.Body](cfg.Ledger, keptAnswersShare), cancelled: cfg.Cancelled,
-		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "sluice_prometheus_requests_total",
-			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +
-				"A response that was cut counts with its failure's status.",
-		}, []string{"endpoint", "code"}),
 	}
 }
 
 func (s *server) register(mux *http.ServeMux) {
-	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
-	mux.HandleFunc("POST "+writeproto.ReplacePath, s.serveReplace)
 	mux.Handle("POST "+DeletePath, Enveloped(s.serveDelete))
 	mux.Handle("PUT "+DeletePath, Enveloped(s.serveDelete))
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)

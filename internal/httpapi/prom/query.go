@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
@@ -25,7 +26,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		began, answer := time.Now(), newAnswer(w, r, s.ledger, isRange)
 		defer answer.close()
 		err := s.evaluate(w, r, answer)
-		status, ending := statusOf(err), outcomeOf(err, answer.truncated)
+		status, ending := respond.PrometheusStatus(err), outcomeOf(err, answer.truncated)
 		switch {
 		case errors.Is(err, errTimeout):
 			ending.ErrorType = "timeout"
@@ -36,7 +37,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 			warnings, ending.SparseSeconds = append(warnings, answer.plan.ExportWarnings()...), answer.plan.SparseInterval().Seconds()
 			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
-		s.conclude(w, r, endpoint, status, err)
+		s.outcomes.Record(w, r, endpoint, status, err)
 		s.queryLog.note(endpoint, r, answer, time.Since(began), err)
 		answer.finish(status, ending)
 	}

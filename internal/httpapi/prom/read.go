@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/readproto"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/body"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -20,14 +21,14 @@ import (
 const maxReadRequestBytes = 1 << 20
 
 func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
-	reader, out := newBodyReader(w, r), respond.NewWriter(w)
-	err := s.read(w, reader, out)
-	status := statusOf(err)
-	s.conclude(w, r, "read", status, err)
+	reader, out := body.NewReader(w, r), respond.NewWriter(w)
+	err := s.read(w, r, reader, out)
+	status := respond.PrometheusStatus(err)
+	s.outcomes.Record(w, r, "read", status, err)
 	switch {
 	case err == nil:
 	case out.Written() == 0:
-		reader.discard()
+		reader.Discard()
 		w.Header().Del("Content-Encoding")
 		http.Error(w, err.Error(), status)
 	default:
@@ -36,9 +37,9 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Writer) error {
-	form := params.OfURL(reader.request)
-	client := readClient{address: reader.request.RemoteAddr}
+func (s *server) read(w http.ResponseWriter, r *http.Request, reader *body.Reader, out *respond.Writer) error {
+	form := params.OfURL(r)
+	client := readClient{address: r.RemoteAddr}
 	for _, list := range form.All(externalLabelsParameter) {
 		client.externalLabels = append(client.externalLabels, strings.Split(list, ",")...)
 	}
@@ -48,11 +49,11 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 	// The reader sets the pace from here on, so the memory may be held for long.
 	memory := s.ledger.Empty(flow.Large)
 	defer memory.Release()
-	request, err := s.readRequest(reader, memory)
+	request, err := s.readRequest(r.Context(), reader, memory)
 	if err != nil {
 		return err
 	}
-	client.mayBePrometheus = mayBePrometheus(reader.request.UserAgent(), request)
+	client.mayBePrometheus = mayBePrometheus(r.UserAgent(), request)
 	response := newResponse(request.Response, client, out, s.ledger)
 	defer response.release()
 	response.setHeaders(w.Header())
@@ -61,7 +62,7 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 		if err := response.beginQuery(i); err != nil {
 			return err
 		}
-		if err := s.answer(reader.request.Context(), client, q, response, out); err != nil {
+		if err := s.answer(r.Context(), client, q, response, out); err != nil {
 			return err
 		}
 		if err := response.endQuery(); err != nil {
@@ -72,29 +73,29 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 }
 
 // readRequest reads and checks a request, and reserves its decoded form in memory.
-func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (request readproto.Request, err error) {
-	body, err := s.begin(reader, maxReadRequestBytes)
+func (s *server) readRequest(ctx context.Context, reader *body.Reader, memory *flow.Reservation) (request readproto.Request, err error) {
+	compressed, err := body.BeginSnappy(reader, s.ledger, maxReadRequestBytes, maxReadRequestBytes)
 	if err != nil {
 		return request, err
 	}
-	defer body.release()
-	message, err := body.expand(flow.Forms, body.size())
+	defer compressed.Release()
+	message, err := compressed.Expand(flow.Forms, compressed.WholeSize())
 	if err != nil {
 		return request, err
 	}
-	defer message.release()
+	defer message.Release()
 
-	if err := memory.Resize(readproto.RequestBytes + int64(len(message.bytes))); err != nil {
+	if err := memory.Resize(readproto.RequestBytes + int64(len(message.Bytes))); err != nil {
 		return request, err
 	}
-	if request, err = readproto.Decode(message.bytes); err != nil {
+	if request, err = readproto.Decode(message.Bytes); err != nil {
 		return request, fault.New(fault.BadRequest, "%v", err)
 	}
 	selectors := make([]selector.Selector, len(request.Queries))
 	for i, q := range request.Queries {
 		selectors[i] = q.Selector
 	}
-	return request, params.CheckSelectors(reader.request.Context(), s.ledger, selectors)
+	return request, params.CheckSelectors(ctx, s.ledger, selectors)
 }
 
 // answer adds one query's series to the response.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -17,15 +18,15 @@ func TestTheOrderOfAReadIsCheckedBehindAProxyThatHidesPrometheus(t *testing.T) {
 	name, replica := series.Label{Name: "__name__", Value: "kw"}, series.Label{Name: "replica", Value: "a"}
 	for _, labels := range [][]series.Label{{name, {Name: "phase", Value: "a"}, replica}, {name, replica}} {
 		key, _ := series.NewKey(labels...)
-		f.hold(key, minutes(1, 0))
+		f.hold(key, promtest.Minutes(1, 0))
 	}
-	read := func(hints *prompb.ReadHints) reply {
+	read := func(hints *prompb.ReadHints) promtest.Reply {
 		query := &prompb.Query{EndTimestampMs: math.MaxInt64, Hints: hints, Matchers: []*prompb.LabelMatcher{
 			{Name: name.Name, Value: name.Value}, {Name: replica.Name, Value: replica.Value},
 		}}
-		body := pack(t, &prompb.ReadRequest{Queries: []*prompb.Query{query}})
+		body := promtest.Pack(t, &prompb.ReadRequest{Queries: []*prompb.Query{query}})
 		return f.do(http.MethodPost, "/api/v1/read", bytes.NewReader(body), "User-Agent", "gateway")
 	}
-	read(&prompb.ReadHints{Func: "sum"}).expect(t, 400, "out of order")
-	read(nil).expect(t, 200, "")
+	read(&prompb.ReadHints{Func: "sum"}).Expect(t, 400, "out of order")
+	read(nil).Expect(t, 200, "")
 }

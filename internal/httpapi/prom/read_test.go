@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -28,10 +29,10 @@ const (
 
 func readBody(t testing.TB, form prompb.ReadRequest_ResponseType, queries int) io.Reader {
 	all := &prompb.Query{StartTimestampMs: math.MinInt64, EndTimestampMs: math.MaxInt64, Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "volts"}}}
-	return bytes.NewReader(pack(t, &prompb.ReadRequest{Queries: slices.Repeat([]*prompb.Query{all}, queries), AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{form}}))
+	return bytes.NewReader(promtest.Pack(t, &prompb.ReadRequest{Queries: slices.Repeat([]*prompb.Query{all}, queries), AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{form}}))
 }
 
-func (f *fixture) readAll(form prompb.ReadRequest_ResponseType, queries int) reply {
+func (f *fixture) readAll(form prompb.ReadRequest_ResponseType, queries int) promtest.Reply {
 	return f.do(http.MethodPost, "/api/v1/read", readBody(f.t, form, queries))
 }
 
@@ -113,7 +114,7 @@ func TestBothFormsCarryEveryBit(t *testing.T) {
 			want = append(want, entry{0, string(key), samples.Summarize()})
 		}
 		for i, n := range lengths {
-			hold(keyOf(i), minutes(n, i))
+			hold(promtest.Key(i), promtest.Minutes(n, i))
 		}
 		if len(lengths) > 1 {
 			hold(largest, special)
@@ -123,16 +124,16 @@ func TestBothFormsCarryEveryBit(t *testing.T) {
 		}
 
 		r := f.readAll(streamed, 2)
-		r.expect(t, 200, "")
-		if got, broken := decodeFrames(t, r.body); !slices.Equal(got, want) || broken != "" || r.cut != nil {
-			t.Errorf("streamed: %d series that differ from the %d held; %q, %v", len(got), len(want), broken, r.cut)
+		r.Expect(t, 200, "")
+		if got, broken := decodeFrames(t, r.Body); !slices.Equal(got, want) || broken != "" || r.Cut != nil {
+			t.Errorf("streamed: %d series that differ from the %d held; %q, %v", len(got), len(want), broken, r.Cut)
 		}
-		if got := r.header.Get("Content-Type"); got != "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse" {
+		if got := r.Header.Get("Content-Type"); got != "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse" {
 			t.Errorf("Content-Type: %s", got)
 		}
 		r = f.readAll(sampled, 2)
-		r.expect(t, 200, "")
-		if got := decodeSamples(t, r.body, 2); !slices.Equal(got, want) {
+		r.Expect(t, 200, "")
+		if got := decodeSamples(t, r.Body, 2); !slices.Equal(got, want) {
 			t.Errorf("samples: %d series that differ from the %d held", len(got), len(want))
 		}
 	}
@@ -140,11 +141,11 @@ func TestBothFormsCarryEveryBit(t *testing.T) {
 
 func TestASeriesBeyondTheFrameLimit(t *testing.T) {
 	t.Parallel()
-	f, samples := newFixture(t), minutes(1_500_000, 0)
-	f.hold(keyOf(0), samples)
-	f.readAll(sampled, 1).expect(t, 400, "exceeds this server's limit of 6.2 MiB")
+	f, samples := newFixture(t), promtest.Minutes(1_500_000, 0)
+	f.hold(promtest.Key(0), samples)
+	f.readAll(sampled, 1).Expect(t, 400, "exceeds this server's limit of 6.2 MiB")
 
-	frames, _ := decodeFrames(t, f.readAll(streamed, 1).body)
+	frames, _ := decodeFrames(t, f.readAll(streamed, 1).Body)
 	var got series.Tally
 	for _, e := range frames {
 		got.Add(series.Key(e.key), e.summary.Count, e.summary.Sum)
@@ -157,28 +158,28 @@ func TestASeriesBeyondTheFrameLimit(t *testing.T) {
 func TestAFailedReadNeverLooksWhole(t *testing.T) {
 	f := newFixture(t)
 	f.ending = fault.New(fault.ShardUnavailable, "shard 7 has no quorum")
-	f.hold(keyOf(0), minutes(10, 0))
-	f.readAll(streamed, 1).expect(t, 503, "shard 7")
+	f.hold(promtest.Key(0), promtest.Minutes(10, 0))
+	f.readAll(streamed, 1).Expect(t, 503, "shard 7")
 
 	for i := range 100 {
-		f.hold(keyOf(1+i), minutes(3000, i))
+		f.hold(promtest.Key(1+i), promtest.Minutes(3000, i))
 	}
-	f.readAll(sampled, 1).expect(t, 503, "shard 7")
+	f.readAll(sampled, 1).Expect(t, 503, "shard 7")
 	r := f.readAll(streamed, 1)
-	if got, broken := decodeFrames(t, r.body); len(got) == 0 || !strings.Contains(broken, "shard 7") || r.cut == nil {
-		t.Errorf("%d frames, then %q and the error %v", len(got), broken, r.cut)
+	if got, broken := decodeFrames(t, r.Body); len(got) == 0 || !strings.Contains(broken, "shard 7") || r.Cut == nil {
+		t.Errorf("%d frames, then %q and the error %v", len(got), broken, r.Cut)
 	}
 }
 
 func TestReadChecksSamplesAgainstTheirSum(t *testing.T) {
 	f := newFixture(t)
-	f.records = []stream.Record{stream.AppendPiece(nil, keyOf(0), minutes(5, 1).Summarize(), new(chunk.Encoder).Append(nil, minutes(5, 2)))}
-	f.readAll(streamed, 1).expect(t, 500, "checksum")
+	f.records = []stream.Record{stream.AppendPiece(nil, promtest.Key(0), promtest.Minutes(5, 1).Summarize(), new(chunk.Encoder).Append(nil, promtest.Minutes(5, 2)))}
+	f.readAll(streamed, 1).Expect(t, 500, "checksum")
 }
 
 func TestAReaderThatLeavesFreesEverything(t *testing.T) {
 	f := newFixture(t)
-	f.hold(keyOf(0), minutes(1440, 0))
+	f.hold(promtest.Key(0), promtest.Minutes(1440, 0))
 	f.records = slices.Repeat(f.records, 100_000)
 	response, err := http.Post(f.url+"/api/v1/read", "", readBody(t, streamed, 1))
 	if err != nil {
@@ -192,12 +193,12 @@ func TestAReaderThatLeavesFreesEverything(t *testing.T) {
 
 func TestReadIsClampedToWhatIsKept(t *testing.T) {
 	f := newFixture(t)
-	f.readAll(streamed, 1).expect(t, 200, "")
+	f.readAll(streamed, 1).Expect(t, 200, "")
 	if req := f.lastRequest(); req.Start != series.MinTime || req.End != series.MaxTime || req.AllowPartial {
 		t.Errorf("got %+v", req)
 	}
 	f.cutoff = 86_400_000
-	f.readAll(streamed, 1).expect(t, 200, "")
+	f.readAll(streamed, 1).Expect(t, 200, "")
 	if req := f.lastRequest(); req.Start != f.cutoff {
 		t.Errorf("the start is %d, want %d", req.Start, f.cutoff)
 	}
@@ -207,7 +208,7 @@ func BenchmarkStreamedRead(b *testing.B) {
 	const count = 5000
 	f := newFixture(b)
 	for i := range count {
-		f.hold(keyOf(i), minutes(1440, i))
+		f.hold(promtest.Key(i), promtest.Minutes(1440, i))
 	}
 	for b.Loop() {
 		response, err := http.Post(f.url+"/api/v1/read", "", readBody(b, streamed, 1))

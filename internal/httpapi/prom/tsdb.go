@@ -31,7 +31,7 @@ func (s *server) serveTSDBStatus(w http.ResponseWriter, r *http.Request) {
 	defer memory.Release()
 	var overrides stream.OverrideSet
 	stats, err := s.countSeries(w, r, memory, &overrides)
-	s.conclude(w, r, "tsdb_status", statusOf(err), err)
+	s.outcomes.Record(w, r, "tsdb_status", respond.PrometheusStatus(err), err)
 	if err != nil {
 		Enveloped(nil).Refuse(w, fault.From(err))
 		return

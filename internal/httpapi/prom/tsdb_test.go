@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -18,7 +19,7 @@ func TestCancelledStatisticsEndWithinAFrame(t *testing.T) {
 	f := newIdleFixture(t)
 	var frame []byte
 	for i := range 100 {
-		frame = stream.AppendName(frame, keyOf(i))
+		frame = stream.AppendName(frame, promtest.Key(i))
 	}
 	f.records = append(f.records, frame)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -1,4 +1,4 @@
-package prom
+package ingest
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -64,7 +65,7 @@ func BenchmarkLiveWrites(b *testing.B) {
 	coordinator := write.New(write.Config{Topology: topology.Hold(top), Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
 	defer coordinator.Close()
 	mux := http.NewServeMux()
-	Register(mux, Config{Coordinator: coordinator, Topology: topology.Hold(top), Ledger: ledger, Log: log, Metrics: prometheus.NewRegistry()})
+	Register(mux, Config{Coordinator: coordinator, Ledger: ledger, Log: log, Outcomes: respond.NewOutcomes(log, prometheus.NewRegistry())})
 	random := rand.New(rand.NewPCG(1, 2))
 	bodies := make([][]byte, 100)
 	for i := range bodies {

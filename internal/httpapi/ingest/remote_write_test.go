@@ -1,4 +1,4 @@
-package prom
+package ingest
 
 import (
 	"bytes"
@@ -28,7 +28,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/body"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -42,18 +44,18 @@ const (
 	samplesWritten = "X-Prometheus-Remote-Write-Samples-Written"
 )
 
-func (f *fixture) post(body []byte, header ...string) reply {
+func (f *fixture) post(payload []byte, header ...string) promtest.Reply {
 	f.t.Helper()
-	return f.do(http.MethodPost, writeproto.Path, bytes.NewReader(body), header...)
+	return f.postTo(writeproto.Path, bytes.NewReader(payload), header...)
 }
 
 // writeBody returns a request, and the totals of its samples.
-func writeBody(count, samples int) (body []byte, totals series.Totals) {
+func writeBody(count, samples int) (payload []byte, totals series.Totals) {
 	var encoder writeproto.Encoder
 	for i := range count {
-		s := minutes(samples, i)
-		encoder.Add(keyOf(i), s)
-		totals.Add(keyOf(i).Hash(), int64(samples), s.Summarize().Sum)
+		s := promtest.Minutes(samples, i)
+		encoder.Add(promtest.Key(i), s)
+		totals.Add(promtest.Key(i).Hash(), int64(samples), s.Summarize().Sum)
 	}
 	return encoder.AppendBody(nil), totals
 }
@@ -73,15 +75,15 @@ func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
 				}
 				return saveNothing(ctx, batch, 0)
 			})
-			body, want := writeBody(shape[0], shape[1])
-			var reader io.Reader = bytes.NewReader(body)
+			payload, want := writeBody(shape[0], shape[1])
+			var reader io.Reader = bytes.NewReader(payload)
 			if !lengthKnown {
 				reader = io.MultiReader(reader)
 			}
-			r := f.do(http.MethodPost, writeproto.Path, reader)
-			r.expect(t, http.StatusNoContent, "")
-			if got.Totals() != want || r.header.Get(samplesWritten) != fmt.Sprint(want.Samples) {
-				t.Errorf("%v: saved %+v and reported %s, want %+v", shape, got.Totals(), r.header.Get(samplesWritten), want)
+			r := f.postTo(writeproto.Path, reader)
+			r.Expect(t, http.StatusNoContent, "")
+			if got.Totals() != want || r.Header.Get(samplesWritten) != fmt.Sprint(want.Samples) {
+				t.Errorf("%v: saved %+v and reported %s, want %+v", shape, got.Totals(), r.Header.Get(samplesWritten), want)
 			}
 		}
 	}
@@ -95,7 +97,7 @@ func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
 			Labels: []prompb.Label{{Name: name, Value: fmt.Sprintf("%0100d", i)}}, Samples: make([]prompb.Sample, 1),
 		})
 	}
-	body := pack(t, &request)
+	payload := promtest.Pack(t, &request)
 	for _, perWrite := range []int{5000, 1500} {
 		f, writes := newIdleFixture(t), 0
 		f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
@@ -109,8 +111,8 @@ func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
 			if writes++; canReread != (writes == 1) {
 				t.Errorf("write %d can be read again: %v", writes, canReread)
 			}
-			if len(first) < perWrite && f.ledger.Reserved() > blockSize(len(body)+1) {
-				t.Errorf("a body of %d bytes holds %d", len(body), f.ledger.Reserved())
+			if len(first) < perWrite && f.ledger.Reserved() > body.BlockSize(len(payload)+1) {
+				t.Errorf("a body of %d bytes holds %d", len(payload), f.ledger.Reserved())
 			}
 			if canReread {
 				err := source.Reread(func(key series.Key) { again = append(again, string(key)) })
@@ -120,7 +122,7 @@ func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
 			}
 			return write.Result{}, nil
 		}
-		if status := f.serve(body); status != 400 || writes != 1+2000/perWrite {
+		if status := f.serve(payload); status != 400 || writes != 1+2000/perWrite {
 			t.Errorf("got %d after %d writes", status, writes)
 		}
 	}
@@ -129,18 +131,18 @@ func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
 func TestAWaitingRequestKeepsNoMessageThatItHasGivenBack(t *testing.T) {
 	f := newIdleFixture(t)
 	f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
-		m := source.(*messageSource)
-		message := weak.Make(&m.message.bytes[0])
+		m := source.(*message)
+		content := weak.Make(&m.content.Bytes[0])
 		source.Read(func(series.Key, *chunk.Samples) bool { return true })
 		source.Shrink(0, false)
-		if runtime.GC(); message.Value() != nil {
-			t.Errorf("a message of %d bytes is live, and %d are reserved", m.messageBytes, f.ledger.Reserved())
+		if runtime.GC(); content.Value() != nil {
+			t.Errorf("a message of %d bytes is live, and %d are reserved", m.contentBytes, f.ledger.Reserved())
 		}
 		return write.Result{}, nil
 	}
 	for _, count := range []int{2000, 150_000} { // pooled, and not
-		body, _ := writeBody(count, 1)
-		if status := f.serve(body); status != 204 {
+		payload, _ := writeBody(count, 1)
+		if status := f.serve(payload); status != 204 {
 			t.Errorf("got %d", status)
 		}
 	}
@@ -157,20 +159,20 @@ func TestWriteRefusals(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	binary.PutUvarint(noise, 8<<20)
 
-	f.post(good, "Content-Type", "application/json").expect(t, 415, "application/json")
-	f.post(good, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").expect(t, 415, "v3")
-	f.post(good, "Content-Encoding", "zstd").expect(t, 415, "zstd")
-	f.post(nil, "Content-Encoding", "Snappy").expect(t, 400, "Snappy") // a coding has no case, so it is the body that is refused
-	f.post(good, "Content-Type", typeV2).expect(t, 400, "other remote write version")
-	f.do(http.MethodPost, writeproto.Path+"?start=5", bytes.NewReader(good)).expect(t, 400, "would ignore start")
-	f.post(nil).expect(t, 400, "Snappy")
-	f.post(framed.Bytes()).expect(t, 400, "Snappy's block format")
-	f.post(good[:len(good)-3]).expect(t, 400, "Snappy")
-	f.post(snappy.Encode(nil, []byte{0x0A, 0x7F})).expect(t, 400, "malformed")
-	f.post(binary.AppendUvarint(nil, 1<<31)).expect(t, 413, "decompressed body exceeds this server's limit of 11 MiB")
-	f.post(noise).expect(t, 413, "limit of 7.0 MiB")
-	f.do(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(noise))).expect(t, 413, "limit of 7.0 MiB")
-	f.post(pack(t, &writev2.Request{Symbols: make([]string, 1e6)}), "Content-Type", typeV2).expect(t, 413, "1000000 symbols")
+	f.post(good, "Content-Type", "application/json").Expect(t, 415, "application/json")
+	f.post(good, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").Expect(t, 415, "v3")
+	f.post(good, "Content-Encoding", "zstd").Expect(t, 415, "zstd")
+	f.post(nil, "Content-Encoding", "Snappy").Expect(t, 400, "Snappy") // a coding has no case, so it is the body that is refused
+	f.post(good, "Content-Type", typeV2).Expect(t, 400, "other remote write version")
+	f.postTo(writeproto.Path+"?start=5", bytes.NewReader(good)).Expect(t, 400, "would ignore start")
+	f.post(nil).Expect(t, 400, "Snappy")
+	f.post(framed.Bytes()).Expect(t, 400, "Snappy's block format")
+	f.post(good[:len(good)-3]).Expect(t, 400, "Snappy")
+	f.post(snappy.Encode(nil, []byte{0x0A, 0x7F})).Expect(t, 400, "malformed")
+	f.post(binary.AppendUvarint(nil, 1<<31)).Expect(t, 413, "decompressed body exceeds this server's limit of 11 MiB")
+	f.post(noise).Expect(t, 413, "limit of 7.0 MiB")
+	f.postTo(writeproto.Path, io.MultiReader(bytes.NewReader(noise))).Expect(t, 413, "limit of 7.0 MiB")
+	f.post(promtest.Pack(t, &writev2.Request{Symbols: make([]string, 1e6)}), "Content-Type", typeV2).Expect(t, 413, "1000000 symbols")
 }
 
 func TestChunksAreSavedOrRefusedButNeverSkipped(t *testing.T) {
@@ -183,13 +185,13 @@ func TestChunksAreSavedOrRefusedButNeverSkipped(t *testing.T) {
 	})
 	var encoder writeproto.Encoder
 	for i := range writeproto.MaxChunks {
-		encoder.AddChunk(keyOf(i), minutes(20, i))
+		encoder.AddChunk(promtest.Key(i), promtest.Minutes(20, i))
 	}
 	most := encoder.AppendBody(nil)
-	encoder.AddChunk(keyOf(0), minutes(20, 0))
-	f.post(encoder.AppendBody(nil), "Content-Type", writeproto.ChunksType).expect(t, 413, "4097 chunks")
-	f.post(most).expect(t, 400, "other remote write version")
-	f.post(most, "Content-Type", writeproto.ChunksType).expect(t, 204, "")
+	encoder.AddChunk(promtest.Key(0), promtest.Minutes(20, 0))
+	f.post(encoder.AppendBody(nil), "Content-Type", writeproto.ChunksType).Expect(t, 413, "4097 chunks")
+	f.post(most).Expect(t, 400, "other remote write version")
+	f.post(most, "Content-Type", writeproto.ChunksType).Expect(t, 204, "")
 	if saved != 20*writeproto.MaxChunks {
 		t.Errorf("%d samples were saved", saved)
 	}
@@ -205,26 +207,26 @@ func TestValidPartsAreSaved(t *testing.T) {
 		name := []string{"", "a"}[i%2]
 		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: []prompb.Label{{Name: name, Value: strconv.Itoa(i)}}, Samples: make([]prompb.Sample, 1)})
 	}
-	r := f.post(pack(t, &request))
-	r.expect(t, 400, `series 1 {""="0"}: a label name is empty`)
-	r.expect(t, 400, "and 491 more")
-	if got := r.header.Get(samplesWritten); got != "499" {
+	r := f.post(promtest.Pack(t, &request))
+	r.Expect(t, 400, `series 1 {""="0"}: a label name is empty`)
+	r.Expect(t, 400, "and 491 more")
+	if got := r.Header.Get(samplesWritten); got != "499" {
 		t.Errorf("%s samples are reported, want 499", got)
 	}
 	good, _ := writeBody(2, 1)
-	f.post(good).expect(t, 400, "a conflict")
+	f.post(good).Expect(t, 400, "a conflict")
 }
 
 func TestEveryFailureToSaveAsksForTheRequestAgain(t *testing.T) {
-	body, _ := writeBody(1, 1)
+	payload, _ := writeBody(1, 1)
 	for _, code := range []fault.Code{fault.MemoryBudget, fault.ShardUnavailable, fault.Internal, fault.BadRequest} {
 		f := newFixture(t)
 		f.save = inBatches(func(context.Context, []write.Series, int64) (write.Result, error) {
 			return write.Result{}, fault.New(code, "the cause")
 		})
-		r := f.post(body)
-		if r.expect(t, 503, "the cause"); r.header.Get(samplesWritten) != "0" || (r.header.Get("Retry-After") != "") != (code == fault.MemoryBudget) {
-			t.Errorf("%s has the headers %v", code, r.header)
+		r := f.post(payload)
+		if r.Expect(t, 503, "the cause"); r.Header.Get(samplesWritten) != "0" || (r.Header.Get("Retry-After") != "") != (code == fault.MemoryBudget) {
+			t.Errorf("%s has the headers %v", code, r.Header)
 		}
 	}
 }
@@ -243,29 +245,29 @@ func TestSymbolsExpandWithinTheReservation(t *testing.T) {
 		}
 		return saveNothing(ctx, batch, 0)
 	})
-	r := f.post(pack(t, &request), "Content-Type", typeV2)
-	if r.expect(t, 204, ""); r.header.Get(samplesWritten) != strconv.Itoa(count) {
-		t.Errorf("headers: %v", r.header)
+	r := f.post(promtest.Pack(t, &request), "Content-Type", typeV2)
+	if r.Expect(t, 204, ""); r.Header.Get(samplesWritten) != strconv.Itoa(count) {
+		t.Errorf("headers: %v", r.Header)
 	}
 }
 
 // serve runs a write without a socket.
-func (f *fixture) serve(body []byte) int {
+func (f *fixture) serve(payload []byte) int {
 	recorder := httptest.NewRecorder()
-	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, writeproto.Path, bytes.NewReader(body)))
+	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, writeproto.Path, bytes.NewReader(payload)))
 	return recorder.Code
 }
 
 func TestAFullLedgerGives503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
-		body, _ := writeBody(2000, 1)
+		payload, _ := writeBody(2000, 1)
 		others, _ := f.ledger.Reserve(flow.Saving, f.ledger.Limit(flow.Saving)-100<<10)
-		if status := f.serve(body); status != 503 {
+		if status := f.serve(payload); status != 503 {
 			t.Errorf("got %d", status)
 		}
-		time.AfterFunc(memoryWait/2, others.Release)
-		if status := f.serve(body); status != 204 {
+		time.AfterFunc(body.MemoryWait/2, others.Release)
+		if status := f.serve(payload); status != 204 {
 			t.Errorf("got %d after the memory was freed", status)
 		}
 	})
@@ -276,15 +278,15 @@ func (f *fixture) fillWithReaders() *flow.Reservation {
 }
 
 func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
-	body, _ := writeBody(3000, 10)
-	if blockSize(len(body)) <= smallBodyBytes {
-		t.Fatalf("a body of %d bytes needs no memory of its own", len(body))
+	payload, _ := writeBody(3000, 10)
+	if body.BlockSize(len(payload)) <= body.SmallBytes {
+		t.Fatalf("a body of %d bytes needs no memory of its own", len(payload))
 	}
 	for _, writers := range []int{1, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newIdleFixture(t)
 			defer f.fillWithReaders().Release()
-			f.writeTogether(writers, body)
+			f.writeTogether(writers, payload)
 		})
 	}
 }
@@ -300,8 +302,8 @@ func TestAWriteOffersNoSecondReadThatAFullServerWouldRefuse(t *testing.T) {
 		}
 		return write.Result{}, source.Reread(func(series.Key) {})
 	}
-	body, _ := writeBody(7000, 10)
-	if status := f.serve(body); status != 204 {
+	payload, _ := writeBody(7000, 10)
+	if status := f.serve(payload); status != 204 {
 		t.Errorf("got %d", status)
 	}
 }
@@ -310,8 +312,8 @@ func TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
 		defer f.fillWithReaders().Release()
-		body, _ := writeBody(7000, 10)
-		f.writeTogether(8, body)
+		payload, _ := writeBody(7000, 10)
+		f.writeTogether(8, payload)
 	})
 }
 
@@ -334,12 +336,12 @@ func TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties(t *testin
 }
 
 // writeTogether sends body so many times at once, and requires that all are saved.
-func (f *fixture) writeTogether(writers int, body []byte) {
+func (f *fixture) writeTogether(writers int, payload []byte) {
 	var senders sync.WaitGroup
 	for i := range writers {
-		request := httptest.NewRequestWithContext(f.ledger.Arrive(f.t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+		request := httptest.NewRequestWithContext(f.ledger.Arrive(f.t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(payload))
 		// All begin together, so that each has read its body when it queues for the rest.
-		request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:2*firstBodyBytes]), pause(time.Millisecond), bytes.NewReader(body[2*firstBodyBytes:])))
+		request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(payload[:2*body.FirstBytes]), pause(time.Millisecond), bytes.NewReader(payload[2*body.FirstBytes:])))
 		senders.Go(func() {
 			recorder := httptest.NewRecorder()
 			if f.mux.ServeHTTP(recorder, request); recorder.Code != 204 {
@@ -385,14 +387,14 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 			}
 			return result, err
 		}
-		body, _ := writeBody(4000, 1)
+		payload, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
 		statuses := make([]int, 500)
 		if testing.Short() {
 			statuses = statuses[:120]
 		}
 		for i := range statuses {
-			senders.Go(func() { statuses[i] = f.serve(body) })
+			senders.Go(func() { statuses[i] = f.serve(payload) })
 		}
 		senders.Wait()
 		if i := slices.IndexFunc(statuses, func(status int) bool { return status != 204 }); i >= 0 {
@@ -419,17 +421,17 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 		})
 		var senders sync.WaitGroup
 		for i := range int64(writers) {
-			body := pack(t, &prompb.WriteRequest{
+			payload := promtest.Pack(t, &prompb.WriteRequest{
 				Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "a", Value: "b"}}, Samples: []prompb.Sample{{Timestamp: i}}}},
 				Metadata:   []prompb.MetricMetadata{{Help: strings.Repeat("x", 9<<20)}},
 			})
 			senders.Go(func() {
 				for status := 0; status != 204; {
 					began := time.Now()
-					request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+					request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(payload))
 					recorder := httptest.NewRecorder()
 					f.mux.ServeHTTP(recorder, request)
-					if status = recorder.Code; time.Since(began) > memoryWait+saveTime || status != 204 && recorder.Header().Get("Retry-After") == "" {
+					if status = recorder.Code; time.Since(began) > body.MemoryWait+saveTime || status != 204 && recorder.Header().Get("Retry-After") == "" {
 						t.Errorf("a %d took %v, with %v", status, time.Since(began), recorder.Header())
 					}
 					time.Sleep(time.Duration(writers-i) * 997 * time.Microsecond) // the latest try hardest
@@ -459,7 +461,7 @@ func TestStalledOrdinaryBodiesHoldUpOnlyTheirLike(t *testing.T) {
 		stalled, end := io.Pipe()
 		var senders sync.WaitGroup
 		for range 2 * f.ledger.Limit(flow.Bodies) / int64(len(readAhead)) {
-			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*firstBodyBytes]), stalled))
+			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*body.FirstBytes]), stalled))
 			request.ContentLength = int64(len(readAhead))
 			senders.Go(func() { f.mux.ServeHTTP(httptest.NewRecorder(), request) })
 		}
@@ -521,7 +523,7 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 		synctest.Wait()
 		small, _ := writeBody(2000, 1)
 		readAhead, _ := writeBody(20_000, 1)
-		if len(readAhead) <= smallBodyBytes {
+		if len(readAhead) <= body.SmallBytes {
 			t.Fatalf("a body of %d bytes needs no memory to arrive", len(readAhead))
 		}
 		if start := time.Now(); f.serve(small) != 204 || f.serve(readAhead) != 204 || time.Since(start) > 0 {
@@ -531,12 +533,12 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 			t.Errorf("stalled large bodies leave %d bytes to queries", free)
 		}
 
-		time.Sleep(bodySilence + time.Second)
+		time.Sleep(body.MaxSilence + time.Second)
 		if reserved := f.ledger.Reserved(); reserved != 0 {
 			t.Errorf("%d bytes are reserved after the silence", reserved)
 		}
 
-		trickle := begin(2 * firstBodyBytes)
+		trickle := begin(2 * body.FirstBytes)
 		synctest.Wait()
 		turn := f.ledger.Reserved()
 		for range params.BodyLimit/time.Second - 1 {
@@ -554,10 +556,10 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 }
 
 func FuzzWriteBody(f *testing.F) {
-	body, _ := writeBody(3, 3)
-	f.Add(body)
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if status := newIdleFixture(t).serve(body); status != 204 && status != 400 && status != 413 {
+	payload, _ := writeBody(3, 3)
+	f.Add(payload)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if status := newIdleFixture(t).serve(payload); status != 204 && status != 400 && status != 413 {
 			t.Errorf("got %d", status)
 		}
 	})

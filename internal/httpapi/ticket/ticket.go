@@ -1,4 +1,10 @@
-package prom
+// Package ticket is the HTTP side of the tickets that date a plain deletion or replacement.
+//
+// A copy of an edit that was held up in the network must not undo a later write. Sluice's own
+// clients name each attempt, and withdraw it if they get no answer. Any other client is first
+// answered with 428 and a short-lived ticket, and repeats its request with that ticket.
+// Package write issues and checks the tickets; this package words the answer.
+package ticket
 
 import (
 	"cmp"
@@ -15,14 +21,14 @@ import (
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-// A ticketFunc is Coordinator.WithTicket, except in tests.
-type ticketFunc func(ctx context.Context, ticket string, edit write.Edit) error
+// A Runner carries out an edit if its ticket is good. It is write.Coordinator.WithTicket, except in tests.
+type Runner func(ctx context.Context, ticket string, edit write.Edit) error
 
-// needsTicket reports whether an edit lacks the other protection against a late copy, a name to withdraw it by.
-func needsTicket(r *http.Request) bool { return write.AttemptOf(r.Context()) == withdrawal.Attempt{} }
+// IsNeeded reports whether an edit lacks the other protection against a late copy, a name to withdraw it by.
+func IsNeeded(r *http.Request) bool { return write.AttemptOf(r.Context()) == withdrawal.Attempt{} }
 
-// offerTicket turns a *write.TicketError into its answer, and returns any other error as it is. data is curl's option for the body.
-func offerTicket(w http.ResponseWriter, r *http.Request, err error, data string) error {
+// Offer turns a *write.TicketError into its answer, and returns any other error as it is. data is curl's option for the body.
+func Offer(w http.ResponseWriter, r *http.Request, err error, data string) error {
 	needed, ok := errors.AsType[*write.TicketError](err)
 	if !ok {
 		return err
@@ -49,10 +55,11 @@ func curlCommand(r *http.Request, data string) string {
 	}
 	for _, name := range []string{"Content-Type", "Content-Encoding"} {
 		if value := r.Header.Get(name); value != "" && r.URL.Path == writeproto.ReplacePath {
-			words = append(words, "-H", shellQuote(name+": "+value))
+			words = append(words, "-H", ShellQuote(name+": "+value))
 		}
 	}
-	return strings.Join(append(words, data, shellQuote(fmt.Sprintf("%s://%s%s", scheme, r.Host, r.URL.Path))), " ")
+	return strings.Join(append(words, data, ShellQuote(fmt.Sprintf("%s://%s%s", scheme, r.Host, r.URL.Path))), " ")
 }
 
-func shellQuote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+// ShellQuote returns text as one word of a POSIX shell.
+func ShellQuote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
