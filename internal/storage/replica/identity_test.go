@@ -62,7 +62,7 @@ func TestAReplacedMachineThatBootsIsRefused(t *testing.T) {
 func (f *fabric) healAll() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	clear(f.rules)
+	f.rules = nil
 }
 
 // All disks go back to copies that the shard cannot tell from current ones, and save other entries than one had.

@@ -38,7 +38,7 @@ type fabric struct {
 	endpoints map[*topology.Node]*endpoint
 	// saidGoodbye marks the nodes whose last process has stopped in good order.
 	saidGoodbye map[*topology.Node]bool
-	rules       map[*rule]bool
+	rules       []*rule
 	calls       map[string]int
 	distances   map[*topology.Node]time.Duration
 	// readingUntil says for how long a node sends receipts.
@@ -62,7 +62,7 @@ type rule struct {
 func newFabric(seed uint64) *fabric {
 	return &fabric{
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
-		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
+		endpoints: map[*topology.Node]*endpoint{},
 		distances: map[*topology.Node]time.Duration{}, saidGoodbye: map[*topology.Node]bool{},
 		readingUntil: map[*topology.Node]time.Time{},
 	}
@@ -72,11 +72,11 @@ func (f *fabric) impose(hold bool, catches func(route) bool) (lift func()) {
 	r := &rule{catches, hold, make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.rules[r] = true
+	f.rules = append(f.rules, r)
 	return sync.OnceFunc(func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		delete(f.rules, r)
+		f.rules = slices.DeleteFunc(f.rules, func(other *rule) bool { return other == r })
 		close(r.lifted)
 	})
 }
@@ -109,7 +109,7 @@ func (f *fabric) travel(r route, beat time.Duration) bool {
 		}
 		var holder *rule
 		f.mu.Lock()
-		for rule := range f.rules {
+		for _, rule := range f.rules {
 			if rule.catches(r) && (holder == nil || holder.hold) {
 				holder = rule
 			}

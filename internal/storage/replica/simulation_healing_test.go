@@ -38,12 +38,10 @@ func TestHealing(t *testing.T) {
 
 // Each has once left a shard with one voter for good.
 func TestHealingsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{
+	runSeeds(t, simulateHealing,
 		102844, // a spare got a seat in both shards
 		103935, // the map forgot which seat was out, and no leader was left to tell it
-	} {
-		simulateHealing(t, seed, false)
-	}
+	)
 }
 
 // A healing is one run of that simulation.
@@ -104,13 +102,16 @@ func (h *healing) chooseMoves() []func() {
 		h.die, h.drain, h.drain, h.undrain, h.undrain, h.troubleLearner, h.remember, h.ageLayout, h.dropMap, h.operate, h.damage,
 	}
 	// Only the map keeps retired nodes on old disks from forming their old roster.
-	if h.rewindsMap = h.random.IntN(4) == 0; h.rewindsMap {
+	if h.rewindsMap = h.random.IntN(4) == 0 || *often == "putMapBack"; h.rewindsMap {
 		kinds = append(kinds, h.putMapBack)
 	} else {
 		kinds = append(kinds, h.spoil, h.spoil, h.returnRetired)
 	}
 	for _, move := range kinds {
 		moves = append(moves, slices.Repeat([]func(){move}, h.random.IntN(3))...)
+	}
+	if *often == "putMapBack" {
+		moves = append(moves, h.putMapBack, h.putMapBack, h.remember, h.remember, h.die, h.operate)
 	}
 	if h.growth.to > 0 {
 		moves = append(moves, h.growingMoves()...)

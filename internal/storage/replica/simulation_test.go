@@ -2,12 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"flag"
 	"maps"
 	"math/rand/v2"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -15,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -28,8 +24,6 @@ import (
 
 var (
 	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
-	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
-	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
 	often     = flag.String("often", "", "a rarer move that every schedule makes often")
 	without   = flag.String("without", "",
 		"rarer moves to leave out, with commas between them")
@@ -50,54 +44,6 @@ func TestSimulation(t *testing.T) {
 		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
 		"read of a stale pair", "the map shows a loss", "contend", "has stood in", "the seed goes back",
 	})
-}
-
-// runSchedules runs so many schedules. If they are enough, each of the events must have happened in some.
-func runSchedules(t *testing.T, count, enough uint64, simulate func(*testing.T, uint64, bool) map[string]int, events []string) {
-	if *replay != 0 {
-		simulate(t, *replay, true)
-		return
-	}
-	if testing.Short() {
-		count = enough / 10
-	}
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
-	go holdDeepStack(t.Context(), runtime.GOMAXPROCS(0)*8)
-	var mu sync.Mutex
-	total := map[string]int{}
-	var running errgroup.Group
-	running.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		running.Go(func() error {
-			seen := simulate(t, seed, false)
-			mu.Lock()
-			defer mu.Unlock()
-			for event, n := range seen {
-				total[event] += n
-			}
-			return nil
-		})
-	}
-	_ = running.Wait() // failures go to t
-	t.Log(total)
-	// A simulation in which nothing happens would pass.
-	for _, event := range events {
-		if total[event] == 0 && count >= enough {
-			t.Errorf("no schedule had %q", event)
-		}
-	}
-}
-
-// holdDeepStack keeps so many frames of 64 KiB. The runtime starts goroutines on stacks of the average size in use.
-// Each message has its own, and growing those took a seventh of the time.
-func holdDeepStack(ctx context.Context, frames int) byte {
-	var frame [64 << 10]byte
-	if frames == 0 {
-		<-ctx.Done()
-	} else {
-		frame[frames] = holdDeepStack(ctx, frames-1)
-	}
-	return frame[frames/2]
 }
 
 // kept is the retention setting of the schedules that have one. It keeps all of writtenDays but the last.

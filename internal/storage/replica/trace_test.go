@@ -9,8 +9,7 @@ import (
 	"time"
 )
 
-// A trace keeps all that happens in a test, and formats it only if the test fails. A seed fixes the moves and
-// every delay, but not the order of goroutines that wake at one instant, so a failure may not come again.
+// A trace keeps all that happens in a test, and formats it only if the test fails.
 type trace struct {
 	mu    sync.Mutex
 	lines []traceLine
