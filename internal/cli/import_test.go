@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // TestImportScripts runs the files in testdata/import. A case is the word import, and then lines with
@@ -20,6 +22,7 @@ import (
 // and the tables. The output has what --dry-run shows. If import asks, each command that it prints
 // goes through a shell, and is followed by its result. To add a case, write it and run with -rewrite.
 func TestImportScripts(t *testing.T) {
+	long.Only(t)
 	datadriven.Walk(t, "testdata/import", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			dir, flags, name := t.TempDir(), "", "t.csv"

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -94,6 +95,7 @@ func (c collider) vector(depth int) string {
 }
 
 func TestRandomCollisions(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const perData = 100
 	for seed := range uint64(2 * *expressions / perData) {

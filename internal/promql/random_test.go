@@ -16,11 +16,12 @@ import (
 	"github.com/prometheus/prometheus/util/teststorage"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-var expressions = flag.Int("expressions", 1500, "number of random expressions to compare with Prometheus's engine")
+var expressions = flag.Int("expressions", long.Count(1500, 300), "number of random expressions to compare with Prometheus's engine")
 
 const minute = 60_000
 

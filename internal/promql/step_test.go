@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -224,7 +225,7 @@ func requireSame(t *testing.T, what string, got, want []point) {
 }
 
 func seeds(full uint64) uint64 {
-	if testing.Short() {
+	if long.Short() {
 		return full / 10
 	}
 	return full

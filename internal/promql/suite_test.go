@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -34,8 +35,8 @@ const (
 // TestPrometheusSuite runs Prometheus's own cases, from its module. Each runs on a
 // sound tree, and on one with faults and tables of one cell, which must give the same bits.
 func TestPrometheusSuite(t *testing.T) {
-	if testing.Short() {
-		t.Skip("too large for -short")
+	if long.Short() {
+		t.Skip("too large for a short run")
 	}
 	t.Parallel()
 	s := &suite{counts: make(map[string]int)}

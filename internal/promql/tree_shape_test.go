@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -29,6 +30,7 @@ func meters(count, samples int, value func(meter int) float64) (all []stored) {
 
 // The terms span every exponent, so the cells have many columns and are cut into several records.
 func TestSumsAreExactInAnyTree(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const steps = 700
 	r := rand.New(rand.NewPCG(1, 2))
@@ -115,8 +117,8 @@ func TestThePassesOfNestedJoinsDoNotMultiply(t *testing.T) {
 
 // It is not parallel, since it measures the heap.
 func TestOperatorsHoldNoMoreThanTheyDeclare(t *testing.T) {
-	if testing.Short() {
-		t.Skip("too large for -short")
+	if long.Short() {
+		t.Skip("too large for a short run")
 	}
 	all := meters(120, 1600, func(meter int) float64 { return float64(meter) + 0.1 })
 	nest := func(before, inner, after string) string {

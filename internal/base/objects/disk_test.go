@@ -8,9 +8,12 @@ import (
 	"testing/synctest"
 
 	"github.com/gofrs/flock"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestAFrozenJobsLockIsNamed(t *testing.T) {
+	long.Only(t)
 	dir := t.TempDir()
 	frozen := flock.New(filepath.Join(dir, lockName))
 	if err := frozen.Lock(); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 )
 
@@ -56,6 +57,7 @@ func TestAStoreThatListsNoPartsPassesCheck(t *testing.T) {
 
 // The store in memory runs beside the real ones, so that it is known to agree with them.
 func TestEachStore(t *testing.T) {
+	long.Only(t)
 	check := func(t *testing.T, b *s3.Bucket) {
 		tour(t, b, "a night+/ü/")
 		requireTrailersAreEnforced(t, b)
@@ -78,7 +80,7 @@ func TestEachStore(t *testing.T) {
 	})
 	for _, program := range []string{s3test.MinIO, s3test.Seaweed} {
 		t.Run(program, func(t *testing.T) {
-			if testing.Short() {
+			if long.Short() {
 				t.Skip("it starts a store")
 			}
 			store, err := s3test.Start(e2e.Tool(t, program))

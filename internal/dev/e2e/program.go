@@ -30,6 +30,7 @@ import (
 
 	// The binary is built from this package, so a change there must void cached test results.
 	_ "kestrelgrid.example/sluice/internal/cli"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
@@ -40,18 +41,28 @@ const programVariable = "SLUICE_TEST_PROGRAM"
 const Patience = 2 * time.Minute
 
 // Main builds the binary once, and runs a package's tests. Call it from TestMain.
-func Main(m *testing.M) {
+// They are all long tests, but for those named as quick.
+func Main(m *testing.M, quick ...string) {
 	http.DefaultClient.Transport = WithTickets{AsOperator.Transport}
-	if err := runTests(m); err != nil {
+	if err := runTests(m, quick); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runTests(m *testing.M) error {
+func runTests(m *testing.M, quick []string) error {
 	// Each test is some twenty processes. The command line, parsed later, can still say otherwise.
 	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()/2, 2), 6))); err != nil {
 		return err
+	}
+	if flag.Parse(); !long.Wanted() {
+		if err := flag.Set("test.run", "^("+strings.Join(quick, "|")+")$"); err != nil {
+			return err
+		}
+		if len(quick) == 0 {
+			m.Run() // which says that it has no tests to run
+			return nil
+		}
 	}
 	dir, err := os.MkdirTemp("", "sluice-e2e-")
 	if err != nil {
@@ -78,7 +89,6 @@ func runTests(m *testing.M) error {
 func letMidnightPass() {
 	const day = 24 * time.Hour
 	near := 20 * time.Minute // what a package can take on a busy machine
-	flag.Parse()
 	if timeout, _ := time.ParseDuration(flag.Lookup("test.timeout").Value.String()); timeout > 0 {
 		near = min(near, timeout*2/5)
 	}

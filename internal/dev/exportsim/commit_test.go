@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 )
@@ -59,6 +60,7 @@ func TestEveryKindOfStoreTakesAnExport(t *testing.T) {
 }
 
 func TestAnOddAnswerToAnyOperationCostsOnlyTime(t *testing.T) {
+	long.Only(t)
 	operations := []string{
 		"GetObject", "HeadObject", "PutObject", "DeleteObject", "ListObjectsV2", "ListMultipartUploads",
 		"CreateMultipartUpload", "UploadPart", completion,
@@ -157,6 +159,7 @@ func (w *world) dieWithAManifestOnItsWay(job export.Job, n int) (arrive func()) 
 }
 
 func TestAManifestThatArrivesWhileItsCommitIsFinishedStays(t *testing.T) {
+	long.Only(t)
 	atEveryStep(t, func(w *world, step int) {
 		w.lastNight(singleFile)
 		arrive := w.dieWithAManifestOnItsWay(singleFile, 1) // which follows the placeholder
@@ -167,6 +170,7 @@ func TestAManifestThatArrivesWhileItsCommitIsFinishedStays(t *testing.T) {
 
 // The manifest arrives once the next run has died too.
 func TestALateManifestNeverLands(t *testing.T) {
+	long.Only(t)
 	for kind, job := range map[string]export.Job{"a folder": fromClient, "a file": singleFile} {
 		for night, replaces := range map[string]bool{"the first export": false, "a later export": true} {
 			t.Run(kind+"/"+night, func(t *testing.T) {

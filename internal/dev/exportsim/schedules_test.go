@@ -8,9 +8,11 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
-var schedules = flag.Int("schedules", 100, "the number of random schedules")
+var schedules = flag.Int("schedules", long.Count(100, 5), "the number of random schedules")
 
 // Up to four drivers race for one place, while any process fails at any step, and requests go wrong, on any kind of store.
 func TestSchedules(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 )
@@ -17,7 +18,7 @@ var small = apitest.Options{Data: apitest.Generate(24, 30)}
 func atEveryStep(t *testing.T, scenario func(w *world, step int)) (total map[string]int) {
 	total = make(map[string]int)
 	stride := 1
-	if testing.Short() {
+	if long.Short() {
 		stride = 7
 	}
 	for step := 0; !t.Failed(); step += stride {
@@ -47,7 +48,7 @@ func requireEvents(t *testing.T, total map[string]int, events ...string) {
 	t.Helper()
 	t.Log(total)
 	for _, event := range events {
-		if total[event] == 0 && !t.Failed() && !testing.Short() {
+		if total[event] == 0 && !t.Failed() && !long.Short() {
 			t.Errorf("no schedule had %q", event)
 		}
 	}
@@ -74,6 +75,7 @@ var kinds = map[string]export.Job{"in the cluster": inCluster, "from the client"
 
 // A newer run begins while a driver is stopped at some step, and ends before that one goes on, if it does.
 func TestADriverStopsAtEveryStep(t *testing.T) {
+	long.Only(t)
 	stops := map[string]func(*process){
 		"killed": (*process).kill,
 		"frozen": (*process).freeze,
@@ -134,6 +136,7 @@ var outages = map[string]func(*process, time.Duration){
 }
 
 func TestAWorkerOrARootFailsAtEveryStep(t *testing.T) {
+	long.Only(t)
 	for _, name := range []string{"leaf-0", "root-0"} {
 		for how, strike := range outages {
 			t.Run(name+"/"+how, func(t *testing.T) {
@@ -156,6 +159,7 @@ func TestAWorkerOrARootFailsAtEveryStep(t *testing.T) {
 }
 
 func TestTheStoreFailsAtEveryStep(t *testing.T) {
+	long.Only(t)
 	const brief, long = 4 * time.Second, 3 * time.Minute
 	lengths := map[string][]time.Duration{"killed": {brief, long}, "frozen": {long}, "slowed": {brief}}
 	for how, strike := range outages {

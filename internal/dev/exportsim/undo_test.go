@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 	"kestrelgrid.example/sluice/internal/transfer/export"
 )
@@ -58,6 +59,7 @@ func TestAFileOfAnotherSizeIsNotPublished(t *testing.T) {
 }
 
 func TestADriverStopsAtEveryStepOfAnUndo(t *testing.T) {
+	long.Only(t)
 	for kind, job := range map[string]export.Job{"a folder": inCluster, "a file": singleFile} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -42,7 +42,7 @@ func (m Mutant) In(pkg string) Mutant {
 func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (failures []string) {
 	t.Helper()
 	// The cache of results does not see a mutant in a program that the test builds.
-	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
+	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-tags=long", "-run", "^" + test + "$", m.pkg}, flags...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	// In the environment, the overlay also reaches the program of a test of real processes, which must build its own.
 	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+m.overlay(t), "SLUICE_TEST_PROGRAM=")

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
 func TestFiftySlowExportsDoNotDelayASmallQuery(t *testing.T) {
+	long.Only(t)
 	s := plain(4000, 4, 4, 2, 1)
 	s.rate = 125e6
 	scenario(t, "1 MB/s each", s, func(t *testing.T, c *cluster) {

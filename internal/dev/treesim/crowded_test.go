@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -287,6 +288,7 @@ func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
 
 // The storage nodes share one core, on which a query takes a tenth of a second. Clients give up after 30 s.
 func TestTwiceTheQueriesThatItCanAnswerLeaveAClusterItsCapacity(t *testing.T) {
+	long.Only(t)
 	const series, perSecond, seconds = 10, 10, 100
 	s := plain(series, 1, 1, 1)
 	s.ledger = flow.Capacity(2 << 30)

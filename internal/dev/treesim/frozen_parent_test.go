@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -29,6 +30,7 @@ func TestACancelledQueryIsFreedPastItsFrozenRoot(t *testing.T) {
 }
 
 func TestARootThatPausesGivesTheWholeAnswer(t *testing.T) {
+	long.Only(t)
 	// A simulated freeze stops no timers, so a busy root without patience can only pause for less than a second.
 	for _, p := range []struct{ idle, pause, shardWait time.Duration }{
 		{pause: time.Second, shardWait: stream.DefaultShardWait},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -78,7 +79,7 @@ func TestSlowHandshakesLetNoGrantsPileUp(t *testing.T) {
 const largeFramesLink, smallFramesLink = gigabit / 2, gigabit / 8
 
 func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("its scenario is skipped")
 	}
 	knownbug.Expect(t, "sound nodes are blamed", func(t *testing.T) {
@@ -98,6 +99,7 @@ func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
 }
 
 func TestAnExportHasNoPauseUntilWritesAreLate(t *testing.T) {
+	long.Only(t)
 	for name, link := range map[string]float64{"large frames": largeFramesLink, "small frames": smallFramesLink} {
 		s := fleet(8, 1)
 		s.link = link

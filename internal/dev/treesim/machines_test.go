@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -79,6 +80,7 @@ func (c *cluster) export(midway func()) time.Duration {
 
 // Each loss takes a quarter of a merge's inputs, which would otherwise hold it up one after another.
 func TestALostMachineCostsOneTimeout(t *testing.T) {
+	long.Only(t)
 	for name, test := range map[string]struct {
 		tiers []int
 		role  topology.Role

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -109,6 +110,7 @@ func TestReadsGoOnBesideAHungDisk(t *testing.T) {
 }
 
 func TestReadsGoOnBesideAServerThatCannotReachStorage(t *testing.T) {
+	long.Only(t)
 	for name, test := range map[string]struct {
 		victims []string
 		afflict mishap

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // The reader is so slow that it meets the end of a stream long after that has ended.
 func TestAMissingShardCostsNoOtherItsRollingRestart(t *testing.T) {
+	long.Only(t)
 	for turn := range 6 {
 		scenario(t, fmt.Sprint(turn), plain(3000, 2, 1), func(t *testing.T, c *cluster) {
 			killTwo(c, 0)

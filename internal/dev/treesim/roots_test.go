@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -17,6 +18,7 @@ import (
 
 // The root cannot tell whether the other nodes are down, or it is cut off from them. Its client asks another root.
 func TestARootThatAloneRunsNamesTheMissingShards(t *testing.T) {
+	long.Only(t)
 	for name, afflict := range map[string]mishap{"killed": kill, "vanished": vanish} {
 		for _, tiers := range [][]int{{2}, {8, 2}, {12, 4, 2}} {
 			for _, partial := range []bool{false, true} {
@@ -94,6 +96,7 @@ func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
 }
 
 func TestARootThatReachesOnlyAnotherRootReadsThroughIt(t *testing.T) {
+	long.Only(t)
 	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
 		for _, cutAfter := range []int{0, 2} { // frames
 			for _, kind := range []string{"whole", "partial", "keys", "sum"} {
@@ -148,6 +151,7 @@ func TestARootGoesBackToTheReplicasWhenItsRelayFails(t *testing.T) {
 }
 
 func TestTheQueryThatFoundARelayOutlivesIt(t *testing.T) {
+	long.Only(t)
 	for name, afflict := range map[string]mishap{"killed": kill, "frozen": freeze} {
 		scenario(t, name, plain(8000, 1, 2), func(t *testing.T, c *cluster) {
 			mend := cutFrom(topology.Storage)(c, "root-1")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
@@ -28,7 +29,7 @@ func plain(n, shards int, tiers ...int) setup {
 
 func scenario(t *testing.T, name string, s setup, run func(t *testing.T, c *cluster)) {
 	t.Run(name, func(t *testing.T) {
-		if testing.Short() && s.link > 0 {
+		if long.Short() && s.link > 0 {
 			t.Skip("with the race detector, 200 nodes take half a minute")
 		}
 		t.Parallel()
@@ -73,6 +74,7 @@ func (c *cluster) races() (n int64) {
 
 // The times below are virtual, so they test the rules and not the machine.
 func TestOneFaultCostsAShortPause(t *testing.T) {
+	long.Only(t)
 	s := plain(4000, 4, 4, 2, 1)
 	s.rate = 4e6
 	for _, role := range []topology.Role{topology.Storage, topology.Leaf, topology.Mid} {
@@ -102,6 +104,7 @@ func TestAWholeTierMayBeDead(t *testing.T) {
 
 // A replica freezes with its connection open, and then sends next to nothing.
 func TestOnlyTheSlowNodeIsBlamed(t *testing.T) {
+	long.Only(t)
 	s := plain(10000, 10, 3, 1, 1)
 	scenario(t, "frozen", s, func(t *testing.T, c *cluster) {
 		var victim string
@@ -128,6 +131,7 @@ func TestOnlyTheSlowNodeIsBlamed(t *testing.T) {
 }
 
 func TestASlowNodeIsReplaced(t *testing.T) {
+	long.Only(t)
 	s := plain(10000, 2, 4, 4, 1) // with idle spares, so that no link has to carry double
 	s.rate = 0.5e6
 	for _, role := range []topology.Role{topology.Storage, topology.Leaf, topology.Mid} {
@@ -156,6 +160,7 @@ func TestASlowNodeIsReplaced(t *testing.T) {
 // A link as slow as the one above passes for silent or stuck. A replica with a slow
 // disk or a busy core answers every probe at once, and only its pace gives it away.
 func TestASlowDiskIsReplaced(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const work = time.Millisecond
 	s := plain(10000, 1, 1)
@@ -233,6 +238,7 @@ func TestAStalledReaderIsParkedAndBlamesNobody(t *testing.T) {
 }
 
 func TestMemoryIsFlatWhileOneOf400InputsStalls(t *testing.T) {
+	long.Only(t)
 	s := plain(20000, 200, 1)
 	s.rate = 50e3
 	for _, spare := range []bool{true, false} {
@@ -295,6 +301,7 @@ func TestCancellationPassesFrozenServers(t *testing.T) {
 
 // With more memory, the worker skips more tiers.
 func TestACancelledTaskIsFreedPastItsFrozenWorker(t *testing.T) {
+	long.Only(t)
 	for _, children := range []int{0, 4, 8} {
 		for _, victims := range [][]string{{"leaf-1"}, {"mid-0"}, {"root-1"}, {"leaf-0", "mid-0"}} {
 			s := plain(0, 8, 4, 2, 2)

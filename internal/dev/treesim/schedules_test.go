@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -20,7 +21,7 @@ import (
 )
 
 var (
-	schedules = flag.Int("schedules", 300, "number of fault schedules")
+	schedules = flag.Int("schedules", long.Count(300, 10), "number of fault schedules")
 	replay    = flag.Uint64("seed", 0, "run only this schedule, with the nodes' logs")
 )
 

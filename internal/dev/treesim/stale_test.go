@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -94,6 +95,7 @@ func requireStaleIsLeftOut(t *testing.T, name string, says staleness) {
 }
 
 func TestAStaleReplicaIsNotBelieved(t *testing.T) {
+	long.Only(t)
 	for name, says := range stalenesses {
 		requireStaleIsLeftOut(t, name, says)
 	}
@@ -101,6 +103,7 @@ func TestAStaleReplicaIsNotBelieved(t *testing.T) {
 
 // The successor is out of the leaf's reach, and has saved writes with the third replica. It has only greeted the one that lags.
 func TestAReplacedProcessIsNotBelievedBesideAPeerThatMissedItsSuccessor(t *testing.T) {
+	long.Only(t)
 	requireStaleIsLeftOut(t, "replaced", func(replica, stale, _ int, s *stream.Standing) {
 		if replica != stale {
 			s.Incarnations[stale] += 1000
@@ -162,6 +165,7 @@ func longRead() setup {
 }
 
 func TestAStaleReplicaTakesOverNoStream(t *testing.T) {
+	long.Only(t)
 	for name, says := range stalenesses {
 		s := longRead()
 		whole := s.data.withStale(0, 1, says)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -39,6 +40,7 @@ func TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported(t *testing.T) {
 
 // These have the schedules' trees, data and queries, and no faults but samples that nobody wrote.
 func TestRandomOddSamplesAreLeftOut(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(*schedules / 3) {
 		r := rand.New(rand.NewPCG(seed, 4))
 		s := randomSetup(r, seed)
@@ -70,6 +72,7 @@ func TestAnOddSampleIsLeftOutBesideWritesAndALateFollower(t *testing.T) {
 // One replica has lost the sample, and another has not applied it. So only a read of these two may lack it.
 // The read of the first beside the one that has it cannot tell which is right.
 func TestAReplicaThatIsBehindOutvotesNoSample(t *testing.T) {
+	long.Only(t)
 	s := plain(20, 1, 1)
 	for _, lacker := range []int{1, 2} {
 		held := &s.data.replicas[0][lacker][7]
@@ -206,6 +209,7 @@ func (c *cluster) timed(req stream.Query) time.Duration {
 
 // A new stream for each difference would take a round trip each, and use up the patience.
 func TestScatteredOddSamplesAreLeftOutOverALongLink(t *testing.T) {
+	long.Only(t)
 	s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
 	s.latency, s.rate = 15*time.Millisecond, 100e6
 	for i := range 100_000 {
@@ -232,6 +236,7 @@ func TestScatteredOddSamplesAreLeftOutOverALongLink(t *testing.T) {
 }
 
 func TestAThirdThatIsNeverLateByATickHasALimitToo(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	longest := func(lacks func(sample int) (replica int)) (took time.Duration) {
 		s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
@@ -255,6 +260,7 @@ func TestAThirdThatIsNeverLateByATickHasALimitToo(t *testing.T) {
 }
 
 func TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns(t *testing.T) {
+	long.Only(t)
 	for name, afflict := range map[string]mishap{"frozen": freeze, "cut off": cutOff, "vanished": vanish} {
 		for _, away := range []time.Duration{3 * time.Second, 23 * time.Second, 5 * time.Minute} {
 			s := plain(20, 1, 1)

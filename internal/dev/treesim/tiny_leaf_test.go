@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // Of two queries at once, each gets the right answer or a quick refusal. Alone, it is never told to retry.
 func TestATinyLeafAnswersOrRefusesForGood(t *testing.T) {
+	long.Only(t)
 	for _, test := range []struct {
 		ledger int64
 		// most is how many selectors of one query fit.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
@@ -15,6 +16,7 @@ import (
 // Each test here shows what one mechanism gains. TestSimulationCatchesMutants takes the mechanism out.
 
 func TestSilencesOnOneMachineAreWaitedOutTogether(t *testing.T) {
+	long.Only(t)
 	s := plain(16000, 8, 1)
 	s.rate = 20e6
 	scenario(t, "one replica of each of 8 shards", s, func(t *testing.T, c *cluster) {
@@ -93,6 +95,7 @@ func take(ctx context.Context, t *testing.T, result *query.Result, bytes int, ea
 }
 
 func TestSlowReadersShareTheirCreditMessages(t *testing.T) {
+	long.Only(t)
 	s := plain(4000, 1, 1, 1)
 	s.rate = 1e9
 	scenario(t, "100 readers", s, func(t *testing.T, c *cluster) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -35,6 +36,7 @@ func TestFrozenShardsAreWaitedForTogether(t *testing.T) {
 }
 
 func TestTheOnlyServerOfATierServesItsClientsWhileItDrains(t *testing.T) {
+	long.Only(t)
 	for _, name := range []string{"mid-0", "leaf-0"} {
 		s := plain(20_000, 2, 1, 1, 1)
 		s.rate = 1e6

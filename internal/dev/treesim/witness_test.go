@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // The data moves from A to C and then to B, the witness, which must not confirm itself.
 func TestAWitnessNeverConfirmsItself(t *testing.T) {
+	long.Only(t)
 	r, d := rand.New(rand.NewPCG(1, 1)), newDataset(1)
 	for i := range 3000 {
 		var differ func(int) int
@@ -57,6 +59,7 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 // While a long series is fetched from a third replica, nothing keeps the data from
 // moving to the witness's node. The two must part again before they confirm anything.
 func TestTheDataMovesOntoTheWitness(t *testing.T) {
+	long.Only(t)
 	r, s := rand.New(rand.NewPCG(1, 1)), plain(300, 1, 1)
 	s.data.add(stored{keyOf(300, ""), 0, noise(r, 300_000)}, func(i int) int { return i })
 	for lacking := range 3 {

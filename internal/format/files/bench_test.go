@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -109,7 +110,7 @@ func encodeAll(tb testing.TB, e encoder, stretches [][]stream.Record, emit func(
 }
 
 func TestParquetOfTheNightlyExportIsCompact(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("encodes 37 million samples")
 	}
 	size := 0

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -30,9 +31,10 @@ func mustFail(t *testing.T, err error, cause string) {
 }
 
 func TestEveryBitComesBack(t *testing.T) {
+	long.Only(t)
 	// Each shape is a number of series, and the most samples in one.
 	shapes := [][2]int{{0, 1}, {1, 1}, {2000, 3}, {60, 6000}, {60, 6000}, {200, 600}, {3, 150_000}}
-	if testing.Short() {
+	if long.Short() {
 		shapes = shapes[:4]
 	}
 	for _, format := range tableFormats() {
@@ -69,6 +71,7 @@ func TestVerifyFindsWrongContent(t *testing.T) {
 }
 
 func TestVerifyFindsEveryCut(t *testing.T) {
+	long.Only(t)
 	for _, format := range []string{"arrow", "csv"} {
 		path := awkward(t, 0, 3, 3).write(t, files.Manifest{Format: format})
 		whole, err := os.ReadFile(path)

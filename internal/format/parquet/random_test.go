@@ -16,6 +16,7 @@ import (
 
 	"github.com/parquet-go/bitpack/unsafecast"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -138,9 +139,10 @@ func FuzzTheLibraryReadsRowGroups(f *testing.F) {
 }
 
 func TestOtherReadersGetEveryBit(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	modules := exec.CommandContext(t.Context(), "python3", "-c", "import duckdb, fastparquet, pandas, polars, pyarrow")
-	if testing.Short() || os.Getenv("CI") == "" && modules.Run() != nil {
+	if long.Short() || os.Getenv("CI") == "" && modules.Run() != nil {
 		t.Skip("it takes seconds, and needs Python's readers")
 	}
 	dir := t.TempDir()
@@ -172,7 +174,7 @@ func TestABlockDependsOnNoEarlierOne(t *testing.T) {
 
 // Each kind of page makes other buffers grow, and an Encoder keeps them all.
 func TestAnEncoderHoldsNoMoreThanItSays(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("the race detector's memory would count")
 	}
 	heap := func() int {

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 )
@@ -60,6 +61,7 @@ func serveWithPlaces(t *testing.T, data apitest.Data) *apitest.Server {
 }
 
 func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
+	long.Only(t)
 	t.Parallel() // it waits for the memory first
 	data := apitest.Generate(10, result.MaxRun)
 	server := serveWithPlaces(t, data)
@@ -74,6 +76,7 @@ func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
 }
 
 func TestARetryThatLacksMemoryForALineQueuesForAllOfIt(t *testing.T) {
+	long.Only(t)
 	t.Parallel() // it waits for the memory first
 	server := serveWithPlaces(t, apitest.Generate(10, result.MaxRun))
 	others, _ := server.Ledger.Reserve(flow.Large, server.Ledger.Limit(flow.Large)-50<<10)

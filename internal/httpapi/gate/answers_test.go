@@ -9,9 +9,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestAProbeDoesNotWaitBehindAHerdOfWriters(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const senders, probes = 300, 10
 	f := newFixture(t, 64<<20)

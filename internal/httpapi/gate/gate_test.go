@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 const testSlots = 16
@@ -165,6 +166,7 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 }
 
 func TestSilentClientsLoseTheirSlots(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, sent := range map[string]string{
 		"nothing":           "",

@@ -6,9 +6,12 @@ import (
 	"net"
 	"net/http"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestMoreSendersThanSlotsKeepTheirConnections(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const senders = 3 * testSlots
 	f := newFixture(t, 64<<20)

@@ -9,10 +9,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // Outside a siege no connection is dropped before its patience is over, so load can only make this test longer.
 func TestSilentClientsThatFillTheSlotsLoseThemSooner(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, sent := range map[string]string{"nothing": "", "half a head": "GET /probe HTTP/1.1\r\nHost:"} {
 		t.Run(name, func(t *testing.T) {

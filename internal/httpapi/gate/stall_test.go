@@ -7,9 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestClientsThatNeverReadLoseTheSlotsThatMustTurnOver(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	f := newFixture(t, 0)
 	path := "/bulk"

@@ -28,6 +28,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/promtest"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/body"
@@ -62,7 +63,7 @@ func writeBody(count, samples int) (payload []byte, totals series.Totals) {
 
 func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
 	shapes := [][2]int{{0, 0}, {1, 1}, {2000, 1}, {100, 1440}}
-	if !testing.Short() { // near the size limit
+	if !long.Short() { // near the size limit
 		shapes = append(shapes, [2]int{200_000, 1}, [2]int{1, 600_000})
 	}
 	for _, shape := range shapes {
@@ -390,7 +391,7 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 		payload, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
 		statuses := make([]int, 500)
-		if testing.Short() {
+		if long.Short() {
 			statuses = statuses[:120]
 		}
 		for i := range statuses {

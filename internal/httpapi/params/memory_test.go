@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -47,6 +48,7 @@ func numbered(format string, count int) string {
 }
 
 func TestParsingTakesWhatWasReserved(t *testing.T) {
+	long.Only(t)
 	f, parsed := &Form{ctx: t.Context(), ledger: flow.NewLedger(2 << 30)}, 0
 	for _, shape := range [][3]string{
 		{`{a="b"`, ",", "}"}, {"{", "a,", "}"}, {"{", "a ", "}"}, {"{", `a="#",`, "}"}, {"{", `"",`, "}"}, {"{", "a=,", "}"},

@@ -11,10 +11,12 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/browser"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 func TestPageInBrowser(t *testing.T) {
+	long.Only(t)
 	tab := browser.Open(t)
 	for _, shape := range [][]int{{4, 4, 2, 1}, {800, 400, 40, 1}} {
 		c := newFakeCluster(shape[0], shape[1:]...)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // window is that of each of a task's inputs.
@@ -33,7 +34,7 @@ type event struct {
 }
 
 func skipIfShort(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("it runs for seconds, and one event at a time")
 	}
 }

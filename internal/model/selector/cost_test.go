@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func heapBytes() int64 {
@@ -28,6 +30,7 @@ func names(format string, n int) string {
 
 // The expressions are the costliest of their kinds.
 func TestCostBoundsWhatAFilterHolds(t *testing.T) {
+	long.Only(t)
 	for _, pattern := range []string{
 		"a", ".*", "a.*b", "a|b", names("%x", 20), names("feeder-%05d", 10_000), names("%x", 20_000), names("%x.?", 15_000), names("(?i:k%x)", 9000),
 		"[a-p][a-p]", "(?i)[a-p][a-p]", "([0-4]?[0-8]?){800}", "[a-z]{1000}[0-9]{1000}x{1000}y{1000}", `\pL`, `(?i)\PL+\pN`, strings.Repeat(`\pL`, 32), `\pL{900}x`,
@@ -98,6 +101,7 @@ func generatedPatterns() (patterns []string) {
 
 // It reads the heap, so it does not run in parallel.
 func TestCostBoundsWhatEachStepAllocates(t *testing.T) {
+	long.Only(t)
 	compiled := 0
 	for _, pattern := range generatedPatterns() {
 		selectors := []Selector{{{labels.MatchRegexp, "id", pattern}}}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/parquet-go/bitpack/unsafecast"
 	"golang.org/x/sys/unix"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // An input is random arguments for any loop, and memory to write to. Each slice
@@ -195,6 +197,7 @@ func requireAssembly(t testing.TB) {
 }
 
 func TestAssemblyMatchesPlainLoops(t *testing.T) {
+	long.Only(t)
 	requireAssembly(t)
 	for field := range reflect.TypeFor[loops]().Fields() {
 		if calls[field.Name] == nil {

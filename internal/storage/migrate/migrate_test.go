@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -172,7 +173,7 @@ func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 			t.Fatalf("the upgrade gave %d samples in %d syncs; want %d samples", samples, len(cuts), differingSamples)
 		}
 		for i, cut := range cuts {
-			if testing.Short() && i%10 != 0 {
+			if long.Short() && i%10 != 0 {
 				continue
 			}
 			upgrade(t, cut, false)

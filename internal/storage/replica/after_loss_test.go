@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -66,6 +67,7 @@ func (s *story) goBackToC() {
 }
 
 func TestACallThatNamesAnEditWhichWasGivenUpIsRefused(t *testing.T) {
+	long.Only(t)
 	const index = 40
 	forEach(t, map[string]func(*story) wire.Edit{
 		"before any override": func(s *story) wire.Edit { return s.editThrough(index) },
@@ -121,6 +123,7 @@ func TestOnlyAWriteMayFollowAnOverrideWithNoEditSince(t *testing.T) {
 }
 
 func TestAnEditKeepsItsNameUntilTheNextOverride(t *testing.T) {
+	long.Only(t)
 	afterRestarts(t, options{limits: tinyLimits}, map[string]int{"B is emptied": B}, func(s *story, emptied int, restart func() bool) {
 		s.goBackToC()
 		edit := s.editThrough(20)
@@ -137,6 +140,7 @@ func TestAnEditKeepsItsNameUntilTheNextOverride(t *testing.T) {
 }
 
 func TestAWithdrawalOutlastsAnOverride(t *testing.T) {
+	long.Only(t)
 	forEach(t, map[string]func() uint64{
 		"without an epoch":               func() uint64 { return 0 },
 		"after another shard's override": func() uint64 { return withdrawal.EpochAt(time.Now()) },

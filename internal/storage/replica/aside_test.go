@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
 
@@ -23,6 +24,7 @@ func (s *shard) giveUpWhatAHasSetAside() {
 }
 
 func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		s.giveUpWhatAHasSetAside()
@@ -35,6 +37,7 @@ func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
 
 // A's next store is empty, so only its peers know of the override.
 func TestAStoreThatWasSetAsideBeforeAnOverrideOfDamageMakesNoRoomForARefill(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		s.giveUpWhatAHasSetAside()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		// The first step ends inside the last of these days.

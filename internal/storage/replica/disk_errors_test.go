@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
@@ -79,6 +80,7 @@ func TestARefillPassesAFileThatCannotBeRemoved(t *testing.T) {
 }
 
 func TestAReadErrorAtEveryStartCostsNothingOnceItHasPassed(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, pattern := range []string{"*.samples", "*.table", "MANIFEST"} {
 		t.Run(pattern, func(t *testing.T) {

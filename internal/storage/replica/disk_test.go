@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
@@ -88,6 +89,7 @@ func TestAPassingReadErrorInARunningLogIsNoDamage(t *testing.T) {
 }
 
 func TestALogThatCannotBeReadIsKept(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(s *shard, replica int){
 		"its state cannot be read": func(s *shard, i int) { s.machines[i].failReads("data/log/state", 4) },
@@ -118,6 +120,7 @@ func TestALogThatCannotBeReadIsKept(t *testing.T) {
 }
 
 func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		written := s.fill("x", 30)
@@ -137,6 +140,7 @@ func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
 }
 
 func TestBadSectorsInEntriesThatTheStoresHoldCostNothing(t *testing.T) {
+	long.Only(t)
 	t.Run("of commands", func(t *testing.T) { loseStoredSectors(t, 1024, 4096) })
 	t.Run("of a roster", func(t *testing.T) { loseStoredSectors(t, 0, 0) })
 }
@@ -165,6 +169,7 @@ func loseStoredSectors(t *testing.T, offsets ...int) {
 }
 
 func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
+	long.Only(t)
 	for name, turns := range map[string][][]int{"all at once": {{A, B, C}}, "one by one": {{A}, {B}, {C}}} {
 		for _, pause := range []time.Duration{0, 10 * time.Millisecond, time.Second, time.Minute} {
 			t.Run(fmt.Sprint(name, " ", pause), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -33,6 +34,7 @@ func (s *shard) fill(name string, count int) values {
 }
 
 func TestAWritePausesBrieflyWhenItsLeaderFails(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, fail := range map[string]func(s *shard, leader int){
 		"killed":  func(s *shard, leader int) { s.crash(leader) },
@@ -76,6 +78,7 @@ func TestAFollowerAloneDeposesNoLeader(t *testing.T) {
 
 // All links get ever slower and more uneven, so that a few pings can make any of them look the worst.
 func TestALeaderThatSlowsDownIsKept(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(20) {
 		inShard(t, options{seed: seed}, func(s *shard) {
 			leader, _, _ := s.leader()
@@ -134,6 +137,7 @@ func TestAReadWaitsForASlowStore(t *testing.T) {
 }
 
 func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{syncTime: 5 * time.Millisecond}, func(s *shard) {
 		var writers sync.WaitGroup
 		var stopped atomic.Bool
@@ -177,12 +181,14 @@ func TestAFollowerThatHasJustCaughtUpIsCalledAtOnceWhenTheOtherStops(t *testing.
 
 // Beside deletions, a write fails if the outcome of any of its attempts is unknown.
 func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	restartBesideDeletions(t, func(i int64) write.Series { return point{"x", i}.with(1) })
 }
 
 // The record of a conflict is a second entry, for which a leader that hands over takes no round.
 func TestRestartsInGoodOrderFailNoWriteWithAConflict(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	restartBesideDeletions(t, func(i int64) write.Series { return x.with(float64(i)) })
 }
@@ -381,6 +387,7 @@ func TestThreeFullDisksStillElectServeAndDelete(t *testing.T) {
 }
 
 func TestAnIdleShardOnlyGreets(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		s.save(x.with(1))
 		time.Sleep(time.Minute)

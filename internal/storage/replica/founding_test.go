@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
@@ -62,6 +63,7 @@ func inFoundedAgain(t *testing.T, test func(c *cluster, first []*vfs.MemFS, firs
 }
 
 func TestADiskOfAnotherFoundingIsNeverErased(t *testing.T) {
+	long.Only(t)
 	for name, hasLog := range map[string]bool{"with its log": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, _ values) {
@@ -112,6 +114,7 @@ func TestADiskIsErasedThoughItsShardIsBackOnItsFounders(t *testing.T) {
 }
 
 func TestOnlyAnOperatorGivesAShardToAnotherFounding(t *testing.T) {
+	long.Only(t)
 	inFoundedAgain(t, func(c *cluster, first []*vfs.MemFS, firstWant values) {
 		c.mount(first, first, A, B, C)
 		for _, c.keep = range []override.Choice{"", override.KeepLast} { // of the last, no disk is left

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
@@ -93,6 +94,7 @@ func TestADrainedReplicaDoesNotCallItselfFenced(t *testing.T) {
 }
 
 func TestARetiredDiskIsEmptiedOnlyOnTheWordOfThreeWholeVoters(t *testing.T) {
+	long.Only(t)
 	for name, trouble := range map[string]func(*cluster) (end func()){
 		"one is not heard": func(c *cluster) func() { return c.cut(c.machines[C].node, c.machines[B].node) },
 		"one is out": func(c *cluster) func() {

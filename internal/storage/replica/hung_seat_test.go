@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -38,6 +39,7 @@ func (c *cluster) awaitHealedWithout(machines ...int) {
 }
 
 func TestAHungDiskIsReplacedByASpare(t *testing.T) {
+	long.Only(t)
 	for name, fail := range diskFailures {
 		for seat := range raft.Size {
 			t.Run(letter(seat)+" "+name, func(t *testing.T) {
@@ -55,6 +57,7 @@ func TestAHungDiskIsReplacedByASpare(t *testing.T) {
 }
 
 func TestALearnerWhoseDiskFailsIsReplaced(t *testing.T) {
+	long.Only(t)
 	for name, fail := range diskFailures {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, func(c *cluster) {
@@ -71,6 +74,7 @@ func TestALearnerWhoseDiskFailsIsReplaced(t *testing.T) {
 }
 
 func TestAFullOrSlowDiskKeepsItsSeat(t *testing.T) {
+	long.Only(t)
 	for name, burden := range map[string]func(*machine){
 		"full": func(m *machine) { m.fill(true) },
 		"slow": func(m *machine) { m.faults.slowSync.Store(int64(3 * time.Second)) },

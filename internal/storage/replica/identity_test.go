@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -69,6 +70,7 @@ func (f *fabric) healAll() {
 // The writers, which would know, cannot be asked. Both histories may have had as many starts and elections,
 // and either may be the longer.
 func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		restarts, later := seed&1 > 0, []int{1, 20}[seed>>1&1]

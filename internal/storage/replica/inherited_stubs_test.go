@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 func TestHeirsThatInheritStubsReadNoArchivedDay(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{bucket: new(bucket), healAfter: 10 * time.Minute, growth: growth{1, 2}}, func(s *shard) {
 		saved := values{{"a", daysAgo(5)}: 1, {"b", daysAgo(5)}: 2, {"c", daysAgo(5)}: 3, {"d", daysAgo(5)}: 4}
 		for at, value := range saved {

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 func TestAReplicaThatHasRestartedOnItsIndexesCatchesAPeerUpByItsLog(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{limits: sizedLimits}, func(s *shard) {
 		s.saveMergedDays(2)
 		s.stop(C)
@@ -28,6 +30,7 @@ func TestAReplicaThatHasRestartedOnItsIndexesCatchesAPeerUpByItsLog(t *testing.T
 }
 
 func TestNoLogIsKeptForADeadPeerThatNeedsARefillAnyway(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: sizedLimits}, func(s *shard) {
 		s.saveMergedDays(2)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
@@ -55,6 +56,7 @@ func (s *sender) stop() {
 }
 
 func TestTheLeadLeavesASlowReplicaAndReturns(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	slowSyncs := func(d time.Duration) func(*shard, bool) {
 		return func(s *shard, on bool) { s.machines[B].faults.slowSync.Store(map[bool]int64{true: int64(d)}[on]) }
@@ -102,6 +104,7 @@ func TestTheLeadLeavesASlowReplicaAndReturns(t *testing.T) {
 }
 
 func TestTheLeadReturnsToAMachineThatWasDown(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{preferred: new(B)}, func(s *shard) {
 		s.crash(B)
 		s.save(x.with(1))
@@ -114,6 +117,7 @@ func TestTheLeadReturnsToAMachineThatWasDown(t *testing.T) {
 }
 
 func TestOverloadAloneMovesNoLeader(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(5) {
 		inShard(t, options{seed: seed, syncTime: 500 * time.Millisecond}, func(s *shard) {
 			s.setMaxDelay(100 * time.Millisecond)
@@ -210,6 +214,7 @@ func TestAFollowerBehindASlowLinkCatchesUpAndHoldsUpNoWrite(t *testing.T) {
 
 // Such a follower commits each new leader's first entry, and needs longer for the lift than a leader first waits.
 func TestADiskThatIsFullAndSlowKeepsNoFenceUp(t *testing.T) {
+	long.Only(t)
 	retractions := 0
 	for seed := range uint64(20) {
 		inShard(t, options{seed: seed, limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 64 << 10}}, func(s *shard) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -137,6 +138,7 @@ func TestAnOldDiskIsNotKeptForForgottenLeaps(t *testing.T) {
 }
 
 func TestLeapsOutlastEachDisk(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]func(*story, ...int){"emptied": (*story).wipe, "without the file": (*story).dropLeaps},
 		func(s *story, lose func(*story, ...int)) {

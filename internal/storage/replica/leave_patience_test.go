@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // Without the fence, the replica that has stopped would wait for the absent one, or for an operator.
 func TestAStopFencesAnAbsentPeerBesideASlowOne(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, lose := range map[string]func(s *shard, replica int){
 		"killed":  func(s *shard, replica int) { s.crash(replica) },

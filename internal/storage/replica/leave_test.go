@@ -6,11 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // The lift of that fence would need the replica that has stopped.
 func TestAStopFencesNoPeerThatTheOtherReplicaReaches(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, between := range map[string]func(s *shard, heal func()){
 		"the cut stands": func(*shard, func()) {},

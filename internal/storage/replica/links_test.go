@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 )
 
@@ -16,6 +17,7 @@ func (s *shard) sever(one, other int) (lift func()) {
 }
 
 func TestALearnerThatIsCutOffFromAPeerIsReplaced(t *testing.T) {
+	long.Only(t)
 	for name, begin := range map[string]func(*cluster){
 		"healing": func(c *cluster) { c.kill(C) },
 		"a drain": func(c *cluster) { c.must(c.give(heal.Drain, C)) },
@@ -124,6 +126,7 @@ func TestADrainedNodeLeavesWithoutALinkToItsSuccessor(t *testing.T) {
 }
 
 func TestADrainedNodeLeavesWithoutALinkToAFormerPeer(t *testing.T) {
+	long.Only(t)
 	const symptom = "the drained node keeps its disk"
 	knownbug.Expect(t, symptom, func(t *testing.T) {
 		inCluster(t, func(c *cluster) {

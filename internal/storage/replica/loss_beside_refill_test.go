@@ -6,10 +6,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // All three stores lose a sample while C is being refilled. Its copy may have the file already, and then mends the others.
 func TestALossBesideARefillIsMendedOrCostsOnlyItsSample(t *testing.T) {
+	long.Only(t)
 	for delay := time.Millisecond; delay < time.Second; delay *= 4 {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			inShard(t, options{limits: tinyLimits, syncTime: 20 * time.Millisecond}, func(s *shard) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -32,6 +33,7 @@ func (s *story) loseRecords(replica, first, last int) {
 }
 
 func TestOneOverrideGivesUpOnlyTheEntriesThatNoReplicaHas(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ damaged, wiped, fenced, absent []int }{
 		"in all logs":           {damaged: []int{A, B, C}},

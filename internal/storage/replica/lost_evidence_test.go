@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestAStoreWithLostWritesIsKeptWithoutItsLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]int{"at once": 0, "after a cold start": 1, "after many": manyRestarts}, func(s *story, restarts int) {
 		s.restartAll(restarts)
@@ -36,6 +38,7 @@ func TestAStoreWithLostWritesIsKeptWithoutItsLogAfterManyRestarts(t *testing.T) 
 }
 
 func TestAnOverrideKeepsBothSidesOfARollbackBesideALongerStoreWithoutItsLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]func(*story, values){
 		"two logs go on": func(s *story, _ values) { s.startAndOverride(A, B, C); s.finish(C) },
@@ -65,6 +68,7 @@ func TestAnOverrideKeepsBothSidesOfARollbackBesideALongerStoreWithoutItsLog(t *t
 }
 
 func TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, file := range []string{"log/*.log", "log/state"} {
 		for _, goesBack := range []bool{false, true} {
@@ -94,6 +98,7 @@ func TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites(t *testing.T) {
 }
 
 func TestASoundStoreIsNotKeptWithoutItsLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]bool{"its own": false, "a refilled one": true}, func(s *story, isRefilled bool) {
 		s.restartAll(2)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestTheLastGoodCopyMendsTheOthersThoughItHasMissedADeletion(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		want, day := values{}, newMeterDay(daysAgo(10), 20, 5)

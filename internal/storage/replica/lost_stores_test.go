@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -18,6 +19,7 @@ func (s *story) loseManifests(replicas ...int) {
 }
 
 func TestAnOverrideFreesAShardWhoseStoresAreLost(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ lost, wiped, fenced, absent []int }{
 		"all three":                    {lost: []int{A, B, C}},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -114,6 +115,7 @@ func TestAnOverrideRebuildsALostMap(t *testing.T) {
 
 // A and C have a history that the map does not know, and B one that it takes for current.
 func TestAMapFromBeforeAReseedCostsNoWrite(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, copies := range map[string]func(*story) [raft.Size]*vfs.MemFS{
 		"put back": func(s *story) [raft.Size]*vfs.MemFS { return s.first },
@@ -170,6 +172,7 @@ func returnAfter(t *testing.T, goOn func(*story)) {
 const showsTheForgotten = "shows the forgotten writes in place of the shard's"
 
 func TestADiskThatReturnsWithAnOverrideCostsALaterOneNoWrite(t *testing.T) {
+	long.Only(t)
 	returnAfter(t, func(s *story) {
 		s.wipe(A, B)
 		s.startAndOverride(A, C)

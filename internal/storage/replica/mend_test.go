@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
@@ -122,6 +123,7 @@ func TestReplicasDamagedInDifferentDaysMendUnderEdits(t *testing.T) {
 }
 
 func TestDamageIsMendedWhileReplacementsKeepArriving(t *testing.T) {
+	long.Only(t)
 	for name, offset := range map[string]func(size int) int{
 		"a chunk": func(int) int { return 10 }, "the directory": func(size int) int { return size - 1 },
 	} {
@@ -162,6 +164,7 @@ func TestDamageIsMendedWhileReplacementsKeepArriving(t *testing.T) {
 }
 
 func TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		pattern string

@@ -12,11 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 // Senders that are behind repeat samples, and each repeat costs every replica a comparison.
 func TestAnOverloadedShardConfirmsMostOfWhatItCan(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		day := s.costlyDay()
 		bearable, overloaded := s.repeatAtRates(day, 150, 150), s.repeatAtRates(day, 600, 600)
@@ -27,6 +29,7 @@ func TestAnOverloadedShardConfirmsMostOfWhatItCan(t *testing.T) {
 }
 
 func TestAnOverloadStarvesNoServerThatSendsLittle(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{}, func(s *shard) {
 		if confirmed := s.repeatAtRates(s.costlyDay(), 1200, 60); confirmed[0] < 210 || confirmed[1] != 60 {
 			s.t.Errorf("of 1,200 and 60 writes a minute, the shard confirms %d", confirmed)
@@ -36,6 +39,7 @@ func TestAnOverloadStarvesNoServerThatSendsLittle(t *testing.T) {
 
 // A call of new samples costs a store next to nothing, and says little about the repeats that wait behind it.
 func TestCheapWritesBetweenCostlyOnesDoNotDefeatTheShares(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, meters := range []int{1, 300, 1000, 3000} {
 		t.Run(fmt.Sprint(meters, " meters"), func(t *testing.T) {
@@ -100,6 +104,7 @@ func (s *shard) repeatAtRates(day meterDay, perMinute ...int) (confirmed [2]int6
 
 // A queue admits all that comes before it knows of an overload, which can be a minute's work.
 func TestTheOnsetOfAnOverloadLeavesNoSenderWithoutAnAnswer(t *testing.T) {
+	long.Only(t)
 	for _, perSecond := range []int{100, 300} { // of which the shard can take 5
 		t.Run(fmt.Sprint(perSecond, " a second"), func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {

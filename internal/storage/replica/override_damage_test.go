@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -269,6 +270,7 @@ func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testin
 }
 
 func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		want, day := values{}, newMeterDay(daysAgo(10), 20, 5)
@@ -286,6 +288,7 @@ func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
 }
 
 func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{limits: tinyLimits}, func(s *shard) {
 		day := newMeterDay(daysAgo(10), 20, 5)
@@ -308,6 +311,7 @@ func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
 
 // B takes only a sound copy, and its peers have none.
 func TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, third := range []int{A, B, C} {
 		t.Run("the old disk is "+letter(third), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -64,6 +65,7 @@ func TestAnOverrideFailsUntilAFoundingIsChosen(t *testing.T) {
 // Once the map is rebuilt, the empty disks hear of the first override, and each restarts to join its history.
 // Until then their requests must not overtake the rebuilding.
 func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		inStory(t, options{seed: seed, syncTime: time.Second}, func(s *story) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
@@ -134,6 +135,7 @@ func (s *story) giveUpB(leave func(int)) {
 func (s *story) crashB(int) { s.crash(B) }
 
 func TestADiskThatWasGivenUpIsSetAside(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	losses := map[string]func(*story){
 		"whole":       func(s *story) { s.giveUpB(s.crashB) },
@@ -193,6 +195,7 @@ func TestADiskWithNothingBeyondAnOverrideIsKept(t *testing.T) {
 }
 
 func TestOneOverrideGoesOnFromTheCurrentHistory(t *testing.T) {
+	long.Only(t)
 	afterRestarts(t, options{}, map[string]func(s *story, givenUp *vfs.MemFS) (present []int, setAside int){
 		"beside a copy that was given up": func(s *story, givenUp *vfs.MemFS) ([]int, int) {
 			s.restore(B, givenUp)
@@ -251,6 +254,7 @@ func (s *story) keepOnlyTheStoreOfA(logOfA, diskOfB *vfs.MemFS) {
 }
 
 func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
+	long.Only(t)
 	// A is given up twice. The copies are from before, from between, and from after its return.
 	type copies struct{ firstA, earlyB, lateA, lateB *vfs.MemFS }
 	afterRestarts(t, options{}, map[string]func(copies) (logOfA, diskOfB *vfs.MemFS){
@@ -278,6 +282,7 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 }
 
 func TestACopyFromBeforeAStoreWentOnAloneCostsNoWrite(t *testing.T) {
+	long.Only(t)
 	forEach(t, map[string]func(*story){
 		"whole":               func(*story) {},
 		"without its log":     func(s *story) { s.replaceFolder(C, datadir.LogDir, nil) },

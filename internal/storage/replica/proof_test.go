@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
@@ -166,6 +167,7 @@ func TestADrainKeepsWhatCouldNotBeOpenedOnlyAfterALoss(t *testing.T) {
 }
 
 func TestHeirsSetAsideWhatTheirParentGivesUp(t *testing.T) {
+	long.Only(t)
 	t.Run("writes", func(t *testing.T) {
 		inFamily(t, func(f *family) {
 			f.arm()
@@ -378,6 +380,7 @@ func TestVotersThatAnOverrideTookForDeadStopAnswering(t *testing.T) {
 }
 
 func TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere(t *testing.T) {
+	long.Only(t)
 	inCluster(t, func(c *cluster) {
 		reunite := c.overrideBesideAPartition()
 		reunite()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 )
@@ -70,6 +71,7 @@ func TestARefilledReplicaIsReadyOnlyWithWhatWasSavedMeanwhile(t *testing.T) {
 }
 
 func TestAReplicaThatFallsBehindIsNoLongerReady(t *testing.T) {
+	long.Only(t)
 	for name, c := range map[string]struct {
 		limits   limits
 		holdBack func(s *shard, replica int) (release func())

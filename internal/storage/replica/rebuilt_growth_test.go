@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // The override records each shard's roster, so no shard need ever report one to the rebuilt map.
 func TestAClusterGrowsAfterItsMapWasRebuilt(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFamily(t, func(f *family) {
 		f.kill(B)

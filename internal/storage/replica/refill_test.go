@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -19,6 +20,7 @@ import (
 )
 
 func TestARefillResumes(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, interrupt := range map[string]func(s *shard, source int){
 		"a call is lost": func(s *shard, source int) {
@@ -86,6 +88,7 @@ func mostlyRefill(t *testing.T, distance time.Duration, test func(s *shard, sour
 
 // A source drops a snapshot that is unread for 30 s. Reading a day of a full node takes longer, as it does here.
 func TestARefillResumesAfterReadingMuchAgain(t *testing.T) {
+	long.Only(t)
 	mostlyRefill(t, 50*time.Millisecond, func(s *shard, source int, size int64) {
 		s.machines[C].intercept(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, datadir.RefillDir) {
@@ -114,6 +117,7 @@ func TestARefillResumesAfterReadingMuchAgain(t *testing.T) {
 }
 
 func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ distance, least, most time.Duration }{
 		"in 1 s": {5 * time.Millisecond, 5 * time.Second, 7 * time.Second},
@@ -142,6 +146,7 @@ func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
 
 // The disk may have other nodes, and the replica's own log may be needed for a quorum.
 func TestACopyThatCannotFitTakesNoRoom(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{limits: sizedLimits}, func(s *shard) {
 		s.saveMergedDays(3)
 		s.crash(B)
@@ -164,6 +169,7 @@ func TestACopyThatCannotFitTakesNoRoom(t *testing.T) {
 }
 
 func TestAFullDiskGivesUpItsStoreOnlyForAWholeOne(t *testing.T) {
+	long.Only(t)
 	limits := tinyLimits
 	limits.batchBytes = 64 << 10
 	inShard(t, options{limits: limits}, func(s *shard) {
@@ -224,6 +230,7 @@ func TestAWriteThatARefillPassesOverDoesNotUndoADeletion(t *testing.T) {
 
 // Without its store, what that held would be on one disk only, and that one may go bad.
 func TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch(t *testing.T) {
+	long.Only(t)
 	limits := tinyLimits
 	limits.batchBytes = 64 << 10
 	inShard(t, options{limits: limits}, func(s *shard) {

@@ -12,11 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 func TestALogWithLostWritesIsKeptWhileItCannotBeRead(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	forEach(t, map[string]errorfs.OpKind{"its inode": errorfs.OpStat, "its blocks": errorfs.OpFileReadAt}, func(s *story, fails errorfs.OpKind) {
 		s.fill("only in the logs", 20)
@@ -39,6 +41,7 @@ func TestALogWithLostWritesIsKeptWhileItCannotBeRead(t *testing.T) {
 }
 
 func TestADamagedStoreIsKeptOnlyIfARollbackMayHaveLostItsWrites(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, file := range []string{"LOCK", "MANIFEST"} {
 		forEach(t, map[string]bool{file + " after a rollback": true, file: false}, func(s *story, goesBack bool) {
@@ -70,6 +73,7 @@ func TestADamagedStoreIsKeptOnlyIfARollbackMayHaveLostItsWrites(t *testing.T) {
 }
 
 func TestADamagedStoreWithLostWritesMakesNoRoomForARefill(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inStory(t, options{limits: tinyLimits}, func(s *story) {
 		s.writeInVain(A, B, C)

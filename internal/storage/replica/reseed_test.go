@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -25,6 +26,7 @@ func (s *story) standIn() {
 }
 
 func TestAReplicaThatStandsInLosesNothing(t *testing.T) {
+	long.Only(t)
 	forEach(t, map[string]func(*story){
 		"the absent one returns":  func(*story) {},
 		"after a power cut":       func(s *story) { s.crash(A, C) },
@@ -42,6 +44,7 @@ func TestAReplicaThatStandsInLosesNothing(t *testing.T) {
 
 // The power of each replica that takes part fails at each of its syncs in turn.
 func TestAReseedOutlastsACrashAtAnyStep(t *testing.T) {
+	long.Only(t)
 	type reseed struct {
 		limits                  limits
 		prepare, begin, recover func(*story)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 )
@@ -39,6 +40,7 @@ func TestHeirsThatHaveRestartedKeepTheirStores(t *testing.T) {
 }
 
 func TestAnHeirThatRestartsAtTheCutNeedsNoParentForItsLeaps(t *testing.T) {
+	long.Only(t)
 	for name, leapsSinceCopy := range map[string]int{"copied": 0, "applied": 1} {
 		t.Run(name, func(t *testing.T) {
 			inFamily(t, func(f *family) {

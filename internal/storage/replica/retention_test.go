@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 	"kestrelgrid.example/sluice/internal/write"
@@ -11,7 +12,7 @@ import (
 
 // simulatesDays marks a test that takes seconds, since it runs through every greeting of a day.
 func simulatesDays(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("it simulates a whole day")
 	}
 	t.Parallel()
@@ -52,6 +53,7 @@ func (s *shard) awaitCutoff(cutoff, purged int64) {
 }
 
 func TestRetentionDeletesADayEachDay(t *testing.T) {
+	long.Only(t)
 	simulatesDays(t)
 	inShard(t, options{tendEvery: time.Minute, retention: 5 * day}, func(s *shard) {
 		s.awaitCutoff(daysAgo(5), series.MinTime)
@@ -68,6 +70,7 @@ func TestRetentionDeletesADayEachDay(t *testing.T) {
 }
 
 func TestANewLeaderLogsADueCutoffBeforeAnySample(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(20) {
 		inShard(t, options{seed: seed, syncTime: 50 * time.Millisecond}, func(s *shard) {
 			s.save(x.with(1), point{"x", daysAgo(0)}.with(1))
@@ -103,6 +106,7 @@ func TestOneWrongClockOrSettingMovesNothing(t *testing.T) {
 }
 
 func TestALargeStepCanBeTakenBack(t *testing.T) {
+	long.Only(t)
 	simulatesDays(t)
 	for name, wrong := range map[string]struct{ clockError, retention time.Duration }{
 		"clock":   {365 * day, 30 * day},
@@ -123,6 +127,7 @@ func TestALargeStepCanBeTakenBack(t *testing.T) {
 }
 
 func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
+	long.Only(t)
 	simulatesDays(t)
 	inShard(t, options{tendEvery: time.Minute}, func(s *shard) {
 		s.saveDays(20)
@@ -140,6 +145,7 @@ func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
 
 // C keeps the wrong setting, leads, and is never restarted.
 func TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain(t *testing.T) {
+	long.Only(t)
 	simulatesDays(t)
 	inShard(t, options{tendEvery: time.Minute, preferred: new(C)}, func(s *shard) {
 		written := s.saveDays(20)
@@ -176,6 +182,7 @@ func TestASmallStepOfTheCutoffCanBeTakenBack(t *testing.T) {
 
 // C has counted 23 hours, and is down while the samples come back and are hidden again. Then it leads.
 func TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat(t *testing.T) {
+	long.Only(t)
 	simulatesDays(t)
 	inShard(t, options{tendEvery: time.Minute, preferred: new(C)}, func(s *shard) {
 		written := s.saveDays(20)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -177,6 +178,7 @@ func (s *shard) freeBytes(replica int) int64 {
 }
 
 func TestTheLogForAnAbsentPeerLeavesRoomForWritesAndMerges(t *testing.T) {
+	long.Only(t)
 	limits := sizedLimits
 	limits.spareBytes, limits.unflushedBytes = 16<<10, 16<<10 // which a full node's day dwarfs too
 	inShard(t, options{memory: 256 << 10, limits: limits}, func(s *shard) {
@@ -198,6 +200,7 @@ func TestTheLogForAnAbsentPeerLeavesRoomForWritesAndMerges(t *testing.T) {
 }
 
 func TestTheLogForAnAbsentPeerLeavesRoomForWritesOnADiskTooTightForMerges(t *testing.T) {
+	long.Only(t)
 	limits := sizedLimits
 	limits.spareBytes = 1 << 20
 	inShard(t, options{limits: limits}, func(s *shard) {
@@ -214,6 +217,7 @@ var repeatBytes = int64(wal.RecordBytes(raft.Entry{}))
 
 // They leave the memtable empty, so the store has no reason of its own to flush. Replacements would give it one.
 func TestRepeatedWritesFillNoDisk(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	limits := sizedLimits
 	limits.unflushedBytes = 1 << 20
@@ -249,6 +253,7 @@ func TestARefilledStoreTakesNoRoomThatItHasPromisedToWrites(t *testing.T) {
 }
 
 func TestAShortAbsenceCostsNoRefillOnADiskTooTightForMerges(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{limits: sizedLimits}, func(s *shard) {
 		s.saveMergedDays(2)
 		s.stop(C)
@@ -277,6 +282,7 @@ func (s *shard) refillSlowly(replica int) {
 }
 
 func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
+	long.Only(t)
 	const memory, entryBytes = 64 << 10, 16
 	inShard(t, options{memory: memory, limits: tinyLimits}, func(s *shard) {
 		s.fill("x", 30)
@@ -295,6 +301,7 @@ func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
 
 // A snapshot holds on to the log after it, and to the files that merges and deletions replace.
 func TestASlowRefillLeavesItsSourceRoomForWrites(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, load := range map[string]func(s *shard, size int64){
 		"the log grows": func(s *shard, size int64) { s.repeatWrites(size) },
@@ -330,6 +337,7 @@ func TestASlowRefillLeavesItsSourceRoomForWrites(t *testing.T) {
 
 // A store that takes nothing lets the log be trimmed of nothing, and each entry has its place in memory.
 func TestAStuckStoreKeepsItsLogWithinItsMemory(t *testing.T) {
+	long.Only(t)
 	const memory, entryBytes = 64 << 10, 16
 	for _, alone := range []bool{false, true} {
 		inShard(t, options{memory: memory, limits: limitsFor(memory)}, func(s *shard) {

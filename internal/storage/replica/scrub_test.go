@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -66,6 +67,7 @@ func TestTheScrubFindsReplicasWhoseSoundFilesDiffer(t *testing.T) {
 }
 
 func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{syncTime: 20 * time.Millisecond}, func(s *shard) {
 		s.setMaxDelay(200 * time.Millisecond)
@@ -143,6 +145,7 @@ func (s *shard) largeDays() {
 func (d meterDay) inBatches(yield func(meterDay) bool) { slices.Chunk(d, 20)(yield) }
 
 func TestTheScrubGoesOnAfterARestart(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{memory: 64 << 20}, func(s *shard) {
 		s.largeDays()
@@ -171,6 +174,7 @@ func TestTheScrubGoesOnAfterARestart(t *testing.T) {
 }
 
 func TestAReplicaRestsFarLongerThanItCompares(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)

@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var growings = flag.Uint64("growings", 200, "how many seeded schedules the simulation of growing runs")
+var growings = flag.Uint64("growings", long.Count[uint64](200, 5), "how many seeded schedules the simulation of growing runs")
 
 // TestGrowing is TestHealing in a cluster whose shards are split meanwhile, with faults that aim at each step of that.
 // A new shard's heirs, too, have one bad disk at a time. Readers state every modulus that a shard has ever had.

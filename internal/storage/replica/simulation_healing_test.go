@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -22,7 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var healings = flag.Uint64("healings", 100, "how many seeded schedules the simulation of healing runs")
+var healings = flag.Uint64("healings", long.Count[uint64](100, 5), "how many seeded schedules the simulation of healing runs")
 
 // TestHealing takes two shards and three spares through deaths and drains, beside TestSimulation's faults. Each shard has
 // one bad disk or dead machine at a time, among its voters from the map's mark on. Any other node may return on any disk.

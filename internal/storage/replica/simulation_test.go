@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -23,7 +24,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
+	schedules = flag.Uint64("schedules", long.Count[uint64](300, 10), "how many seeded schedules the simulation runs")
 	often     = flag.String("often", "", "a rarer move that every schedule makes often")
 	without   = flag.String("without", "",
 		"rarer moves to leave out, with commas between them")

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -151,6 +152,7 @@ func TestASplitUnderWritesHoldsNoneUpForLong(t *testing.T) {
 }
 
 func TestAPowerCutAtAnySyncOfASplitLosesNothing(t *testing.T) {
+	long.Only(t)
 	for syncs := range int32(16) {
 		inFamily(t, func(f *family) {
 			letCut := f.arm()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -66,6 +67,7 @@ func TestANewDiskDoesNotTakeTheRetentionOfAnOutvotedPeer(t *testing.T) {
 }
 
 func TestSparesThatLoseTheirNotesExpireNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, lose := range map[string]func(f *family, machine int){
 		"gone": func(f *family, i int) {

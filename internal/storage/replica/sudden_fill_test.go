@@ -12,10 +12,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestDisksThatFillUnderFullMemtablesStillServeReadsAndDeletions(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(8) {
 		memory, samples := []int64{64 << 10, 1 << 20}[seed&1], []int{50, 500}[seed>>1&1]
 		inShard(t, options{seed: seed, memory: memory, limits: []limits{{}, tinyLimits}[seed>>2]}, func(s *shard) {

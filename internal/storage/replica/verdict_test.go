@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/write"
@@ -68,6 +69,7 @@ func TestACallWhoseItemsCutOneAnotherIsSaved(t *testing.T) {
 }
 
 func TestACutoffDuringAComparisonRefusesItsSamples(t *testing.T) {
+	long.Only(t)
 	inShard(t, options{tendEvery: time.Minute, retention: 10 * day}, func(s *shard) {
 		saved := s.costlyDay()
 		leader := s.leading()

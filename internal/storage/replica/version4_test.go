@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -92,6 +93,7 @@ func (s *story) awaitVersion5() {
 }
 
 func TestAStoreThatRejoinedAfterAnOverrideOfAnEarlierReleaseIsKept(t *testing.T) {
+	long.Only(t)
 	type disaster struct {
 		overrides  uint64
 		isUpgraded bool

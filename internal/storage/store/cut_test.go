@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -25,6 +26,7 @@ func copyAs(t *testing.T, source *Store, id Identity) (*Store, error) {
 }
 
 func TestACutLeavesEachSideItsHalf(t *testing.T) {
+	long.Only(t)
 	for _, by := range []string{"", "device"} {
 		synctest.Test(t, func(t *testing.T) {
 			id, fs := Identity{Cluster: testID.Cluster, Shards: 1, ShardBy: by}, vfs.NewMem()

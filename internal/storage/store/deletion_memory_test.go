@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
@@ -231,6 +232,7 @@ func TestDeletionsBehindASlowSealShareTheMarksOfASweep(t *testing.T) {
 
 // It reads the heap, so it does not run in parallel.
 func TestDeletionsHoldNoMoreThanTheyAreCharged(t *testing.T) {
+	long.Only(t)
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()

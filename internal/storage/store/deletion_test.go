@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -65,6 +66,7 @@ func deleteAndWrite(t *testing.T, s *Store, m model, cmd []byte, i int, at int64
 }
 
 func TestDeletionsAndWritesGoOnWhileRewritesHang(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const days, meters = 44, 300

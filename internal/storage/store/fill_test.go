@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -71,6 +72,7 @@ func outlineOfFiles(s *Store) (lines []string) {
 }
 
 func TestFillLeavesTheFilesOfLiveWrites(t *testing.T) {
+	long.Only(t)
 	synctest.Test(t, func(t *testing.T) {
 		fleet, live := growingFleet{start: time.Now().UnixMilli()}, newStore(t, Options{})
 		seals := fleet.sendLive(t, live, 2*1440-45)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -106,6 +107,7 @@ func (p *powerCuts) wrap() vfs.FS {
 }
 
 func TestAPowerCutBeforeAnyOperationLeavesTheStateOfOneIndex(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	var durable atomic.Uint64
 	cuts := &powerCuts{mem: vfs.NewCrashableMem(), durable: durable.Load}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -107,6 +108,7 @@ func (l lister) list() int64 {
 }
 
 func TestAListIsRememberedThroughWritesAndStaysExact(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count = 15_000 // two passes
 	l := newLister(t, count)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -107,6 +108,7 @@ func (m *meters) requireDailySegments(first, days int64) {
 
 // The year itself takes some minutes: -days 400 -retention 365.
 func TestAYearOfWrites(t *testing.T) {
+	long.Only(t)
 	large(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -216,6 +218,7 @@ func oneGiant(t *testing.T, count, days int) *meters {
 }
 
 func TestTenThousandSmallDaysShareSegments(t *testing.T) {
+	long.Only(t)
 	large(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -237,6 +240,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 }
 
 func TestAScanOfManyDaysFitsItsMemory(t *testing.T) {
+	long.Only(t)
 	large(t)
 	s := newStore(t, Options{FS: vfs.NewMem()})
 	const days, count = maxSegments, 200

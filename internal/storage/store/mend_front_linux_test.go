@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -107,6 +108,7 @@ func withGiant(t *testing.T, fs vfs.FS, test func(*testing.T, *giant)) {
 }
 
 func TestADamagedSegmentOfMonthsIsMendedWithinTheFreeSpace(t *testing.T) {
+	long.Only(t)
 	for name, places := range map[string]func(*giant) []int64{
 		"a chunk":              func(g *giant) []int64 { return []int64{g.held / 2} },
 		"the first, and later": func(g *giant) []int64 { return []int64{0, g.held * 9 / 10} },
@@ -148,6 +150,7 @@ func TestWhatAMendLeavesOfASegmentHasItsChecksum(t *testing.T) {
 }
 
 func TestAMendOfFrontsGoesOnAfterARestartAndInACopy(t *testing.T) {
+	long.Only(t)
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		found := g.damage(g.held * 2 / 3)
 		g.upgrade(g.held / 3)
@@ -171,6 +174,7 @@ func TestAMendOfFrontsGoesOnAfterARestartAndInACopy(t *testing.T) {
 }
 
 func TestAMendFreesNoFrontThatASnapshotReads(t *testing.T) {
+	long.Only(t)
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		found := g.damage(g.held * 2 / 3)
 		g.upgrade(g.held / 3)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 )
 
@@ -78,6 +79,7 @@ func lateReadings(t *testing.T, m model, offset int64, replace bool, stores ...*
 const inItsPage = 0.7
 
 func TestAMendOfLateSamplesCostsAboutWhatWasLost(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, released := range []bool{false, true} {
 		d := newSizedDisk()
@@ -246,6 +248,7 @@ func TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway(t *testing.T) {
 }
 
 func TestRepairsLeaveTheRoomThatWritesNeed(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, repair := range map[string]func(t *testing.T, s, peer *Store){
 		"the mend of a segment": func(t *testing.T, s, peer *Store) {

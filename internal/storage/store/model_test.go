@@ -21,13 +21,14 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/remote"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
 )
 
-var seeds = flag.Int("seeds", 40, "how many random histories each model test runs")
+var seeds = flag.Int("seeds", long.Count(40, 2), "how many random histories each model test runs")
 
 // TestModel applies one random log to two replicas that differ in memory and lag, and that crash, are
 // restored and are damaged at different moments. Both must agree with a map, and on every series' number.

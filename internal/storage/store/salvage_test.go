@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -323,6 +324,7 @@ func knows(v *view, key series.Key, number uint64, t int64, bits uint64) bool {
 
 // The directory says only where the next leaf or page begins, here within one series. No peer knows any of it.
 func TestASalvageGoesOnAfterALostPartOfALongSeries(t *testing.T) {
+	long.Only(t)
 	for name, locate := range map[string]func(directory *tree.Cursor, entry int64) int64{
 		"a leaf of the directory": func(directory *tree.Cursor, entry int64) int64 { return must(directory.Locate(entry)).Offset },
 		"a page": func(directory *tree.Cursor, entry int64) int64 {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -31,8 +32,8 @@ import (
 var scale = flag.Int("scale", 1, "multiplies the data of TestMemoryIsBounded")
 
 func large(t *testing.T) {
-	if testing.Short() {
-		t.Skip("too large for -short")
+	if long.Short() {
+		t.Skip("too large for a short run")
 	}
 }
 
@@ -67,6 +68,7 @@ func hasExactHeap(t *testing.T) bool {
 }
 
 func TestMemoryIsBounded(t *testing.T) {
+	long.Only(t)
 	if large(t); !hasExactHeap(t) {
 		return
 	}

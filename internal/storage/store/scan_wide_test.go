@@ -6,10 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 func TestAYearReadsNoMoreThanItsMonths(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, testAYearReadsNoMoreThanItsMonths) // where no read is slow, which would start prefetching
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -52,6 +53,7 @@ func (d *quotaDisk) Remove(name string) error {
 }
 
 func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
+	long.Only(t)
 	large(t)
 	t.Parallel()
 	dir := t.TempDir()
@@ -129,6 +131,7 @@ func hasMoved(segments []*segmentFile) bool {
 
 // What is left of a segment keeps keys of its front: one in the manifest, and others in its directory.
 func TestADeletedKeyLeavesWhatIsLeftOfASegment(t *testing.T) {
+	long.Only(t)
 	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
 		g.upgrade(g.held)
 		leaveAlone()

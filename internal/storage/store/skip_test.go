@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -76,6 +77,7 @@ func churned(t *testing.T, fs vfs.FS, count int) (*Store, model) {
 }
 
 func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count = 60_000
 	s, m := churned(t, vfs.NewMem(), count)
@@ -98,6 +100,7 @@ func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
 
 // A scan whose reads are slow looks ahead. In the bubble they take no time, however busy the machine is.
 func TestAListOfLabelsReadsAboutOneSeriesForEachField(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	synctest.Test(t, listLabelsAndCountPages)
 }

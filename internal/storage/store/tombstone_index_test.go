@@ -7,12 +7,14 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 )
 
 func TestListsAndPatternsAreTriedOnlyOnTheSeriesThatTheyMayMatch(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count, deletions = 3000, 250
 	for name, match := range map[string]func(i int) string{

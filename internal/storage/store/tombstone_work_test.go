@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
@@ -22,6 +23,7 @@ func joinNumbered(format, separator string, count int) string {
 
 // Earlier releases took any of these. With a matcher that backtracks, the first never ends.
 func TestAStoreThatHoldsACostlyDeletionStartsAndTakesRepeatedWrites(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, pattern := range []string{
 		strings.Repeat(".*0(", 20) + ".*z" + strings.Repeat(")", 20),

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -177,6 +178,7 @@ func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
 }
 
 func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count, days = 50, 2000
 	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
@@ -255,6 +257,7 @@ func TestApplyingAVerdictReadsNoFile(t *testing.T) {
 
 // Chunks of equal values at even steps take a few bytes, and thousands with gaps.
 func TestAVerdictThatGrowsStaysWithinTheLimit(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s, random := newStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
 	whole := evenly(epoch, 50_000, chunk.MaxSamples, 0)

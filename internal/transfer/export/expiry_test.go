@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -59,6 +60,7 @@ func TestNoExportHasAnExpiredDayForSomeSeriesOnly(t *testing.T) {
 }
 
 func TestABackupRecordsThatItsLineageIsUnknown(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(1, 1)
 	const known = `{"began_ms":7}`
 	for name, c := range map[string]struct {

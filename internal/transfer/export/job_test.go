@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/native"
@@ -75,6 +76,7 @@ func requireRun(t *testing.T, job Job, want apitest.Data) result.Trailer {
 }
 
 func TestEveryFormatReadsBack(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(60, 1440)
 	data[30].Samples = apitest.Generate(1, 70_000)[0].Samples
 	copy(data[3].Values, []float64{math.NaN(), math.Inf(1), math.Float64frombits(series.StaleNaN), math.Copysign(0, -1)})
@@ -174,8 +176,9 @@ func interruptThrough(t *testing.T, options apitest.Options, name string, parall
 }
 
 func TestResume(t *testing.T) {
+	long.Only(t)
 	for name, count := range map[string]int{"out.parquet": 1200, "out.arrow": 120, "out.csv.zst": 120, "out.ndjson": 120, "out.native": 120} {
-		if testing.Short() && name != "out.native" {
+		if long.Short() && name != "out.native" {
 			continue
 		}
 		data := apitest.Generate(count, 5000)
@@ -382,7 +385,7 @@ func TestAFullDiskSaysSo(t *testing.T) {
 }
 
 func TestPartsAreBalancedAndJoinWhileWritesGoOn(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("a thinned survey needs many series")
 	}
 	data := apitest.Generate(300_000, 1)
@@ -450,7 +453,7 @@ func TestPartsAreBalancedByBytes(t *testing.T) {
 }
 
 func TestEstimates(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("it needs several Parquet row groups")
 	}
 	data := apitest.Generate(1500, 1440)

@@ -9,11 +9,12 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // DuckDB works in parallel by row group, and advises 100,000 to a million rows in each.
 func TestRowGroupsAreModerate(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("it needs several Parquet row groups")
 	}
 	data := apitest.Generate(2200, 1440)

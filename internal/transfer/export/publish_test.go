@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -96,6 +97,7 @@ func eachWayToPublish(t *testing.T, test func(t *testing.T, n night, beside stri
 }
 
 func TestAnErrorAtAnyCallLeavesTheOutputAsItWas(t *testing.T) {
+	long.Only(t)
 	eachWayToPublish(t, func(t *testing.T, n night, beside string, cannotSwap bool) {
 		for call := 0; ; call++ {
 			n.begin(t, beside)
@@ -118,6 +120,7 @@ func TestAnErrorAtAnyCallLeavesTheOutputAsItWas(t *testing.T) {
 }
 
 func TestAfterAKillAtAnyCallTheNextRunLeavesAWholeExport(t *testing.T) {
+	long.Only(t)
 	eachWayToPublish(t, func(t *testing.T, n night, beside string, cannotSwap bool) {
 		for call := 0; ; call++ {
 			n.begin(t, beside)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -56,6 +57,7 @@ func requireResumed(t *testing.T, job Job, options apitest.Options, want apitest
 }
 
 func TestResumeRedoesWhatHasChanged(t *testing.T) {
+	long.Only(t)
 	for name, count := range map[string]int{"out.parquet": 1200, "out.native": 120} {
 		data := pastData(count)
 		for change, test := range map[string]struct {

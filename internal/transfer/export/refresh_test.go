@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -97,6 +98,7 @@ func TestFilesThatShareASeriesAreRefreshedTogether(t *testing.T) {
 }
 
 func TestARefreshThatIsKilledAtAnyCallIsFinishedByTheNext(t *testing.T) {
+	long.Only(t)
 	eachWayToPublish(t, func(t *testing.T, n night, beside string, cannotSwap bool) {
 		n.after = corrected(n.before, 0, 1)
 		n.first.Query.Start, n.second = 1, refreshing(t, n.second, n.after)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -40,6 +41,7 @@ func from(t *testing.T, job Job, data apitest.Data, retryFor time.Duration, line
 }
 
 func TestAnExportIsReplacedOnlyByAClusterThatHoldsItsLog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	data, behind := pastData(10), lineageAt(5, 7)
 	starting := result.Lineage{Now: 1, Partial: true, Logs: make([]result.Log, 1)}
@@ -96,6 +98,7 @@ func TestAnExportWithoutAHistoryIsNotRepeatedSmaller(t *testing.T) {
 }
 
 func TestARepeatedExportNeedsOnlyTheShardsThatItReads(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	data, own := pastData(10), series.Placement{Shards: 2}.ShardOfValue([]byte("m"))
 	logAt := func(index, term uint64) result.Log { return lineageAt(index, term).Logs[0] }

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -56,6 +57,7 @@ func servePaced(t *testing.T, data apitest.Data, pause func() time.Duration) *ap
 
 // The first request alone would take a minute, and all later ones are quick.
 func TestASlowExportIsSplitAndResumes(t *testing.T) {
+	long.Only(t)
 	data := apitest.Generate(2000, 100)
 	eachOutput(t, func(t *testing.T, name string) {
 		for _, served := range []int64{1, 3, 100} { // so it fails at the trial, after that, or never

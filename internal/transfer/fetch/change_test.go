@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -80,6 +81,7 @@ func takeAndAnswer(status int, header ...string) http.HandlerFunc {
 }
 
 func TestOnlyAnAttemptThatMayStillTakeEffectIsWithdrawn(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	frozen := func(w http.ResponseWriter, _ *http.Request) {
 		socket, rest, _ := http.NewResponseController(w).Hijack()
@@ -106,6 +108,7 @@ func TestOnlyAnAttemptThatMayStillTakeEffectIsWithdrawn(t *testing.T) {
 }
 
 func TestAnAttachmentWithoutAnAnswerIsWithdrawn(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	beatOnce := func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)

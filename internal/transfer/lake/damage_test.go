@@ -10,10 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 )
 
 func TestDamagedMetadataCostsATableNoNight(t *testing.T) {
+	long.Only(t)
 	const first, second = "2027-01-02", "2027-01-03"
 	for _, hasChecksums := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

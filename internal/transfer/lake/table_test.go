@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/objects"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/iceberg"
 	"kestrelgrid.example/sluice/internal/format/parquet"
@@ -31,7 +32,7 @@ import (
 	columns "kestrelgrid.example/sluice/internal/format/table"
 )
 
-var schedules = flag.Int("schedules", 50, "how many schedules TestSchedules runs")
+var schedules = flag.Int("schedules", long.Count(50, 5), "how many schedules TestSchedules runs")
 
 // A store is files in memory, by their paths.
 type store struct {

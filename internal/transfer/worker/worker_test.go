@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -93,7 +94,7 @@ func TestAWorkerChecksEachSignedAddress(t *testing.T) {
 }
 
 func TestASlowStoreGetsFewerBytes(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("encodes 170 million samples")
 	}
 	random, data := rand.New(rand.NewPCG(1, 2)), make(apitest.Data, 60_000)
@@ -127,7 +128,7 @@ func TestASlowStoreGetsFewerBytes(t *testing.T) {
 }
 
 func TestATaskHoldsNoMoreThanItReserves(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("the race detector's memory would count")
 	}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -206,7 +207,7 @@ func TestAWorkerChecksTheShapeOfItsFile(t *testing.T) {
 }
 
 func TestTheWidestTaskHoldsNoMoreThanItReserves(t *testing.T) {
-	if testing.Short() {
+	if long.Short() {
 		t.Skip("the race detector's memory would count")
 	}
 	work := task.Task{LabelColumns: manyColumns(128), Layout: table.Layout{GroupRows: 4000}}

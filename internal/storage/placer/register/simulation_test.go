@@ -15,10 +15,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 var (
-	schedules = flag.Uint64("schedules", 500, "how many seeded schedules the simulation runs")
+	schedules = flag.Uint64("schedules", long.Count[uint64](500, 50), "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("seed", 0, "the seed of the first schedule")
 )
 

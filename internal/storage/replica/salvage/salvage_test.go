@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -30,7 +31,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
-var seeds = flag.Uint64("seeds", 150, "how many random salvages to run")
+var seeds = flag.Uint64("seeds", long.Count[uint64](150, 20), "how many random salvages to run")
 
 const (
 	dir             = "store"
