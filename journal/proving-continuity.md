@@ -34,7 +34,7 @@ To infer gaps from the terms alone was dropped too: 1,024 elections between two 
 ## Limits
 
 - Leaps that cbf88cf3 has both forgotten and trimmed are gone. A stale night from that stretch needs `--overwrite` once. While storage nodes still run that release, so does any night from before their last three cold starts.
-- A night with steps that cbf88cf3 made without `--if-changed` records no log. A refresh refuses to make it smaller. A rollback that only changes its values passes.
+- A night with steps that cbf88cf3 made without `--if-changed` records no log. Any change to it [needs `--overwrite`](bugs/an-old-night-of-steps-follows-a-rollback.md) once.
 - A root holds all shards' outlines at once, so they share 65,536 leaps: 81 cold starts for each of 800 shards. A night from before that many is refused, never replaced.
 - Two histories whose leaps end in the same term pass for each other: about one pair in 65,536, times the elections since.
 - A disk that has lost its log is judged by [the branch that its store names](bugs/a-store-without-its-log-is-refilled-unseen.md). A store of cbf88cf3 names none, and is kept if a cold start lies among its entries.

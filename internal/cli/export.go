@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	dayPlaceholder = "{day}"
-	maxLast        = 10_000
+	dayPlaceholder  = "{day}"
+	partPlaceholder = "{part}"
+	maxLast         = 10_000
 )
 
 type exportCommand struct {
@@ -30,6 +32,7 @@ type exportCommand struct {
 
 	plan            string
 	parts, part     int
+	isPart          bool
 	estimate, stats bool
 	quiet           bool
 	day             string // the date that {day} stands for
@@ -53,7 +56,7 @@ it is partial. The output has its final name only once it is verified.`,
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
 ` + queryExample + `
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
-  sluice export --server $URL --plan job.json --part 3 --out parts/3`,
+  sluice export --server $URL --plan job.json --part 3 --out parts/{part}`,
 		RunE: c.run,
 	}
 	cmd.SetFlagErrorFunc(exportUsage)
@@ -65,7 +68,7 @@ it is partial. The output has its final name only once it is verified.`,
 		"one of "+strings.Join(export.Formats(), ", ")+
 			" (default: --out's extension, else parquet; ndjson on standard output)")
 	flags.StringVar(&job.Out, "out", "",
-		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day} is the date of --day "+
+		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day} is the date of --day, and {part} the number of --part "+
 			"(default: standard output)")
 	flags.BoolVar(&job.InCluster, "in-cluster", false,
 		"have the query servers write the parquet files to --out s3://...")
@@ -249,7 +252,7 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	return err
 }
 
-// expandPath checks the value of a flag that names a path to write, and fills in {day}.
+// expandPath checks the value of a flag that names a path to write, and fills in {day} and {part}.
 func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	err := export.CheckPath(path)
 	if flag != "plan" && s3.IsURL(path) {
@@ -261,7 +264,10 @@ func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	if c.day == "" && strings.Contains(path, dayPlaceholder) {
 		return "", usagef("%s in --%s needs --day", dayPlaceholder, flag)
 	}
-	return strings.ReplaceAll(path, dayPlaceholder, c.day), nil
+	if !c.isPart && strings.Contains(path, partPlaceholder) {
+		return "", usagef("%s in --%s needs --part", partPlaceholder, flag)
+	}
+	return strings.NewReplacer(dayPlaceholder, c.day, partPlaceholder, strconv.Itoa(c.part)).Replace(path), nil
 }
 
 func (c *exportCommand) chooseFormat() {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -25,7 +26,7 @@ func (f *derivedFlags) register(flags *pflag.FlagSet) {
 		"the `duration` for which the table keeps a snapshot that a commit has replaced, and its files (default: as before, at first "+
 			model.Duration(lake.DefaultKeep).String()+")")
 	flags.StringVar(&f.seriesOut, "series-out", "",
-		"also write parquet with a row for each series to this `folder`, which takes {day}; with --table, a second table")
+		"also write parquet with a row for each series to this `folder`, which takes {day}, and with --part needs {part}; with --table, a second table")
 }
 
 // prepareDerived checks those flags, and gives c.job what they ask for.
@@ -44,6 +45,9 @@ func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 	case f.table == "" && f.seriesOut != "" && c.last > 1 && !isDated(f.seriesOut):
 		return usagef("--last needs %s in --series-out, or else --table", dayPlaceholder)
 	}
+	if err := c.checkOwnList(); err != nil {
+		return err
+	}
 	for flag, path := range map[string]string{"table": f.table, "series-out": f.seriesOut} {
 		if _, err := c.expandPath(flag, path); err != nil {
 			return err
@@ -55,8 +59,22 @@ func (c *exportCommand) prepareDerived(given func(flag string) bool) error {
 			return usagef("--table-keep: %v", err)
 		}
 	}
+	f.seriesOut = strings.ReplaceAll(f.seriesOut, partPlaceholder, strconv.Itoa(c.part))
 	f.lake.Link.Patience = c.servers.config.RetryFor
 	c.job.Derived, c.job.Layout.Micros = f.of(c.day), f.table != ""
+	return nil
+}
+
+// checkOwnList keeps an export of only some of a job's series from replacing the list of another part, or of the whole job.
+func (c *exportCommand) checkOwnList() error {
+	f, q := &c.derived, c.job.Query
+	switch {
+	case f.seriesOut == "" || f.table != "": // a table refuses any range of keys
+	case c.isPart && !strings.Contains(f.seriesOut, partPlaceholder):
+		return usagef("each part of a plan lists only its own series, so with --part, --series-out needs %s, as in series/%[1]s", partPlaceholder)
+	case !c.isPart && len(q.After.Key)+len(q.Through) > 0:
+		return usagef("--series-out takes no range of keys, since its list would pass for that of all series; split the job with --plan")
+	}
 	return nil
 }
 

@@ -1,6 +1,6 @@
 # An old night of steps follows a rollback
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** the model that fixed the bugs around it, by reading.
 
@@ -8,6 +8,17 @@
 
 **Cause.** That night [records no log](../proving-continuity.md), so a rollback looks like a correction.
 
-**Fix.** None is possible from what is recorded. One cluster has restarted and then had a correction. Another has gone back to disks from before one. Both show a cold start after the night's time and another value, and the night names no entry of any log. Refusing every such refresh would need an operator for each stale night after the upgrade.
+**Fix.** The job refuses. An export that records no log for a shard that it has read is replaced by other data only with `--overwrite`, and so is a table's night.
 
-**Test.** `TestAnExportWithoutAHistoryKeepsItsValuesAfterARollback`, expected to fail.
+Nothing better is possible from what is recorded. One cluster has restarted and then had a correction. Another has gone back to disks from before one. Both show a cold start after the night's time and another value.
+An earlier fix refused only a smaller export, to spare the operator. That guessed, and missed every rollback that changed values or that later writes had made up for. The comparison of sizes is gone.
+
+The first draft of the refusal had three faults, which the comparison of sizes had hidden:
+
+- A partial export has no log for the shard that it lacks, so the complete export that follows would have been refused. So would any export of `--shards` beside a dead shard that it does not read. Such shards now need no log.
+- An empty export has nothing to lose, and needs none either.
+- If the request for the cluster's logs failed, the draft took that for a source without logs, and replaced the night. Now only an answer without logs says so, or a 404 from a source that has no such route.
+
+**Cost.** One `--overwrite` for each such night that has changed. A run with `--overwrite` also gives each fresh one a history, by writing one of its files again, so one run over `--last N` ends the matter. No other export does more work.
+
+**Test.** `TestAnExportWithoutAHistoryKeepsItsValuesAfterARollback` and `TestOneOverwriteGivesAFreshExportAHistory` in `internal/transfer/export`, and `TestAnExportNeedsTheLogOfEachShardThatItHasRead` in `internal/format/files`.

@@ -8,7 +8,7 @@
 
 **Cause.** A list recorded its job's query, but not its range of keys.
 
-**Fix.** Before its export, a part claims the folder by a conditional write of `.part.json`, with its start and its range. It is refused if a part of the same time, which shares no series with it, has done so.
+**Fix.** With `--part`, the path must contain `{part}`. Before that, a part claimed the folder by a conditional write of `.part.json`, which [had gaps](a-parts-claim-on-its-list-has-gaps.md).
 
 My first fix kept that in the list's footer, and looked again just before publishing. I took the race that this left in a bucket for narrow. A tester hit it in 7 of 16 tries, since equal parts also end together.
 

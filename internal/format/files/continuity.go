@@ -27,17 +27,36 @@ func (m *Manifest) CheckContinuity(cluster string, now result.Lineage) error {
 	return now.CheckContinues(earlier)
 }
 
-// CheckShrinkage stands in for CheckContinuity where m lacks a shard's log, as release cbf88cf3 left exports with steps.
-// It fails if the export that would replace m is smaller. It needs no log of the unread shards.
-func (m *Manifest) CheckShrinkage(now series.Totals, unread ...int) error {
-	hasLogs := m.History != nil
-	for shard, log := range m.LineageAtEnd().Logs {
-		hasLogs = hasLogs && (log.IsKnown() || slices.Contains(unread, shard))
-	}
-	if hasLogs || now.Series >= m.Trailer.Series && now.Samples >= m.Trailer.Samples {
+// CheckRecordsLogs fails if m has no log for a shard that it has read, as release cbf88cf3 left exports with steps.
+// CheckContinuity then passes after a loss too, since it has nothing to compare.
+//
+// now is the cluster's lineage. A source that answers and keeps no logs has no history to lose, so any m passes.
+// unread lists further shards on which m's selectors match nothing.
+func (m *Manifest) CheckRecordsLogs(now result.Lineage, unread ...int) error {
+	if len(now.Logs) == 0 && !now.Partial {
 		return nil
 	}
-	return errors.New("the new export is smaller, and the old one records no logs that would tell a loss from a deletion")
+	if m.History == nil || len(m.History.Shards) == 0 {
+		return errors.New("it records no history of the cluster, so a loss cannot be told from a correction")
+	}
+	for shard, history := range m.History.Shards {
+		if !history.IsKnown() && m.hasRead(shard) && !slices.Contains(unread, shard) {
+			return fmt.Errorf("it records no history of shard %d, so a loss cannot be told from a correction", shard)
+		}
+	}
+	return nil
+}
+
+// hasRead reports whether m's query asked for one of the shards of its History, and got it.
+func (m *Manifest) hasRead(shard int) bool {
+	if asked := m.History.Placement(m.Query.ShardCount); asked.Shards > 0 && len(m.Query.Shards) > 0 {
+		// The cluster may have more or fewer shards than the query counts.
+		own := m.History.Placement(len(m.History.Shards)).Residue(shard)
+		if !slices.ContainsFunc(m.Query.Shards, func(s int) bool { return asked.Residue(s).Overlaps(own) }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(m.Trailer.Missing, func(missing result.MissingShard) bool { return missing.Shard == shard })
 }
 
 // LineageAtEnd returns what CheckContinuity needs to know of the cluster, as it was when m was finished.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 func TestANewShardMustContinueItsParentsLog(t *testing.T) {
@@ -47,16 +46,30 @@ func TestALaterLineageNamesEachOfItsCauses(t *testing.T) {
 	}
 }
 
-func TestAnExportWithoutLogsMayOnlyGrow(t *testing.T) {
-	logs := &History{Shards: []ShardHistory{{Log: result.Log{Entries: []result.Entry{{Term: 1, Index: 1}}}}}}
-	for _, c := range []struct {
-		history *History
-		samples int64
-		passes  bool
-	}{{logs, 4, true}, {nil, 4, false}, {&History{Shards: make([]ShardHistory, 1)}, 4, false}, {nil, 6, true}} {
-		m := Manifest{History: c.history, Trailer: result.Trailer{Totals: series.Totals{Samples: 5}}}
-		if err := m.CheckShrinkage(series.Totals{Samples: c.samples}); (err == nil) != c.passes {
-			t.Errorf("%+v: %v", c, err)
+func TestAnExportNeedsTheLogOfEachShardThatItHasRead(t *testing.T) {
+	known := ShardHistory{Log: result.Log{Entries: []result.Entry{{Term: 1, Index: 1}}}}
+	both, first := &History{Shards: []ShardHistory{known, known}}, &History{Shards: []ShardHistory{known, {}}}
+	cluster := result.Lineage{Now: 1, Logs: []result.Log{known.Log, known.Log}}
+	for name, c := range map[string]struct {
+		export Manifest
+		now    result.Lineage
+		unread []int
+		passes bool
+	}{
+		"all logs":                      {export: Manifest{History: both}, now: cluster, passes: true},
+		"no history":                    {now: cluster},
+		"no history, and no answer":     {now: result.Lineage{Partial: true}},
+		"a source without logs":         {passes: true},
+		"one log is missing":            {export: Manifest{History: first}, now: cluster},
+		"its selectors avoid the shard": {export: Manifest{History: first}, now: cluster, unread: []int{1}, passes: true},
+		"it asked for another shard":    {export: Manifest{History: first, Query: Query{Shards: []int{0}}}, now: cluster, passes: true},
+		"it asked for that shard":       {export: Manifest{History: first, Query: Query{Shards: []int{1}}}, now: cluster},
+		"it lacks that shard": {
+			export: Manifest{History: first, Trailer: result.Trailer{Missing: []result.MissingShard{{Shard: 1}}}}, now: cluster, passes: true,
+		},
+	} {
+		if err := c.export.CheckRecordsLogs(c.now, c.unread...); (err == nil) != c.passes {
+			t.Errorf("%s: got %v, want it to pass: %t", name, err, c.passes)
 		}
 	}
 }

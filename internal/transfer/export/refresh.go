@@ -127,9 +127,9 @@ func (r *exportRun) compare(ctx context.Context, was earlier) (err error) {
 	if err := c.findStale(ctx); err != nil {
 		return err
 	}
-	// After a loss, a fresh export needs a new manifest too, or its next refresh would ask for Overwrite again.
+	// After a loss, or if it records no logs, a fresh export needs a new manifest too, or its next refresh would ask for Overwrite again.
 	if r.Overwrite && !slices.Contains(c.stale, true) {
-		err := was.manifest.CheckContinuity("", c.lineage)
+		err := cmp.Or(r.recordsLogs(was.manifest, c.lineage), was.manifest.CheckContinuity("", c.lineage))
 		c.stale[len(c.stale)-1] = err != nil && (c.lineage.IsWhole() || !fault.Is(err, fault.Unavailable))
 	}
 	r.comparison = c
@@ -231,27 +231,28 @@ func (r *exportRun) reviewRefresh(after result.Lineage) error {
 	if m.Query.Start == r.Query.Start && m.LooksBackBeyond(r.checkpoint.Cutoff) && !r.Overwrite {
 		return r.errLookBackExpired()
 	}
-	return cmp.Or(r.checkShrinkage(m), r.checkContinues(r.earlier, after))
+	return cmp.Or(r.checkRecordsLogs(r.earlier, after), r.checkContinues(r.earlier, after))
 }
 
-func (r *exportRun) checkShrinkage(m *files.Manifest) error {
-	if err := m.CheckShrinkage(r.checkpoint.trailer().Totals, r.unreadShards(m.LineageAtEnd())...); err != nil && !r.Overwrite {
+// checkRecordsLogs keeps an export whose manifest cannot show that the cluster has lost nothing since.
+func (r *exportRun) checkRecordsLogs(was earlier, now result.Lineage) error {
+	if err := r.recordsLogs(was.manifest, now); err != nil && was.holdsData && !r.Overwrite {
 		return r.keepBetterCopy(err)
 	}
 	return nil
 }
 
-// reviewRepeat is reviewRefresh for a job without IfChanged. Only a loss stops that, and it needs no shard that it has not read.
+func (j Job) recordsLogs(m *files.Manifest, now result.Lineage) error {
+	return m.CheckRecordsLogs(now, j.unreadShards(m.LineageAtEnd())...)
+}
+
+// reviewRepeat is reviewRefresh for a job without IfChanged. Only a possible loss stops that, and it needs no shard that it has not read.
 func (r *exportRun) reviewRepeat(m *files.Manifest, after result.Lineage) error {
-	switch now := r.checkpoint.trailer(); {
-	case now.Totals == m.Trailer.Totals || r.Overwrite || !r.earlier.holdsData:
+	if r.checkpoint.trailer().Totals == m.Trailer.Totals {
 		return nil
-	case r.hasSameQuery(m) && (m.History == nil || r.readsEveryShard()):
-		if err := r.checkShrinkage(m); err != nil {
-			return err
-		}
-	case m.History == nil:
-		return nil
+	}
+	if err := r.checkRecordsLogs(r.earlier, after); err != nil {
+		return err
 	}
 	if (m.History == nil || !r.readsEveryShard()) && !r.canTell(m, after) {
 		return nil

@@ -90,7 +90,7 @@ func TestAnExportWithoutAHistoryIsNotRepeatedSmaller(t *testing.T) {
 	requireRun(t, job, data)
 	job = from(t, job, data[1:], time.Minute, lineageAt(9, 7))
 	_, err := Run(t.Context(), job)
-	if kept, _ := verify(t, job.Out); err == nil || !strings.Contains(err.Error(), "records no logs") || kept.Totals != data.Totals() {
+	if kept, _ := verify(t, job.Out); err == nil || !strings.Contains(err.Error(), "records no history") || kept.Totals != data.Totals() {
 		t.Errorf("got %v, and the export has %+v", err, kept.Totals)
 	}
 	job.Overwrite = true

@@ -35,10 +35,7 @@ func (f seriesFolder) check(ctx context.Context, night Night) error {
 	if err == nil && job == "" {
 		err = checkOnly(ctx, f, "a list of series", files.SeriesList)
 	}
-	if err := errors.Join(err, night.checkSameJob(f, job)); err != nil {
-		return err
-	}
-	return f.claim(ctx, night)
+	return errors.Join(err, night.checkSameJob(f, job))
 }
 
 // source returns what the folder's file was made from, if there is one.
@@ -64,6 +61,9 @@ func (f seriesFolder) source(ctx context.Context) (digest, job string, _ error) 
 
 // update looks at the export again after each write. So of two jobs, the one that writes last leaves the newest list.
 func (f seriesFolder) update(ctx context.Context, night Night, from folder) error {
+	if err := f.removeOldClaim(ctx); err != nil {
+		return err
+	}
 	has, _, _ := f.source(ctx) // check has passed, so what cannot be read is to be replaced
 	var failure error
 	var tried string
@@ -81,6 +81,19 @@ func (f seriesFolder) update(ctx context.Context, night Night, from folder) erro
 		}
 	}
 	return errRestless(from)
+}
+
+// removeOldClaim removes the file by which release 94bc2de8 reserved the folder for one part of a plan.
+// Polars cannot read a folder that has it.
+func (f seriesFolder) removeOldClaim(ctx context.Context) error {
+	const name = ".part.json"
+	// Asking first spares a versioned bucket a delete marker in each run.
+	if _, err := f.Size(ctx, name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.Remove(ctx, name)
 }
 
 func (f seriesFolder) write(ctx context.Context, from source, draft *Draft) error {

@@ -74,7 +74,7 @@ func (n Night) checkSameJob(at folder, was string) error {
 // cannot, if its earlier folder has been removed.
 func (n Night) checkKeepsData(at folder, was, now *files.Manifest) error {
 	var doubt string
-	switch broken := cmp.Or(was.CheckContinuity(now.Cluster, now.LineageAtEnd()), was.CheckShrinkage(now.Trailer.Totals)); {
+	switch broken := cmp.Or(was.CheckContinuity(now.Cluster, now.LineageAtEnd()), was.CheckRecordsLogs(now.LineageAtEnd())); {
 	case n.Overwrite || was.Trailer.Totals == now.Trailer.Totals || was.Trailer.Samples == 0:
 		return nil
 	case broken != nil:

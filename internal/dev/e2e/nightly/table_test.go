@@ -1,13 +1,17 @@
 package nightly_test
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -82,35 +86,47 @@ func TestNoTimeToKeepIsTakenForMinutes(t *testing.T) {
 func TestThePartsOfAJobShareNoListOfSeries(t *testing.T) {
 	t.Parallel()
 	c, dir, plan := up(t, "--synthetic-series", "200"), t.TempDir(), t.TempDir()+"/plan.json"
-	c.Sluice("export", generated("--plan", plan, "--parts", "2")...).Succeeded()
-	part := func(number, list string) e2e.Outcome {
-		return c.Sluice("export", "--plan", plan, "--part", number, "--out", dir+"/"+number, "--series-out", dir+"/"+list)
+	for _, parts := range []int{2, 3} { // a new plan moves the borders
+		c.Sluice("export", generated("--plan", plan, "--parts", strconv.Itoa(parts))...).Succeeded()
+		out := fmt.Sprint(dir, "/of-", parts)
+		var listed int64
+		for part := range parts {
+			list := fmt.Sprint(dir, "/series-", part)
+			must(t, os.MkdirAll(list, 0o700))
+			must(t, os.WriteFile(list+"/.part.json", []byte("{}"), 0o600)) // as release 94bc2de8 has left it
+			c.Sluice("export", "--plan", plan, "--part", strconv.Itoa(part), "--out", out+"/{part}", "--series-out", dir+"/series-{part}").Succeeded()
+			if _, err := os.Stat(list + "/.part.json"); err == nil {
+				t.Errorf("%s still has .part.json", list)
+			}
+			listed += rowsOf(t, list+"/series.parquet")
+		}
+		if listed != 200 {
+			t.Errorf("the lists of %d parts have %d series, want 200", parts, listed)
+		}
+		e2e.Run(t, "verify", out).Succeeded()
 	}
-	part("0", "first").Succeeded()
-	part("1", "first").Exited(1, "another part")
-	part("0", "first").Succeeded()
-	part("1", "second").Succeeded()
-	part("0", "second").Exited(1, "another part")
-	e2e.Run(t, "verify", dir).Succeeded()
+}
 
-	must(t, os.Remove(dir+"/first/series.parquet")) // as if that part had yet to publish
-	part("1", "first").Exited(1, "another part")
-	part("0", "first").Succeeded()
+func rowsOf(t *testing.T, path string) int64 {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	file, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
+	must(t, err)
+	return file.NumRows()
 }
 
 func TestAPartLeavesTheListOfTheWholeJob(t *testing.T) {
 	t.Parallel()
-	const replaced = "the part has replaced the list"
-	knownbug.Expect(t, replaced, func(t *testing.T) {
-		c, dir, plan := up(t, "--synthetic-series", "200"), t.TempDir(), t.TempDir()+"/plan.json"
-		c.Sluice("export", generated("--out", dir+"/whole", "--series-out", dir+"/list")...).Succeeded()
-		before, err := os.ReadFile(dir + "/list/series.parquet")
-		must(t, err)
-		c.Sluice("export", generated("--plan", plan, "--parts", "2")...).Succeeded()
-		c.Sluice("export", "--plan", plan, "--part", "0", "--out", dir+"/0", "--series-out", dir+"/list")
-		after, err := os.ReadFile(dir + "/list/series.parquet")
-		if must(t, err); string(after) != string(before) {
-			t.Error(replaced)
-		}
-	})
+	c, dir, plan := up(t, "--synthetic-series", "200"), t.TempDir(), t.TempDir()+"/plan.json"
+	c.Sluice("export", generated("--out", dir+"/whole", "--series-out", dir+"/list")...).Succeeded()
+	before, err := os.ReadFile(dir + "/list/series.parquet")
+	must(t, err)
+	c.Sluice("export", generated("--plan", plan, "--parts", "2")...).Succeeded()
+	c.Sluice("export", "--plan", plan, "--part", "0", "--out", dir+"/0", "--series-out", dir+"/list").Exited(2, "needs {part}")
+	c.Sluice("export", generated("--after", `{"__name__":"a"}`, "--out", dir+"/rest", "--series-out", dir+"/list")...).Exited(2, "no range of keys")
+	c.Sluice("export", generated("--out", dir+"/whole", "--series-out", dir+"/{part}")...).Exited(2, "needs --part")
+	after, err := os.ReadFile(dir + "/list/series.parquet")
+	if must(t, err); !bytes.Equal(after, before) {
+		t.Error("the list of the whole job has been replaced")
+	}
 }
