@@ -60,7 +60,7 @@ Its query servers get queries once they have started.`,
 	}
 	servers.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&machine.Rack, "rack", "", "the machine's `rack`, as the topology names them")
+	flags.StringVar(&machine.Rack, "rack", "", "the machine's `rack` or site, as the topology names them")
 	flags.IntVar(&machine.Storage, "nodes", 1, "how many storage nodes it runs in all; beside query servers, only if given")
 	flags.IntVar(&machine.Leaves, "leaves", 0, "how many leaves it runs")
 	flags.IntVar(&machine.Mids, "mids", 0, "how many mids it runs")

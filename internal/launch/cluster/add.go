@@ -55,6 +55,7 @@ func (l *launcher) planNodes(counts topology.Counts, guard *ports.Guard) ([]*top
 	if err != nil {
 		return nil, err
 	}
+	dealToSites(l.topology.Sites, l.topology.Nodes, nodes)
 	for _, n := range nodes {
 		if n.Role == topology.Storage {
 			n.DataDir = l.folder.file(n.Name)

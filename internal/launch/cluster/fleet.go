@@ -12,13 +12,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// racks is the number from which a fleet's machines are listed in turn. They are named 1, 2 and 3.
+// racks is the number from which a fleet's machines are listed in turn.
 const racks = topology.Replicas
 
 // A Fleet is a set of machines to spread a cluster over.
 type Fleet struct {
 	Hosts []string
-	// RootHosts, if there are any, run the roots and nothing else.
+	// RootHosts, if there are any, run the roots and nothing else. With sites, they too take turns among those.
 	RootHosts []string
 	// BasePort is the first port on each machine; its nodes count up from there.
 	BasePort int
@@ -32,18 +32,14 @@ type Fleet struct {
 //
 // It deals the nodes out to the machines in turn, and storage nodes to the racks in turn. So every tier
 // is spread evenly, and a shard's replicas, which are neighbours in the list, land in different racks.
+// With sites, the query servers take turns among those too.
 func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
-	if err := errors.Join(spec.Validate(), f.validate()); err != nil {
+	if err := errors.Join(spec.Validate(), f.validate(spec.Sites)); err != nil {
 		return nil, err
 	}
 	t := spec.newTopology()
 	t.NoRacks = f.NoRacks
-	rackOf := make(map[string]string)
-	for i, host := range f.Hosts {
-		if !f.NoRacks {
-			rackOf[host] = strconv.Itoa(1 + i%racks)
-		}
-	}
+	rackOf := f.racksByHost(spec.Sites)
 	dealt, roots := 0, 0
 	placed := make(map[string]int)
 	for _, n := range t.Nodes {
@@ -52,7 +48,7 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 			host = f.RootHosts[roots%len(f.RootHosts)]
 			roots++
 		} else {
-			host = f.deal(n.Role, dealt)
+			host = f.deal(dealt, len(spec.Sites) > 0 || n.Role == topology.Storage && !f.NoRacks)
 			dealt++
 		}
 		port := f.BasePort + placed[host]
@@ -68,9 +64,25 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 	return t, t.Validate()
 }
 
+func (f Fleet) racksByHost(sites topology.Sites) map[string]string {
+	rackOf, names := make(map[string]string), rackNames(sites)
+	inTurn := func(hosts []string) {
+		for i, host := range hosts {
+			rackOf[host] = names[i%racks]
+		}
+	}
+	if !f.NoRacks {
+		inTurn(f.Hosts)
+	}
+	if len(sites) > 0 {
+		inTurn(f.RootHosts)
+	}
+	return rackOf
+}
+
 // deal returns the machine that gets the node of the given turn.
-func (f Fleet) deal(role topology.Role, turn int) string {
-	if role != topology.Storage || f.NoRacks {
+func (f Fleet) deal(turn int, byRack bool) string {
+	if !byRack {
 		return f.Hosts[turn%len(f.Hosts)]
 	}
 	rack := turn % racks
@@ -81,8 +93,15 @@ func (f Fleet) deal(role topology.Role, turn int) string {
 // HasUnequalRacks reports whether some machines get more storage nodes than others, since their rack has fewer.
 func (f Fleet) HasUnequalRacks() bool { return !f.NoRacks && len(f.Hosts)%racks != 0 }
 
-func (f Fleet) validate() error {
+// HasLoneMachine reports whether some rack has only one machine.
+func (f Fleet) HasLoneMachine() bool { return len(f.Hosts) < 2*racks }
+
+func (f Fleet) validate(sites topology.Sites) error {
 	switch {
+	case len(sites) > 0 && f.NoRacks:
+		return errors.New("--sites names racks, so it cannot go with --no-racks")
+	case len(f.RootHosts) > 0 && len(f.RootHosts) < len(sites):
+		return fmt.Errorf("each site needs a root, so --root-hosts must name %d machines or more, by turns from the sites", len(sites))
 	case len(f.Hosts) < topology.Replicas:
 		return fmt.Errorf("keeping a shard's replicas apart takes %d machines, and %d are given", topology.Replicas,
 			len(f.Hosts))

@@ -12,13 +12,13 @@ const spareShare = 50
 
 // DefaultSpares returns how many spares can replace any one machine of the fleet, or 0 if it has too few machines.
 // They can do so within its rack, or the shards would then not outlast another rack's loss. That takes two machines in
-// each rack, and with only two a spare for each replica.
+// each rack, and with only two a spare for each replica. A machine that is alone in its site cannot be replaced.
 func (f Fleet) DefaultSpares(spec Spec) int {
 	replicas := spec.Shards * topology.Replicas
 	if len(f.Hosts) <= topology.Replicas {
 		return 0
 	}
-	keepsRacks := len(f.Hosts) >= 2*racks
+	keepsRacks := !f.HasLoneMachine()
 	for spec.Spares = (replicas + spareShare - 1) / spareShare; spec.Spares <= 2*replicas+len(f.Hosts); spec.Spares += 1 + spec.Spares/20 {
 		t, err := f.Plan(spec)
 		if err != nil {
@@ -27,7 +27,7 @@ func (f Fleet) DefaultSpares(spec Spec) int {
 		spares := t.Spares()
 		isAtRisk := func(host string) bool {
 			lost := slices.DeleteFunc(t.StorageOn(host), (*topology.Node).IsSpare)
-			if len(lost) == 0 {
+			if len(lost) == 0 || len(t.Sites) > 0 && isAloneInRack(t, lost[0]) {
 				return false
 			}
 			left := slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool {
@@ -40,4 +40,10 @@ func (f Fleet) DefaultSpares(spec Spec) int {
 		}
 	}
 	return 0
+}
+
+func isAloneInRack(t *topology.Topology, n *topology.Node) bool {
+	return !slices.ContainsFunc(t.Nodes, func(other *topology.Node) bool {
+		return other.Role == topology.Storage && other.Rack == n.Rack && other.Host() != n.Host()
+	})
 }

@@ -43,6 +43,7 @@ type Spec struct {
 	Synthetic             topology.Synthetic
 	Retention             time.Duration
 	ShardBy               string
+	Sites                 topology.Sites
 	// These may change at any restart. A zero value keeps what the cluster has.
 	Lookback, HealAfter time.Duration
 	Colocate, ExportTo  []string
@@ -69,6 +70,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids,
 		"number of servers in a fourth tier, between the mids and the roots")
 	f.IntVar(&s.Roots, "roots", s.Roots, "number of root servers")
+	f.StringSliceVar((*[]string)(&s.Sites), "sites", s.Sites,
+		"the `names` of three data centres, in the order in which they should lead; each gets a replica of every shard, and a root")
 	f.Var((*sizeValue)(&s.Memory), "memory", "each query server's budget and cap, 64MiB or more")
 	f.Var((*sizeValue)(&s.StorageMemory), "storage-memory", "each storage node's budget and cap, 64MiB or more")
 	f.Int64Var(&s.Synthetic.Series, "synthetic-series", s.Synthetic.Series,
@@ -93,6 +96,15 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.StringVar(&s.KeepLocal, keepLocalFlag, s.KeepLocal,
 		"with --archive, a day stays on the disks for this `duration` after its end (default "+topology.DefaultKeepLocal+")")
 	return f
+}
+
+// FitDefaultsToSites gives each site equally many query servers, in the tiers whose flags were not given.
+func (s *Spec) FitDefaultsToSites(given *pflag.FlagSet) {
+	for name, servers := range map[string]*int{"leaves": &s.Leaves, "mids": &s.Mids, "roots": &s.Roots} {
+		if sites := len(s.Sites); sites > 0 && !given.Changed(name) {
+			*servers = (*servers + sites - 1) / sites * sites
+		}
+	}
 }
 
 // Agreeing returns a check that an existing cluster contradicts none of the flags that were given.
@@ -155,9 +167,15 @@ func (s *Spec) firstMistake() error {
 	case s.Synthetic.Series < 0 || s.Synthetic.Series > topology.MaxSyntheticSeries:
 		return fmt.Errorf("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
 	}
-	settings := &topology.Topology{Synthetic: s.Synthetic, ShardBy: s.ShardBy}
+	settings := &topology.Topology{Synthetic: s.Synthetic, ShardBy: s.ShardBy, Sites: s.Sites}
 	s.amend(settings)
-	return settings.ValidateSettings()
+	if err := settings.ValidateSettings(); err != nil {
+		return err
+	}
+	if s.Roots < len(s.Sites) {
+		return fmt.Errorf("each site needs a root, so --roots must be %d or more", len(s.Sites))
+	}
+	return nil
 }
 
 // amend gives t those of s's settings that a restart may change, and reports whether that changed it.
@@ -189,7 +207,7 @@ func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roo
 func (s *Spec) newTopology() *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
 	t := topology.New(topology.Shape{Shards: s.Shards, Spares: s.Spares, Tiers: tiers})
-	t.Synthetic, t.Retention, t.ShardBy = s.Synthetic, s.Retention, s.ShardBy
+	t.Synthetic, t.Retention, t.ShardBy, t.Sites = s.Synthetic, s.Retention, s.ShardBy, s.Sites
 	s.amend(t)
 	for _, n := range t.Nodes {
 		n.Memory = s.Memory
@@ -205,7 +223,7 @@ func SpecOf(t *topology.Topology) Spec {
 	roots := t.Tier(t.Height())
 	s := Spec{
 		Shards: t.Shards, Spares: len(t.Spares()), Roots: len(roots),
-		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
+		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory, Sites: t.Sites,
 		Synthetic: t.Synthetic, Retention: t.Retention, Lookback: t.Lookback, HealAfter: t.HealAfter,
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive.URL, KeepLocal: t.Archive.KeepLocal,
 	}

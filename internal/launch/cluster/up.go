@@ -153,6 +153,7 @@ func (f *folder) create(ctx context.Context, spec Spec, guard *ports.Guard) (*to
 		return nil, err
 	}
 	t := spec.newTopology()
+	dealToSites(t.Sites, nil, t.Nodes)
 	disks := f.placeDisks(t)
 	for _, disk := range disks {
 		if _, err := os.Lstat(disk); err == nil {

@@ -33,6 +33,7 @@ type file struct {
 	Archive    Archive        `json:"archive,omitzero"`
 	Copy       string         `json:"copy,omitempty"`
 	NoRacks    bool           `json:"no_racks,omitempty"`
+	Sites      Sites          `json:"sites,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
 }
@@ -71,10 +72,13 @@ func Parse(text []byte) (*Topology, error) {
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
 		Retention: time.Duration(f.Retention.Keep), Lookback: time.Duration(f.Lookback), HealAfter: time.Duration(f.HealAfter),
 		ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo, Archive: f.Archive, Copy: f.Copy,
-		NoRacks: f.NoRacks, Nodes: f.Nodes,
+		NoRacks: f.NoRacks, Sites: f.Sites, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
+	}
+	if len(t.Sites) > 0 {
+		t.inheritRacks()
 	}
 	t.index()
 	return t, nil
@@ -101,7 +105,7 @@ func (t *Topology) Format() ([]byte, error) {
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
 		Retention: retention{timing.Keep(t.Retention)}, Lookback: model.Duration(t.Lookback), HealAfter: model.Duration(t.HealAfter),
 		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo, Archive: t.Archive, Copy: t.Copy,
-		NoRacks: t.NoRacks,
+		NoRacks: t.NoRacks, Sites: t.Sites,
 	}, "", "  ")
 	if err != nil {
 		return nil, err

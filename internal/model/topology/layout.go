@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -153,10 +152,7 @@ func (t *Topology) With(l Layout) *Topology {
 		}
 	}
 	next.seat()
-	rackOf := next.racksByHost()
-	for _, n := range next.Nodes {
-		n.Rack = cmp.Or(n.Rack, rackOf[n.Host()])
-	}
+	next.inheritRacks()
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n *Node) bool {
 		return (n.IsSpare() || n.Role != Storage) && slices.Contains(l.Removed, n.Name)
 	})
@@ -213,9 +209,11 @@ func (t *Topology) Spares() []*Node {
 func (t *Topology) NodeByID(id uint64) *Node { return t.byID[id] }
 
 // IsLocal reports whether all storage is on one host, as in a trial.
-func (t *Topology) IsLocal() bool {
-	host := t.replicas[0][0].Host()
-	return !slices.ContainsFunc(t.Nodes, func(n *Node) bool { return n.Role == Storage && n.Host() != host })
+func (t *Topology) IsLocal() bool { return isLocal(t.Nodes) }
+
+func isLocal(nodes []*Node) bool {
+	host := nodes[slices.IndexFunc(nodes, func(n *Node) bool { return n.Role == Storage })].Host()
+	return !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Role == Storage && n.Host() != host })
 }
 
 // StorageOn returns a machine's storage nodes.

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -68,21 +69,41 @@ func (t *Topology) racksByHost() map[string]string {
 	if t.NoRacks {
 		return nil
 	}
-	named := make(map[string][]string)
+	stated, rackOf := statedRacks(t.Nodes), make(map[string]string)
 	for _, n := range t.Nodes {
-		if host := n.Host(); n.Rack != "" && !slices.Contains(named[host], n.Rack) {
-			named[host] = append(named[host], n.Rack)
-		}
-	}
-	rackOf := make(map[string]string)
-	for _, n := range t.Nodes {
-		if n.Role != Storage {
-			continue
-		}
-		host := n.Host()
-		if rackOf[host] = ""; len(named[host]) == 1 {
-			rackOf[host] = named[host][0]
+		if n.Role == Storage {
+			rackOf[n.Host()] = soleRack(stated[n.Host()])
 		}
 	}
 	return rackOf
+}
+
+// inheritRacks gives each node that names no rack that of its machine. No other topology may share t's nodes.
+func (t *Topology) inheritRacks() {
+	if t.NoRacks {
+		return
+	}
+	stated := statedRacks(t.Nodes)
+	for _, n := range t.Nodes {
+		n.Rack = cmp.Or(n.Rack, soleRack(stated[n.Host()]))
+	}
+}
+
+// statedRacks returns, for each machine, the racks that its nodes name.
+func statedRacks(nodes []*Node) map[string][]string {
+	stated := make(map[string][]string)
+	for _, n := range nodes {
+		if host := n.Host(); n.Rack != "" && !slices.Contains(stated[host], n.Rack) {
+			stated[host] = append(stated[host], n.Rack)
+		}
+	}
+	return stated
+}
+
+// soleRack returns "" unless a machine's nodes name exactly one rack.
+func soleRack(stated []string) string {
+	if len(stated) != 1 {
+		return ""
+	}
+	return stated[0]
 }

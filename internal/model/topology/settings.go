@@ -19,7 +19,7 @@ import (
 // maxColocateBytes bounds the selectors that every storage node keeps compiled.
 const maxColocateBytes = 16 << 10
 
-// ValidateSettings checks ShardBy, Colocate, ExportTo and Archive, which needs no nodes.
+// ValidateSettings checks ShardBy, Colocate, ExportTo, Archive and the names of the Sites, which needs no nodes.
 func (t *Topology) ValidateSettings() error {
 	switch {
 	case !utf8.ValidString(t.ShardBy) || strings.TrimSpace(t.ShardBy) != t.ShardBy ||
@@ -39,27 +39,33 @@ func (t *Topology) ValidateSettings() error {
 		return fmt.Errorf(`address number %d of "export_to" must be an http or https URL with no user, query or `+
 			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
 	}
-	return t.Archive.validate()
+	return cmp.Or(t.Sites.Validate(), t.Archive.validate())
 }
+
+// NotSet is the value of a shared setting that a file lacks.
+const NotSet = "not set"
 
 // SharedSettings returns as text, by their names in the file, the settings that all nodes should share,
 // though they may differ during a rolling restart.
 func (t *Topology) SharedSettings() map[string]string {
-	const unset = "not set"
 	duration := func(d time.Duration) string {
 		if d == 0 {
-			return unset
+			return NotSet
 		}
 		return model.Duration(d).String()
 	}
-	archive := unset
+	archive := NotSet
 	if t.Archive.IsOn() {
 		archive = fmt.Sprintf("%s after %s for %s", t.Archive.Location(), model.Duration(t.Archive.LocalTime()), t.ArchiveHolder())
 	}
-	return map[string]string{
+	settings := map[string]string{
 		"retention": duration(t.Retention), "lookback": duration(t.Lookback), "archive": archive,
-		"export_to": cmp.Or(strings.Join(slices.Sorted(slices.Values(t.ExportTo)), " "), unset),
+		"export_to": cmp.Or(strings.Join(slices.Sorted(slices.Values(t.ExportTo)), " "), NotSet),
 	}
+	if sites := t.File().Sites; len(sites) > 0 {
+		settings["sites"] = strings.Join(sites, ",")
+	}
+	return settings
 }
 
 // DailyJobs returns the jobs that storage keeps excerpts for, the one with the best claim first.

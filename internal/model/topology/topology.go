@@ -28,7 +28,7 @@ type Node struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
 	Address string `json:"address"` // host:port, for HTTP and for links between nodes
-	// Rack is that of the node's machine, if the operator has stated it.
+	// Rack is that of the node's machine, if the operator has stated it. It may be one of the Sites.
 	Rack string `json:"rack,omitempty"`
 	// Memory is the process's budget in bytes.
 	Memory int64 `json:"memory"`
@@ -97,6 +97,7 @@ type Topology struct {
 	HealAfter time.Duration
 	// NoRacks says that the machines fail independently, so that no replica needs a Move.
 	NoRacks bool
+	Sites   Sites
 	Nodes   []*Node
 
 	// file is nil, unless a layout has changed it.

@@ -57,7 +57,10 @@ func (t *Topology) Validate() error {
 	if err := t.validateClaims(); err != nil {
 		return err
 	}
-	return t.validateTiers()
+	if err := t.validateTiers(); err != nil {
+		return err
+	}
+	return t.validateSites()
 }
 
 const nameRule = "1 to 63 letters, digits and hyphens, with no hyphen first"

@@ -41,6 +41,8 @@ func (machine Machine) check(t *topology.Topology) error {
 		return fault.New(fault.BadRequest, "machine %q must be a host name or an IP address, without a port", machine.Host)
 	case !machine.AreUpTo(math.MaxUint8):
 		return fault.New(fault.BadRequest, "a machine has at least one node, and at most %d of each role", math.MaxUint8)
+	case len(t.Sites) > 0 && (machine.Rack != "" || machine.Storage > 0) && !slices.Contains(t.Sites, machine.Rack):
+		return fault.New(fault.BadRequest, "the cluster runs in the sites %q; give one of those as the machine's rack", t.Sites)
 	case machine.Rack == "" && machine.Storage > 0 && t.File().Replicas(0)[0].Rack != "":
 		return fault.New(fault.BadRequest, "this cluster's machines have racks, such as %q; name this one's", t.File().Replicas(0)[0].Rack)
 	}
