@@ -54,6 +54,8 @@ type Layout struct {
 	DailyJobs []daily.Job `json:",omitempty"`
 	// Pending names the query servers among Added that have not started yet, and so get no queries.
 	Pending []string `json:",omitempty"`
+	// Sites are those that the map has recorded. They hold for a node whose file has none.
+	Sites Sites `json:",omitempty"`
 }
 
 // A Seating names a roster: by its shard's founding, and its place in the log.
@@ -133,6 +135,9 @@ func (t *Topology) With(l Layout) *Topology {
 	file := t.File()
 	next := *file
 	next.file, next.layout, next.Nodes = file, l, nil
+	if len(file.Sites) == 0 {
+		next.Sites = l.Sites
+	}
 	isNew := func(n *Node) bool { return file.Node(n.Name) == nil }
 	for _, n := range file.Nodes {
 		next.Nodes = append(next.Nodes, new(*n))

@@ -98,8 +98,8 @@ func (t *Topology) validateSites() error {
 		case t.Sites.Of(&n) == "":
 			return fmt.Errorf(`node %s: "rack" is %q, but a replica must be in one of the sites %q`, n.Name, n.Rack, t.Sites)
 		case !t.Sites.Allow(&n, replicas[n.Shard]):
-			return fmt.Errorf(`%s and %s are both in site %q, but shard %d needs one replica in each site; move one before you `+
-				`set "sites" (see SluiceReplicasShareARack in the runbooks)`, InSite(n.Rack, replicas[n.Shard])[0].Name, n.Name, n.Rack, n.Shard)
+			return fmt.Errorf(`%s and %s are both in site %q, but shard %d needs one replica in each site; `+
+				`give one of them an address in the site that the shard lacks (see docs/sites.md)`, InSite(n.Rack, replicas[n.Shard])[0].Name, n.Name, n.Rack, n.Shard)
 		default:
 			replicas[n.Shard] = append(replicas[n.Shard], &n)
 		}

@@ -43,6 +43,8 @@ type testimony struct {
 	// Revision and AddedSum are those of its layout.
 	Revision, AddedSum uint64           `json:",omitzero"`
 	Layout             *topology.Layout `json:",omitzero"`
+	// HasSites says that its topology file names sites.
+	HasSites bool `json:",omitzero"`
 }
 
 func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) {
@@ -55,6 +57,7 @@ func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) 
 	v, _ := p.member.Accepted()
 	layout := p.Topology.Snapshot().Layout()
 	t := testimony{Copy: v.Outline(), Placers: p.heardOf(), Revision: layout.Revision, AddedSum: layout.AddedSum}
+	t.HasSites = len(p.Topology.Snapshot().File().Sites) > 0
 	if wantsLayout {
 		t.Layout = &layout
 	}

@@ -11,7 +11,7 @@ import (
 // maxPlacers can lose a rack of three, and then still outlast an old disk.
 const maxPlacers = 6
 
-// choose returns who should keep the map, in order, given who does and who can be used.
+// choose returns who should keep the map, in order, given who does and who can be used. With sites, see siteChoice.
 //
 // No two share a machine. An even number is best: four serve with one away and one old disk, also after a power cut,
 // and five do no more. A cluster with only three machines for storage gets its fourth from a root on another, which has

@@ -2,7 +2,7 @@
 // No read or write passes through it. A replica needs it only to start beside peers that are starting too or absent,
 // and for a reseed.
 //
-// The map is one value of package register, on up to six nodes that also do other work, the placers.
+// The map is one value of package register, on up to six nodes that also do other work, the placers. With sites there are up to nine.
 // Every node runs a Placer, and can become one.
 package placer
 
@@ -31,6 +31,9 @@ type Map struct {
 	Drained []string `json:",omitempty"`
 	// Unstarted names the spares that an operator has added, until they introduce themselves. The slice is never changed.
 	Unstarted []string `json:",omitempty"`
+	// Lost names the machines that were silent when an operator added another to their site. Their replicas are replaced
+	// at once, even in a storm, until they answer again. The slice is never changed.
+	Lost []string `json:",omitempty"`
 	// Holds has the time, in milliseconds, until which each host's replicas are not replaced.
 	Holds  map[string]int64 `json:",omitempty"`
 	Tokens token.Set        `json:",omitempty"`

@@ -102,6 +102,14 @@ func (t *tender) noteUnheard(unheard []string) {
 	t.waitsForNodes = len(unheard) > 0
 }
 
+// answers reports whether a node has answered its last call, or has never been called.
+func (t *tender) answers(name string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, isSilent := t.silent[name]
+	return !isSilent
+}
+
 // hear says that a node runs.
 func (t *tender) hear(name string) {
 	t.mu.Lock()
@@ -227,6 +235,9 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		}
 		v.Members = o.placers
 	}
+	if !isLeaving && v.HasQuorum(promises) {
+		t.recordSites(ctx, v.Members)
+	}
 	t.move(ctx, v.Members, isLeaving)
 	return true
 }
@@ -323,9 +334,12 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 		return n != nil && n.Role == topology.Root && (vacated[n.Host()] || accepted.bars(cluster, n))
 	}
 	staying := slices.DeleteFunc(slices.Clone(current), mayGo)
+	bySite := siteChoice{t: cluster, current: current, answers: t.answers}
+	bySite.isBarred = func(name string) bool { return accepted.bars(cluster, cluster.Node(name)) }
+	dark, answered := bySite.darkSites(), map[string]register.Promise{}
 	for search := range searches {
 		isUsable := func(name string) bool {
-			if accepted.bars(cluster, cluster.Node(name)) {
+			if bySite.isBarred(name) {
 				return false
 			}
 			t.mu.Lock()
@@ -334,15 +348,22 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 			if slices.Contains(current, name) {
 				return !isSilent || s.lasted < patience && !mayGo(name)
 			}
+			// A dark site has more machines than a round can try, and must not hold up a move in another site.
+			if _, hasAnswered := answered[name]; search == searches-1 && slices.Contains(dark, cluster.Node(name).Rack) {
+				return hasAnswered
+			}
 			return !isSilent || search == 0 && time.Since(s.called) > retryAfter
 		}
-		chosen := choose(cluster, staying, func(name string) bool { return isUsable(name) && !mayGo(name) })
-		if len(chosen) <= topology.Replicas {
-			chosen = choose(cluster, staying, isUsable)
+		bySite.isUsable = isUsable
+		chosen := bySite.choose()
+		if chosen == nil {
+			if chosen = choose(cluster, staying, func(name string) bool { return isUsable(name) && !mayGo(name) }); len(chosen) <= topology.Replicas {
+				chosen = choose(cluster, staying, isUsable)
+			}
 		}
 		newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
-		answered := t.call(ctx, neighbours(cluster, newcomers), noValue) // so a dead machine costs one timeout
-		if !slices.ContainsFunc(newcomers, func(name string) bool { _, ok := answered[name]; return !ok }) {
+		maps.Copy(answered, t.call(ctx, neighbours(cluster, newcomers), noValue)) // so a dead machine costs one timeout
+		if !slices.ContainsFunc(newcomers, func(name string) bool { return !t.answers(name) }) {
 			return chosen
 		}
 	}

@@ -13,7 +13,7 @@ var mutants = flag.Bool("mutants", false, "run the tests on broken copies of the
 //
 //	go test ./internal/storage/placer/register -run Mutants -v -mutants
 func TestTestsCatchMutants(t *testing.T) {
-	const simulated = "TestSimulation"
+	const simulated, inSites = "TestSimulation", "TestSimulationInSites"
 	// Each is the test that fails, a file, some of its text, and what replaces that.
 	for name, m := range map[string][]string{
 		"a round asks for its promises only once": {simulated, "proposer.go",
@@ -58,6 +58,12 @@ func TestTestsCatchMutants(t *testing.T) {
 			"round.At >= d.ForcedAt", "true"},
 		"a cold round is not settled at once": {"TestADiskFromAnAbandonedLineUndoesNothing", "proposer.go",
 			"_, err = p.run(ctx, Change{})", ""},
+		"in sites, a move needs only the new members": {inSites, "register.go",
+			"[][]string{v.Members, v.Former}", "[][]string{v.Members}"},
+		"in sites, a member accepts below its promise": {inSites, "member.go",
+			"v.Ballot.Compare(m.state.Load().Promised) < 0 || ", ""},
+		"in sites, two disks are doubted": {inSites, "register.go",
+			"unsure-- //", "unsure = max(0, unsure-2) //"},
 		"a later value does not replace the cached one": {simulated, "proposer.go",
 			"if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {", "if r.cached.Ballot == (Ballot{}) {"},
 	} {
@@ -66,7 +72,7 @@ func TestTestsCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			if m[0] == simulated {
+			if m[0] == simulated || m[0] == inSites {
 				symptom = "broken promise"
 			}
 			t.Parallel()

@@ -27,6 +27,9 @@ var (
 // The nodes. The last has no disk.
 var names = []string{"a", "b", "c", "d", "e", "f", "g", volatile}
 
+// The nodes of a schedule in three sites, four in each.
+var sites = [][]string{{"a", "b", "c", "d"}, {"e", "f", "g", "h"}, {"i", "j", "k", "l"}}
+
 const (
 	volatile = "v"
 	ms       = time.Millisecond
@@ -35,7 +38,14 @@ const (
 // TestSimulation has rivals append to a list, and move it between members, while messages are lost, late and repeated,
 // nodes restart, and one disk at a time is old or empty. Each list that a round returns ends in that round's own
 // element. So the register is linearizable if of any two such lists one begins with the other.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulate(t, false) }
+
+// TestSimulationInSites is the same with six, eight or nine members in three sites. Moves replace members within a site,
+// and may keep those of a site that is dark. Whole sites go dark, and restart. At the end all nodes lose power, and
+// any two sites must be enough for a round.
+func TestSimulationInSites(t *testing.T) { simulate(t, true) }
+
+func simulate(t *testing.T, hasSites bool) {
 	var taken atomic.Uint64
 	var seen counts
 	var failed atomic.Bool
@@ -45,7 +55,7 @@ func TestSimulation(t *testing.T) {
 				t.Parallel()
 				for n := taken.Add(1); n <= *schedules && !failed.Load(); n = taken.Add(1) {
 					var failure error
-					synctest.Test(t, func(*testing.T) { failure = newSimulation(*firstSeed+n-1, &seen).run() })
+					synctest.Test(t, func(*testing.T) { failure = newSimulation(*firstSeed+n-1, hasSites, &seen).run() })
 					if failure != nil {
 						failed.Store(true)
 						t.Errorf("seed %d: broken promise: %v", *firstSeed+n-1, failure)
@@ -66,6 +76,8 @@ type counts struct{ passed, failed, moves, restarts, badDisks atomic.Int64 }
 type simulation struct {
 	seed     uint64
 	seen     *counts
+	hasSites bool
+	names    []string
 	founders []string
 	// Of 100 messages, lossy are lost or repeated, and slow are late. Of 100 rounds, moving change the members.
 	lossy, slow, moving int
@@ -75,6 +87,8 @@ type simulation struct {
 	incarnations uint64
 	// bad is the node whose disk is old or empty. It may be a retired one, which then stays bad.
 	bad string
+	// dark holds the nodes of the site that nobody reaches, if any.
+	dark []string
 	// list is the longest that a round has returned, and members are those of its value.
 	list    []byte
 	members []string
@@ -99,16 +113,38 @@ func someMembers(random *rand.Rand) []string {
 	return members
 }
 
+// someMembersInSites returns two or three nodes of each site, but never seven, as the placers of such a cluster are.
+// It draws from the first three nodes of a site more often than not, so that most moves change few members.
+func someMembersInSites(random *rand.Rand) (members []string) {
+	seats := pick(random, []int{3, 3, 3}, []int{3, 3, 3}, []int{3, 3, 2}, []int{2, 2, 2})
+	for i, site := range random.Perm(len(sites)) {
+		nodes := slices.Clone(sites[site][:pick(random, 3, 3, 4)])
+		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		members = append(members, nodes[:seats[i]]...)
+	}
+	return members
+}
+
+func (s *simulation) drawMembers(random *rand.Rand) []string {
+	if s.hasSites {
+		return someMembersInSites(random)
+	}
+	return someMembers(random)
+}
+
 // stream returns random numbers for one goroutine, so that a seed gives the same schedule however they are run.
 func (s *simulation) stream(number uint64) *rand.Rand { return rand.New(rand.NewPCG(s.seed, number)) }
 
-func newSimulation(seed uint64, seen *counts) *simulation {
-	s := &simulation{seed: seed, seen: seen, nodes: map[string]*node{}}
+func newSimulation(seed uint64, hasSites bool, seen *counts) *simulation {
+	s := &simulation{seed: seed, seen: seen, hasSites: hasSites, names: names, nodes: map[string]*node{}}
+	if hasSites {
+		s.names = append(slices.Concat(sites...), volatile)
+	}
 	random := s.stream(0)
-	s.founders, s.lossy, s.slow, s.moving = someMembers(random), pick(random, 0, 5, 20), pick(random, 10, 25, 50), pick(random, 0, 10, 50)
+	s.founders, s.lossy, s.slow, s.moving = s.drawMembers(random), pick(random, 0, 5, 20), pick(random, 10, 25, 50), pick(random, 0, 10, 50)
 	s.members = s.founders
 	othersAreLost := random.IntN(2) == 0
-	for _, name := range names {
+	for _, name := range s.names {
 		s.nodes[name] = &node{saved: []State{{Lost: othersAreLost && !slices.Contains(s.founders, name)}}}
 		s.start(name)
 	}
@@ -150,7 +186,38 @@ func (s *simulation) run() error {
 	}
 	err := s.finish(s.stream(9))
 	s.drain()
+	if err == nil && s.hasSites {
+		err = s.returnFromBlackout(s.stream(10))
+		s.drain()
+	}
 	return errors.Join(err, s.failure)
+}
+
+// returnFromBlackout restarts all nodes, and requires that rounds pass while one site stays dark.
+func (s *simulation) returnFromBlackout(random *rand.Rand) error {
+	s.mu.Lock()
+	for _, name := range s.names {
+		s.start(name)
+	}
+	s.mu.Unlock()
+	if err := s.finishWithout(pick(random, sites...), random); err != nil {
+		return fmt.Errorf("after a blackout, without %v: %w", s.dark, err)
+	}
+	return nil
+}
+
+// troubleSite has one site go dark or none, and may cut another's power for a moment. The caller holds the lock.
+func (s *simulation) troubleSite(random *rand.Rand) {
+	switch random.IntN(8) {
+	case 0:
+		s.dark = pick(random, sites...)
+	case 1, 2:
+		s.dark = nil
+	case 3:
+		for _, name := range pick(random, sites...) {
+			s.start(name)
+		}
+	}
 }
 
 // drain waits until every call has ended.
@@ -164,7 +231,7 @@ func (s *simulation) disturb(ctx context.Context, random *rand.Rand) {
 	for gap := pick(random, 30*ms, 100*ms, 300*ms); ctx.Err() == nil; {
 		time.Sleep(time.Duration(random.Int64N(int64(2 * gap))))
 		s.mu.Lock()
-		name := pick(random, pick(random, names...), pick(random, s.members...), pick(random, s.members...))
+		name := pick(random, pick(random, s.names...), pick(random, s.members...), pick(random, s.members...))
 		if n := s.nodes[name]; name != volatile && (s.bad == name || s.bad == "" && slices.Contains(s.members, name)) && random.IntN(3) > 0 {
 			recent := n.saved[max(0, len(n.saved)-2-random.IntN(4))]
 			s.bad, n.saved = name, append(n.saved, pick(random, State{Lost: true}, recent, recent, pick(random, n.saved...)))
@@ -173,6 +240,9 @@ func (s *simulation) disturb(ctx context.Context, random *rand.Rand) {
 		s.start(name)
 		if random.IntN(3) == 0 {
 			s.start(volatile)
+		}
+		if s.hasSites {
+			s.troubleSite(random)
 		}
 		s.seen.restarts.Add(1)
 		s.mu.Unlock()
@@ -191,12 +261,12 @@ func (s *simulation) propose(ctx context.Context, random *rand.Rand) {
 			p = s.newProposer(random)
 		}
 		if random.IntN(2) == 0 {
-			v, _ := s.member(pick(random, names...)).Accepted()
+			v, _ := s.member(pick(random, s.names...)).Accepted()
 			p.Hint(v)
 		}
 		var c Change
 		if random.IntN(100) < s.moving {
-			c.From, c.Members = (&round{Proposer: p}).latest().Members, someMembers(random)
+			c.From, c.Members = (&round{Proposer: p}).latest().Members, s.drawMembers(random)
 		}
 		if err := s.add(ctx, p, c, random); !errors.Is(err, ErrOvertaken) || random.IntN(2) == 0 {
 			time.Sleep(time.Duration(random.Int64N(int64(pause))))
@@ -232,11 +302,13 @@ func (s *simulation) add(ctx context.Context, p *Proposer, c Change, random *ran
 }
 
 // finish requires that a newcomer's rounds pass once the faults have ended, and complete any move.
-func (s *simulation) finish(random *rand.Rand) (err error) {
-	s.lossy, s.slow = 0, 0
+func (s *simulation) finish(random *rand.Rand) error { return s.finishWithout(nil, random) }
+
+func (s *simulation) finishWithout(dark []string, random *rand.Rand) (err error) {
+	s.lossy, s.slow, s.dark = 0, 0, dark
 	p := s.newProposer(random)
-	for range len(names) + 2 { // each node may show it a higher ballot
-		if err = s.add(context.Background(), p, Change{Consult: names}, random); err == nil && p.cached.Former == nil {
+	for range len(s.names) + 2 { // each node may show it a higher ballot
+		if err = s.add(context.Background(), p, Change{Consult: s.names}, random); err == nil && p.cached.Former == nil {
 			return nil
 		}
 	}
@@ -278,7 +350,7 @@ func (n *network) draw(name string) fate {
 		return time.Duration(random.Int64N(int64(3 * time.Millisecond)))
 	}
 	fails := func() bool { return random.IntN(200) < n.lossy }
-	return fate{delay(), delay(), 10 * delay(), fails(), fails(), fails()}
+	return fate{delay(), delay(), 10 * delay(), fails() || slices.Contains(n.dark, name), fails(), fails() && !slices.Contains(n.dark, name)}
 }
 
 // call delivers a request to whichever process runs when it arrives, even if its caller has given up by then.
