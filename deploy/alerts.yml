@@ -72,6 +72,15 @@ groups:
           summary: Some shards have two replicas in one rack. "sluice status" says which to move, and where.
           runbook_url: docs/runbooks.md#sluicereplicassharearack
 
+      - alert: SluiceSiteNeedsSpares
+        # One placer at a time reports the gauge, so a change of placer must not restart the wait.
+        expr: max by (job, cluster, site) (max_over_time(sluice_site_spares_needed[3m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Site {{ $labels.site }} needs {{ $value }} more spares, or its machines back.
+          runbook_url: docs/runbooks.md#sluicesiteneedsspares
+
       - alert: SluiceDiskFilling
         expr: |
           sluice_disk_free_bytes < sluice_disk_size_bytes / 10

@@ -69,6 +69,21 @@ tests:
               summary: Some shards have two replicas in one rack. "sluice status" says which to move, and where.
               runbook_url: docs/runbooks.md#sluicereplicassharearack
 
+  - name: a site that lacks spares is named, whichever placer reports it
+    interval: 1m
+    input_series:
+      - {series: 'sluice_site_spares_needed{site="north", instance="a"}', values: 4x9 stale}
+      - {series: 'sluice_site_spares_needed{site="north", instance="b"}', values: _x11 4x20}
+      - {series: 'sluice_site_spares_needed{site="south", instance="b"}', values: _x11 0x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SluiceSiteNeedsSpares
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: north}
+            exp_annotations:
+              summary: Site north needs 4 more spares, or its machines back.
+              runbook_url: docs/runbooks.md#sluicesiteneedsspares
+
   - name: a burst of refusals is no alert, and a lasting one is
     interval: 1m
     input_series:

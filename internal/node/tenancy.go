@@ -70,10 +70,11 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 		stop()
 		return nil, err
 	}
-	n.metrics.MustRegister(t.placer)
+	scheduler := &heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}
+	n.metrics.MustRegister(t.placer, scheduler)
 	spreader.Register()
 	go n.followTokens(ctx, t.placer)
-	t.workers.Go(func() { (&heal.Scheduler{Spreader: spreader, Placer: t.placer, Log: n.Log}).Run(ctx) })
+	t.workers.Go(func() { scheduler.Run(ctx) })
 	t.workers.Go(func() {
 		if next, ok := t.tenant.Await(ctx); ok {
 			t.next = &next

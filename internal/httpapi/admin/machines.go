@@ -56,10 +56,11 @@ type Awaited struct {
 
 // addMachine hands out the topology that this server has read at its start, and so only if no node has other settings.
 func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
-	if err := cfg.Gather(ctx).CheckSettings(); err != nil {
+	cluster := cfg.Gather(ctx)
+	if err := cluster.CheckSettings(); err != nil {
 		return Added{}, fault.New(fault.BadRequest, "the machine might get stale settings: %v", err)
 	}
-	t, err := cfg.give(ctx, heal.Add(machine))
+	t, err := cfg.give(ctx, heal.AddDespite(cluster.SilentHosts(), machine))
 	if err != nil {
 		return Added{}, err
 	}

@@ -109,6 +109,7 @@ func (s *Service) Gather(ctx context.Context) *Cluster {
 		c.Map = &MapState{Placers: []string{}, Lines: fork.Lines}
 	}
 	c.addMachines(t, &view.Map, c.Time)
+	c.addSites(t, &view)
 	c.Remedy = c.remedy()
 	return c
 }

@@ -30,6 +30,18 @@ type Machine struct {
 
 const machineUp = "up"
 
+func (m Machine) isSilent() bool { return m.Unreachable == m.Replicas+m.Learners+m.Spares }
+
+// SilentHosts returns the machines on which no storage node has answered.
+func (c *Cluster) SilentHosts() (hosts []string) {
+	for _, m := range c.Machines {
+		if m.isSilent() {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
 func (m Machine) describe() string {
 	var words []string
 	for _, some := range []struct {
@@ -123,6 +135,6 @@ func (c *Cluster) machineRows() (rows [][]string) {
 // isOnSilentMachine reports whether one of machineRows says all there is to say of a node.
 func (c *Cluster) isOnSilentMachine(n Node) bool {
 	return n.State == Unreachable && len(c.Machines) > 1 && slices.ContainsFunc(c.Machines, func(m Machine) bool {
-		return m.Host == n.Host && m.Unreachable == m.Replicas+m.Learners+m.Spares
+		return m.Host == n.Host && m.isSilent()
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A Variant is one value of a setting of the topology file, and the nodes that run with it.
@@ -25,7 +27,16 @@ type Settings map[string][]Variant
 func settingsOf(reports []Report) Settings {
 	all := Settings{}
 	for _, r := range reports {
-		for name, value := range r.Settings {
+		for name := range r.Settings {
+			all[name] = nil
+		}
+	}
+	for _, r := range reports {
+		if r.Settings == nil {
+			continue
+		}
+		for name := range all {
+			value := cmp.Or(r.Settings[name], topology.NotSet) // a node need not know every setting
 			if i := slices.IndexFunc(all[name], func(v Variant) bool { return v.Value == value }); i >= 0 {
 				all[name][i].Nodes++
 			} else {

@@ -168,6 +168,9 @@ type Cluster struct {
 	// Remedy says what frees the shards and the map, if they wait for nodes that do not answer.
 	Remedy string `json:"remedy,omitempty"`
 	Losses []Loss `json:"losses,omitempty"`
+	// Sites is empty in a cluster without any. Misplaced lists the shards that lack a replica in one of them.
+	Sites     []Site `json:"sites,omitempty"`
+	Misplaced []int  `json:"misplaced_shards,omitempty"`
 	// Moves lists the replicas that share a rack with a peer.
 	Moves []topology.Move `json:"moves,omitempty"`
 	// UnknownRacks lists the machines for which the topology states no rack, or several.

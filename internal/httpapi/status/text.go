@@ -57,6 +57,12 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	for _, difference := range c.Settings.Differences() {
 		fmt.Fprintf(&text, "The nodes' settings differ: %s.\n", printable(difference))
 	}
+	if len(c.Sites) > 0 {
+		section("Sites", columns("NAME", "READY NODES", "READY REPLICAS", "PLACERS", "SPARES", "STATE"), c.siteRows())
+	}
+	for _, advice := range c.siteAdvice() {
+		fmt.Fprintln(&text, "  "+printable(advice))
+	}
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	if c.Remedy != "" {
 		fmt.Fprintf(&text, "\n%s\n", printable(c.Remedy))

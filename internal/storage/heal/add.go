@@ -84,7 +84,11 @@ func lowestPort(t *topology.Topology) int {
 
 // Add gives a machine nodes, until it has as many of each role as asked.
 // One that was removed gets its former nodes back, since every topology file still lists them there.
-func Add(machine Machine) Order {
+func Add(machine Machine) Order { return AddDespite(nil, machine) }
+
+// AddDespite is Add while some machines are silent. Spares that are added to a site are meant to replace that site's
+// silent machines, so the map records those as lost. That is how a whole site is rebuilt, which is otherwise a storm.
+func AddDespite(silentHosts []string, machine Machine) Order {
 	return func(t *topology.Topology, m *placer.Map) error {
 		flat := t.Flattened()
 		if err := machine.check(flat); err != nil {
@@ -102,6 +106,12 @@ func Add(machine Machine) Order {
 				m.Plan(n)
 			} else if n.Role != topology.Storage { // its removal may have been broken off
 				m.Drained = slices.DeleteFunc(m.Drained, func(name string) bool { return name == n.Name })
+			}
+		}
+		for _, n := range topology.InSite(machine.Rack, t.Nodes) {
+			holdsReplica := n.Role == topology.Storage && !n.IsSpare()
+			if len(t.Sites) > 0 && machine.Storage > 0 && holdsReplica && slices.Contains(silentHosts, n.Host()) && !slices.Contains(m.Lost, n.Host()) {
+				m.Lost = append(slices.Clip(m.Lost), n.Host())
 			}
 		}
 		return nil

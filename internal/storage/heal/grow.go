@@ -35,6 +35,12 @@ func Grow(silent []*topology.Node, shards int) Order {
 			return slices.Contains(m.Drained, n.Name) || slices.ContainsFunc(silent, n.Is)
 		})
 		free, needed := newStock(t, spares), unappointed(t, shards)
+		for _, site := range t.Sites {
+			if has := len(topology.InSite(site, spares)); has < needed {
+				return fault.New(fault.BadRequest, "too few spares answer in site %q: each new shard needs one in each site, "+
+					"and it has %d for %d; add some with `sluice machine add` or `sluice up --add-spares`", site, has, needed)
+			}
+		}
 		if possible := free.takeShards(needed); possible < needed {
 			return fault.New(fault.BadRequest, "too few spares answer: each new shard needs three on different machines, "+
 				"and the %d that answer make %d of %d; add some with `sluice machine add` or `sluice up --add-spares`",
@@ -69,7 +75,7 @@ func (s Scene) Appointments() Appointments {
 		end = min(end, t.Shards+begun)
 	}
 	for child := t.Shards; child < end && t.Parent(child) < t.Shards && t.NextChild(t.Parent(child)) == child; child++ {
-		heirs := slices.DeleteFunc(t.Heirs(child), s.isUselessHeir)
+		heirs := onePerSite(t.Sites, slices.DeleteFunc(t.Heirs(child), s.isUselessHeir))
 		if len(heirs) == topology.Replicas {
 			continue
 		}
@@ -97,10 +103,8 @@ func (s Scene) enlist(child int, heirs, spares []*topology.Node, free *stock) []
 	for seat := range topology.Replicas {
 		seat := topology.Seat{Shard: child, Replica: seat}
 		for _, former := range s.holding(seat, spares) {
-			isInTheWay := func(n *topology.Node) bool {
-				return n.Seat() == seat || n.Host() == former.Host() && !s.Topology.IsLocal()
-			}
-			if len(heirs) < topology.Replicas && !slices.ContainsFunc(heirs, isInTheWay) {
+			isTaken := slices.ContainsFunc(heirs, func(n *topology.Node) bool { return n.Seat() == seat })
+			if len(heirs) < topology.Replicas && !isTaken && mayJoin(s.Topology.Sites, s.Topology.IsLocal(), former, heirs) {
 				heirs = append(heirs, former.In(seat))
 			} else if !s.Seen[former.Name].DropsCopy {
 				unseated = append(unseated, former)
@@ -108,6 +112,16 @@ func (s Scene) enlist(child int, heirs, spares []*topology.Node, free *stock) []
 		}
 	}
 	return newStock(s.Topology, unseated).complete(free.complete(heirs))
+}
+
+// onePerSite leaves out the heirs that the sites do not allow, which were chosen before the cluster had those.
+func onePerSite(sites topology.Sites, heirs []*topology.Node) (allowed []*topology.Node) {
+	for _, n := range heirs {
+		if sites.Allow(n, allowed) {
+			allowed = append(allowed, n)
+		}
+	}
+	return allowed
 }
 
 func (s Scene) isUselessHeir(n *topology.Node) bool {
@@ -135,7 +149,10 @@ func seatHeirs(child int, heirs []*topology.Node, credit map[string]int) (names 
 }
 
 // A stock is the spares that are left, by machine. In a cluster on one host, each process stands for a machine.
-type stock []*shelf
+type stock struct {
+	sites   topology.Sites
+	shelves []*shelf
+}
 
 type shelf struct {
 	host, rack string
@@ -145,7 +162,7 @@ type shelf struct {
 }
 
 func newStock(t *topology.Topology, spares []*topology.Node) *stock {
-	var all stock
+	all := &stock{sites: t.Sites}
 	byHost, byRack, isLocal := map[string]*shelf{}, map[string]*int{}, t.IsLocal()
 	for _, n := range spares {
 		if byRack[n.Rack] == nil {
@@ -157,16 +174,16 @@ func newStock(t *topology.Topology, spares []*topology.Node) *stock {
 		}
 		if byHost[host] == nil {
 			byHost[host] = &shelf{host: host, rack: n.Rack, inRack: byRack[n.Rack]}
-			all = append(all, byHost[host])
+			all.shelves = append(all.shelves, byHost[host])
 		}
 		byHost[host].spares = append(byHost[host].spares, n)
 		*byRack[n.Rack]++
 	}
-	return &all
+	return all
 }
 
 func (s *stock) spares() (left []*topology.Node) {
-	for _, m := range *s {
+	for _, m := range s.shelves {
 		left = append(left, m.spares...)
 	}
 	return left
@@ -180,8 +197,8 @@ func (s *stock) takeShards(wanted int) (taken int) {
 	return taken
 }
 
-// complete adds spares to some nodes until there are three, or none is left on another machine. They share no rack if
-// that can be. It takes from the racks and machines that have the most, which leaves the most shards possible.
+// complete adds spares to some nodes until there are three, or none is left on another machine and in another site.
+// They share no rack if that can be. It takes from the racks and machines that have the most, which leaves the most shards possible.
 func (s *stock) complete(nodes []*topology.Node) []*topology.Node {
 	for len(nodes) < topology.Replicas {
 		var hosts, racks []string
@@ -195,9 +212,9 @@ func (s *stock) complete(nodes []*topology.Node) []*topology.Node {
 			return *m.inRack
 		}
 		var best *shelf
-		for _, m := range *s {
+		for _, m := range s.shelves {
 			isBetter := best == nil || cmp.Or(cmp.Compare(plenty(m), plenty(best)), cmp.Compare(len(m.spares), len(best.spares))) > 0
-			if isBetter && len(m.spares) > 0 && !slices.Contains(hosts, m.host) {
+			if isBetter && len(m.spares) > 0 && !slices.Contains(hosts, m.host) && s.sites.Allow(m.spares[0], nodes) {
 				best = m
 			}
 		}

@@ -3,9 +3,13 @@ package heal
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -38,12 +42,15 @@ func Vacate(host string) Order {
 		if len(t.Flattened().StorageOn(host)) == 0 && !slices.ContainsFunc(m.Layout.Added, func(n *topology.Node) bool { return n.Host() == host }) {
 			return fault.New(fault.BadRequest, "no storage node runs on %q, nor a query server that was added", host)
 		}
+		isElsewhere := func(n *topology.Node) bool { return n.Host() != host }
 		for _, n := range removable(t, host) {
 			switch {
 			case n.Role == topology.Storage && !n.IsSpare():
 				return fault.New(fault.BadRequest, "%s still holds a replica of shard %d; run `sluice drain %s` first", n.Name, n.Shard, host)
-			case n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), func(n *topology.Node) bool { return n.Host() != host }):
+			case n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), isElsewhere):
 				return fault.New(fault.BadRequest, "no other machine runs a %s; add one first", n.Role)
+			case n.Role == topology.Root && t.Sites.Of(n) != "" && !slices.ContainsFunc(topology.InSite(n.Rack, t.Tier(n.Tier)), isElsewhere):
+				return fault.New(fault.BadRequest, "no other machine of site %q runs a root; add one first", n.Rack)
 			}
 			if !slices.Contains(m.Drained, n.Name) {
 				m.Drained = append(m.Drained, n.Name)
@@ -133,8 +140,8 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 		}
 		spares, stuck := left()
 		if stuck = cmp.Or(stuck, Irreplaceable(t, awaitingSpares(t, m), spares)); stuck != nil {
-			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, on a machine "+
-				"without another replica of shard %d; add or start some first", stuck.Name, stuck.Shard)
+			return fault.New(fault.BadRequest, "too few spares answer: none is left for %s, %s; add or start some first",
+				stuck.Name, placeFor(t, stuck))
 		}
 		if !wasStarved && starvesGrowth(t, m, spares) {
 			return fault.New(fault.BadRequest, "too few spares answer for both this drain and the growth to %d shards; "+
@@ -142,6 +149,25 @@ func DrainDespite(silent []*topology.Node, names []string) Order {
 		}
 		return nil
 	}
+}
+
+// placeFor says where a spare must be, to succeed a replica or an heir.
+func placeFor(t *topology.Topology, n *topology.Node) string {
+	switch {
+	case len(t.Sites) == 0:
+		return fmt.Sprintf("on a machine without another replica of shard %d", n.Shard)
+	case t.IsHeir(n):
+		return fmt.Sprintf("in site %q", n.Rack)
+	default:
+		return "in site " + english.WordSeries(quoted(t.Sites.Without(peersOf(t, n))), "or")
+	}
+}
+
+func quoted(names []string) (all []string) {
+	for _, name := range names {
+		all = append(all, strconv.Quote(name))
+	}
+	return all
 }
 
 // starvesGrowth reports whether a growth has splits to begin, and some spares will not do for both those and the drains.
@@ -192,15 +218,15 @@ func Undrain(names []string) Order {
 // Irreplaceable returns the first of some replicas for which no spare would be left, or nil.
 func Irreplaceable(t *topology.Topology, leavers, spares []*topology.Node) *topology.Node {
 	spares, incoming := slices.Clone(spares), map[string]int{}
-	newHosts, isLocal := map[int][]string{}, t.IsLocal() // by shard
+	successors, isLocal := map[int][]*topology.Node{}, t.IsLocal() // by shard
 	for _, leaver := range leavers {
-		isTaken := func(n *topology.Node) bool { return !isLocal && slices.Contains(newHosts[leaver.Shard], n.Host()) }
+		isTaken := func(n *topology.Node) bool { return !mayJoin(t.Sites, isLocal, n, successors[leaver.Shard]) }
 		spare := Successor(t, leaver, slices.DeleteFunc(slices.Clone(spares), isTaken), incoming)
 		if spare == nil {
 			return leaver
 		}
 		spares = slices.DeleteFunc(spares, spare.Is)
-		newHosts[leaver.Shard] = append(newHosts[leaver.Shard], spare.Host())
+		successors[leaver.Shard] = append(successors[leaver.Shard], spare)
 		incoming[spare.Host()]++
 	}
 	return nil

@@ -2,6 +2,10 @@
 //
 // It only chooses learners. Each shard's leader then changes its roster when the learner has caught up, and the node
 // that has left empties its disk on the word of the three voters. So no decision here can lose a write.
+//
+// Racks are a preference: a spare in a peer's rack is better than none, and moves again later. Sites are a rule. A
+// spare takes a seat, or begins a new shard, only in a site that has no other replica of that shard. If that site has
+// no spare, the shard stays a pair, a drain or a growth is refused, and Shortages says which site needs how many.
 package heal
 
 import (
@@ -21,11 +25,6 @@ const DefaultAfter = 15 * time.Minute
 const (
 	// At most one shard in copyShare is copied at once, but in any case minCopies are.
 	copyShare, minCopies = 50, 4
-	// Machines of one rack that fall silent together are likely to return together, so they get rackPatience times as long.
-	rackPatience = 8
-	// If more than one machine in stormShare is silent, and more than one, nothing is replaced. Only an operator
-	// can tell a partition from a disaster.
-	stormShare = 20
 	// learnerPatience is the most that a learner may be silent before another is chosen.
 	learnerPatience = 2 * time.Minute
 	// A learner that is cut off from a peer gets linkPatience more, since it takes a while to notice that one which
@@ -63,6 +62,9 @@ type Plan map[int]topology.Learner
 // Watched returns the nodes of which a plan needs to know.
 func Watched(t *topology.Topology, m *placer.Map) []*topology.Node {
 	nodes := t.Spares()
+	for _, host := range m.Lost {
+		nodes = append(nodes, t.StorageOn(host)...)
+	}
 	for shard := range t.Shards {
 		replicas := t.Replicas(shard)
 		if learner := t.Learner(shard); learner != nil {
@@ -192,6 +194,8 @@ func (s Scene) isStillWanted(shard int, l topology.Learner) bool {
 		return false
 	case s.lacksRoom(l.Node):
 		return false
+	case !s.Topology.Sites.Allow(learner, peersOf(s.Topology, leaver)): // it was chosen before the cluster had sites
+		return false
 	case out != raft.None && out != l.Seat:
 		absent := s.Topology.Replicas(shard)[out]
 		return s.mayReturn(absent) && s.Seen[absent.Name].SilentFor < s.healAfter()
@@ -210,10 +214,11 @@ func (s Scene) shouldReplace(spare, leaver *topology.Node) bool {
 	return s.Map.Out(leaver.Shard) == leaver.Replica || s.isDrained(leaver) || s.isMisplaced(leaver) && spare.Rack != "" && !s.hasPeerIn(spare.Rack, leaver)
 }
 
-// isMisplaced reports whether a move has put a replica into a peer's rack, for want of a better spare.
+// isMisplaced reports whether a move has put a replica into a peer's rack or outside the sites, for want of a better spare.
 func (s Scene) isMisplaced(n *topology.Node) bool {
 	filed := s.Topology.File().Node(n.Name)
-	return (filed == nil || filed.Seat() != n.Seat()) && n.Rack != "" && s.hasPeerIn(n.Rack, n)
+	hasMoved := filed == nil || filed.Seat() != n.Seat()
+	return hasMoved && (n.Rack != "" && s.hasPeerIn(n.Rack, n) || !s.Topology.Sites.Allow(n, nil))
 }
 
 func (s Scene) hasPeerIn(rack string, n *topology.Node) bool {
@@ -233,40 +238,10 @@ func (s Scene) leavers() []*topology.Node {
 			misplaced = append(misplaced, replicas[i])
 		}
 	}
-	silent := s.silentMachines(away)
-	isStorm := len(silent) > max(1, s.countMachines()/stormShare)
-	away = slices.DeleteFunc(away, func(n *topology.Node) bool {
-		patience := s.healAfter()
-		for host, rack := range silent {
-			if rack != "" && rack == n.Rack && host != n.Host() {
-				patience = rackPatience * s.healAfter()
-			}
-		}
-		return !s.isDrained(n) && s.mayReturn(n) && (isStorm || s.isHeld(n) || s.Seen[n.Name].SilentFor < patience)
-	})
+	outage := s.outageOf(away)
+	away = slices.DeleteFunc(away, func(n *topology.Node) bool { return !s.isDrained(n) && s.mayReturn(n) && !outage.isOverdue(n) })
 	slices.SortStableFunc(away, func(a, b *topology.Node) int { return cmp.Compare(s.Seen[b.Name].SilentFor, s.Seen[a.Name].SilentFor) })
 	return slices.Concat(away, drained, misplaced)
-}
-
-// silentMachines returns the rack of each machine that has a silent node among some, and that nobody has accounted for.
-func (s Scene) silentMachines(nodes []*topology.Node) map[string]string {
-	silent := map[string]string{}
-	for _, n := range nodes {
-		if s.Seen[n.Name].SilentFor > 0 && !s.isHeld(n) && !s.isDrained(n) {
-			silent[n.Host()] = n.Rack
-		}
-	}
-	return silent
-}
-
-func (s Scene) countMachines() int {
-	hosts := map[string]bool{}
-	for _, n := range s.Topology.Nodes {
-		if n.Role == topology.Storage {
-			hosts[n.Host()] = true
-		}
-	}
-	return len(hosts)
 }
 
 func peersOf(t *topology.Topology, replica *topology.Node) []*topology.Node {
@@ -274,21 +249,23 @@ func peersOf(t *topology.Topology, replica *topology.Node) []*topology.Node {
 	return slices.DeleteFunc(replicas[:], replica.Is)
 }
 
-// Successor returns the best of some spares for a replica's seat, or nil if none will do. It shares no machine with the
-// shard's other replicas, and no rack if that can be. incoming counts the copies that each machine is receiving.
+// mayJoin reports whether a node may be in one shard with some peers: on another machine, and in another site.
+// In a cluster on one host, each process stands for a machine.
+func mayJoin(sites topology.Sites, isLocal bool, n *topology.Node, peers []*topology.Node) bool {
+	sharesMachine := func(peer *topology.Node) bool { return !isLocal && peer.Host() == n.Host() }
+	return !slices.ContainsFunc(peers, sharesMachine) && sites.Allow(n, peers)
+}
+
+// Successor returns the best of some spares for a replica's seat, or nil if none will do. It shares no machine and no site
+// with the shard's other replicas, and no rack if that can be. incoming counts the copies that each machine is receiving.
 func Successor(t *topology.Topology, leaver *topology.Node, spares []*topology.Node, incoming map[string]int) *topology.Node {
 	peers, isLocal := peersOf(t, leaver), t.IsLocal()
-	count := func(shares func(peer *topology.Node) bool) int {
-		return len(peers) - len(slices.DeleteFunc(slices.Clone(peers), shares))
-	}
-	spares = slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool {
-		return !isLocal && count(func(peer *topology.Node) bool { return peer.Host() == n.Host() }) > 0
-	})
+	spares = slices.DeleteFunc(slices.Clone(spares), func(n *topology.Node) bool { return !mayJoin(t.Sites, isLocal, n, peers) })
 	if len(spares) == 0 {
 		return nil
 	}
 	inRack := func(n *topology.Node) int {
-		return count(func(peer *topology.Node) bool { return n.Rack != "" && peer.Rack == n.Rack })
+		return count(peers, func(peer *topology.Node) bool { return n.Rack != "" && peer.Rack == n.Rack })
 	}
 	return slices.MinFunc(spares, func(a, b *topology.Node) int {
 		return cmp.Or(cmp.Compare(inRack(a), inRack(b)), cmp.Compare(incoming[a.Host()], incoming[b.Host()]))

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -32,6 +33,8 @@ type Scheduler struct {
 	// seen is what the last of so many looks has found.
 	seen  map[string]Sighting
 	looks int
+	// shortages is what the last tick has found, for the metrics.
+	shortages atomic.Pointer[map[string]int]
 }
 
 // Run returns when ctx ends.
@@ -56,6 +59,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 			}
 		}
 		resign()
+		s.shortages.Store(nil)
 	}
 }
 
@@ -76,10 +80,11 @@ func (s *Scheduler) usher(ctx context.Context) {
 	}
 }
 
-// tick reports whether the cluster has or has had spares. Otherwise there is nothing to do until its layout changes.
+// tick reports whether the cluster has sites, or has or has had spares. Otherwise there is nothing to do until its layout changes.
 func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	t := s.Placers.Topology.Snapshot()
-	if !t.Layout().ChangesNodes() && len(t.Spares()) == 0 {
+	if !t.Layout().ChangesNodes() && len(t.Spares()) == 0 && len(t.Sites) == 0 {
+		s.shortages.Store(nil)
 		return false
 	}
 	accepted, ok := s.Placer.Accepted()
@@ -88,12 +93,17 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	}
 	seen := s.look(ctx, t, &accepted)
 	scene := func(m *placer.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
-	if now := scene(&accepted); accepted.Layout.Revision == t.Layout().Revision && len(now.Plan())+len(now.Appointments()) == 0 {
+	now := scene(&accepted)
+	s.shortages.Store(new(Shortages(now.Topology, now.Map, now.works)))
+	if accepted.Layout.Revision == t.Layout().Revision && now.isSettled() {
 		return true
 	}
 	var plan Plan
 	var appointed Appointments
 	_, err := s.Placer.Change(ctx, func(m *placer.Map) {
+		if slices.Equal(m.Lost, accepted.Lost) { // nothing has been seen of machines that were lost since
+			m.Lost = scene(m).stillLost()
+		}
 		if plan = scene(m).Plan(); len(plan) > 0 {
 			m.Relayout(plan.apply)
 		}
@@ -118,6 +128,16 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 		}
 	}
 	return true
+}
+
+// isSettled reports whether the map needs no change.
+func (s Scene) isSettled() bool {
+	return len(s.Plan())+len(s.Appointments()) == 0 && len(s.stillLost()) == len(s.Map.Lost)
+}
+
+// works reports whether a node has answered, and if it is a spare, whether it has room.
+func (s Scene) works(n *topology.Node) bool {
+	return s.Seen[n.Name].SilentFor == 0 && (!n.IsSpare() || s.Seen[n.Name].Holds != nil)
 }
 
 func (p Plan) apply(l *topology.Layout) {

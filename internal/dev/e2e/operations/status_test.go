@@ -141,7 +141,7 @@ func TestAlertRules(t *testing.T) {
 	t.Cleanup(store.Close)
 	c := e2e.New(t)
 	c.Environment = s3test.Environment(store.URL)
-	c.Up("--shards", "1", "--leaves", "1", "--mids", "1", "--secure", "--archive", "s3://lake/backup", "--keep-local", "2d")
+	c.Up("--shards", "1", "--leaves", "1", "--mids", "1", "--secure", "--sites", "a,b,c", "--archive", "s3://lake/backup", "--keep-local", "2d")
 	rules, err := os.ReadFile(deploy + "alerts.yml")
 	if err != nil {
 		t.Fatal(err)

@@ -43,6 +43,9 @@ function renderAttention(cluster) {
     ...(remedy ? [row("the cluster", "needs an operator", true, remedy)] : []),
     ...(map?.quorum === false ? [row("the map", "no quorum", true, map.absent ? `waits for ${map.absent.join(" or ")}` : "too many of its disks are empty")] : []),
     ...(archive?.failing ? [row("the archive", `fails for ${count(archive.failing.length)} of the replicas`, true, `${archive.failing[0]}: ${archive.failure}`)] : []),
+    ...(cluster.sites ?? []).filter((s) => s.spares_needed).map((s) =>
+      row(`site ${s.name}`, `needs spares: ${count(s.spares_needed)}`, false, "unless its machines return, add some with: sluice machine add")),
+    ...(cluster.misplaced_shards ?? []).map((s) => row(`shard ${s}`, "lacks a replica in some site", true, "one site may hold both copies of a write")),
     ...lost.map((s) => row(`shard ${s.shard}`, "no quorum", true, s.waits_for.join("\n"))),
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
@@ -59,6 +62,18 @@ function renderAttention(cluster) {
   ];
   $("#attention").hidden = rows.length === 0;
   $("#attention tbody").replaceChildren(...rows);
+}
+
+function renderSites(cluster) {
+  const rows = (cluster.sites ?? []).map((s) => {
+    const numbers = [`${count(s.ready_nodes)} of ${count(s.nodes)}`, `${count(s.ready_replicas)} of ${count(cluster.shards)}`, count(s.placers), count(s.spares)];
+    return element("tr", "",
+      element("td", "", s.name),
+      element("td", s.state === "unreachable" ? "bad" : "", s.state),
+      ...numbers.map((n) => element("td", "number", n)));
+  });
+  $("#sites").hidden = rows.length === 0;
+  $("#sites tbody").replaceChildren(...rows);
 }
 
 function keepToken(text) {
@@ -168,7 +183,7 @@ async function askForToken() {
 async function refresh() {
   try {
     const cluster = await call("GET", "api/v1/status");
-    for (const render of [renderHeader, renderAttention, renderQueries, renderTree, renderNodes]) render(cluster);
+    for (const render of [renderHeader, renderAttention, renderSites, renderQueries, renderTree, renderNodes]) render(cluster);
     show($("#problem"), "");
     Object.assign($("main"), { hidden: false, className: "" });
   } catch (error) {
