@@ -135,9 +135,12 @@ func (s Scene) isSettled() bool {
 	return len(s.Plan())+len(s.Appointments()) == 0 && len(s.stillLost()) == len(s.Map.Lost)
 }
 
-// works reports whether a node has answered, and if it is a spare, whether it has room.
+// works reports whether a node has answered, and if it is a spare, whether it is empty and has room.
 func (s Scene) works(n *topology.Node) bool {
-	return s.Seen[n.Name].SilentFor == 0 && (!n.IsSpare() || s.Seen[n.Name].Holds != nil)
+	if n.IsSpare() {
+		return Standing{Holds: s.Seen[n.Name].Holds}.isSpare()
+	}
+	return s.Seen[n.Name].SilentFor == 0
 }
 
 func (p Plan) apply(l *topology.Layout) {

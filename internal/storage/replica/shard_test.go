@@ -84,6 +84,8 @@ type options struct {
 	healAfter time.Duration
 	// growth, if set, gives that cluster other shards, and the spares to split them too.
 	growth growth
+	// hasSites puts that cluster's machines into three sites.
+	hasSites bool
 	// tendEvery is that of the placers, whose calls are most of the work of an idle day.
 	tendEvery time.Duration
 	// bucket, if set, is the cluster's archive.
@@ -138,6 +140,9 @@ func newShard(t *testing.T, o options) *shard {
 		s.topology = topology.New(shape)
 		for _, node := range s.topology.Nodes {
 			node.Address = node.Name + ":1"
+		}
+		if o.hasSites {
+			dealToSites(s.topology)
 		}
 	}
 	s.topology.Cluster, s.topology.HealAfter, s.addresses = "simulated", o.healAfter, s.topology

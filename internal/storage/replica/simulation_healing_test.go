@@ -65,7 +65,7 @@ func simulateFleet(t *testing.T, random *rand.Rand, o options) (seen map[string]
 	h := &healing{schedule: &schedule{random: random, seen: map[string]int{}, cutoff: series.MinTime}, spoiled: map[int]*badDisk{}}
 	h.ops = map[point][]*op{}
 	o = options{
-		seed: o.seed, verbose: o.verbose, growth: o.growth,
+		seed: o.seed, verbose: o.verbose, growth: o.growth, hasSites: o.hasSites,
 		healAfter: pick(random, time.Second, 3*time.Second, 10*time.Second),
 		limits:    pick(random, tinyLimits, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
@@ -91,6 +91,9 @@ func simulateFleet(t *testing.T, random *rand.Rand, o options) (seen map[string]
 		if !h.t.Failed() {
 			h.finish()
 		}
+		if h.hasSites && !h.t.Failed() {
+			h.destroySite()
+		}
 	})
 	return h.seen
 }
@@ -113,6 +116,9 @@ func (h *healing) chooseMoves() []func() {
 	}
 	if *often == "putMapBack" {
 		moves = append(moves, h.putMapBack, h.putMapBack, h.remember, h.remember, h.die, h.operate)
+	}
+	if h.hasSites {
+		moves = append(moves, h.siteLosesPower, h.cutOffSite)
 	}
 	if h.growth.to > 0 {
 		moves = append(moves, h.growingMoves()...)
@@ -216,7 +222,7 @@ func (h *healing) die() { h.killOne("death", h.someHolder()) }
 
 // killOne leaves enough machines for all seats.
 func (h *healing) killOne(event string, machine int) {
-	if len(h.gone()) < healingShape.Spares && !h.machines[machine].isGone && h.claim(machine) {
+	if len(h.gone()) < healingShape.Spares && !h.machines[machine].isGone && h.canSpare(machine) && h.claim(machine) {
 		h.note(event, letter(machine))
 		h.kill(machine)
 	}
@@ -356,6 +362,9 @@ func (h *healing) check() {
 				h.checkPair(i, j, a, b, began)
 			}
 		}
+	}
+	if h.hasSites {
+		h.checkSites()
 	}
 	maps.DeleteFunc(h.spoiled, func(_ int, bad *badDisk) bool { return h.isGoodAgain(bad) })
 }
