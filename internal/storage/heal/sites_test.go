@@ -94,9 +94,9 @@ func TestPlansInSites(t *testing.T) {
 			f.seat("spare-2", "storage-3-b")
 		}, "spare-1 for spare-2", [3]int{}},
 		"so does one that is in no site": {func(f *fleet) {
-			f.seat("spare-2", "storage-3-b")
+			f.seat("spare-2", "storage-3-a")
 			f.file.Node("spare-2").Rack = "elsewhere"
-		}, "spare-1 for spare-2", [3]int{}},
+		}, "spare-0 for spare-2", [3]int{}},
 		"without a spare there, its site needs one": {func(f *fleet) {
 			f.seat("spare-2", "storage-3-b")
 			silence(f, "spare-1", "spare-4")

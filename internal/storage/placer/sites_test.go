@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -91,6 +92,7 @@ func (s *threeSites) require(from, want string) {
 const nine = "x x x y y y z z z"
 
 func TestEachSiteGetsAsManySeatsAsKeepAnyTwoAQuorum(t *testing.T) {
+	long.Only(t)
 	for machines, want := range map[[3]int]string{
 		{3, 3, 3}: nine,
 		{6, 4, 5}: nine,

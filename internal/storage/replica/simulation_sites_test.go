@@ -6,11 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var siteSchedules = flag.Uint64("site-schedules", 60, "how many seeded schedules each simulation in three sites runs")
+var siteSchedules = flag.Uint64("site-schedules", long.Count[uint64](60, 3), "how many seeded schedules each simulation in three sites runs")
 
 // TestHealingInSites is TestHealing in three sites, each with one spare, so that a site often has none while another
 // does. Whole sites lose power, unsynced writes included, or are cut off.
