@@ -69,9 +69,9 @@ linters:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
             - kestrelgrid.example/sluice/internal/format
-        floor:
+        confirmed:
           list-mode: lax
-          files: ["**/internal/floor/**", "!$test"]
+          files: ["**/internal/confirmed/**", "!$test"]
           deny: *internal
           allow:
             - kestrelgrid.example/sluice/internal/base
@@ -88,7 +88,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
-            - kestrelgrid.example/sluice/internal/floor
+            - kestrelgrid.example/sluice/internal/confirmed
             - kestrelgrid.example/sluice/internal/storage
         query:
           list-mode: lax
@@ -100,7 +100,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
-            - kestrelgrid.example/sluice/internal/floor
+            - kestrelgrid.example/sluice/internal/confirmed
             - kestrelgrid.example/sluice/internal/query
         write:
           list-mode: lax
@@ -112,7 +112,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
-            - kestrelgrid.example/sluice/internal/floor
+            - kestrelgrid.example/sluice/internal/confirmed
             - kestrelgrid.example/sluice/internal/write
         transfer:
           list-mode: lax
@@ -135,7 +135,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
-            - kestrelgrid.example/sluice/internal/floor
+            - kestrelgrid.example/sluice/internal/confirmed
             - kestrelgrid.example/sluice/internal/storage
             - kestrelgrid.example/sluice/internal/query
             - kestrelgrid.example/sluice/internal/write
@@ -151,7 +151,7 @@ linters:
             - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
-            - kestrelgrid.example/sluice/internal/floor
+            - kestrelgrid.example/sluice/internal/confirmed
             - kestrelgrid.example/sluice/internal/storage
             - kestrelgrid.example/sluice/internal/query
             - kestrelgrid.example/sluice/internal/write

@@ -139,6 +139,14 @@ groups:
           summary: "{{ $labels.instance }} keeps telling writers to send again."
           runbook_url: docs/runbooks.md#sluicewritesfailing
 
+      - alert: SluiceWritesUnrecorded
+        expr: rate(sluice_quorum_unrecorded_writes_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} confirms writes without recording them in its --state-dir."
+          runbook_url: docs/runbooks.md#sluicewritesunrecorded
+
       - alert: SluiceWritesRefused
         expr: increase(sluice_refused_writes_total{code=~"4.."}[15m]) > 0
         labels: {severity: ticket}

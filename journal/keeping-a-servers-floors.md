@@ -1,7 +1,9 @@
 # Keeping a server's floors
 
 A query server may be the last to know of a write. Its *floor* for a shard is the last entry that it was told is saved there, and it uses no log that lacks that entry.
-The [first version](bugs/a-root-served-a-history-without-its-own-writes.md) kept floors inside the write path, by shard number, in memory. Testers got past it in three ways, so package `floor` now owns them.
+The [first version](bugs/a-root-served-a-history-without-its-own-writes.md) kept floors inside the write path, by shard number, in memory. Testers got past it in three ways, so one package (now `confirmed`) owns them.
+
+The choice of which floors go on disk, and their trial after a restart, have since been [replaced](recording-every-write.md).
 
 ## The rules
 

@@ -73,7 +73,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout,
 		"how long running exports get to finish after SIGTERM")
 	if kind == "query" {
-		flags.StringVar(&cfg.StateDir, "state-dir", "", "the `folder` in which the server records writes that only two replicas have (default: that of the topology)")
+		flags.StringVar(&cfg.StateDir, "state-dir", "", "the `folder` in which the server records the writes that it has confirmed (default: that of the topology)")
 	}
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

@@ -2,10 +2,9 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
@@ -36,8 +35,10 @@ func newQueryServer(n *node) (*queryServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	floorFile := filepath.Join(n.StateDir, floor.FileName(n.Topology, n.Self.Name))
-	writer := write.New(write.Config{Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log, FloorFile: floorFile})
+	writer := write.New(write.Config{
+		Name: n.Self.Name, Topology: n.topology, Network: n.network, Ledger: n.ledger, Log: n.Log,
+		Record: confirmed.FilesIn(n.StateDir, n.Topology, n.Self.Name),
+	})
 	q := &queryServer{
 		placer: p,
 		engine: query.NewEngine(query.Config{

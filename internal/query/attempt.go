@@ -6,7 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -100,7 +100,7 @@ func (a *attempt) mayAskForLess() bool {
 		return a.statesAdmission()
 	}
 	r := a.run
-	return a.tier == 0 || floor.AreHeld(r.ctx, r.cfg.Network, r.cfg.Topology.Snapshot().AsOf(r.req.topology.Shards), r.req.Confirmed, a.shards)
+	return a.tier == 0 || confirmed.AreHeld(r.ctx, r.cfg.Network, r.cfg.Topology.Snapshot().AsOf(r.req.topology.Shards), r.req.Confirmed, a.shards)
 }
 
 func (a *attempt) statesAdmission() bool { return a.tier > 0 && !a.isToOldNode }

@@ -13,7 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -47,8 +47,8 @@ type Config struct {
 	Network  Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
-	// FloorFile is floor.Config.File.
-	FloorFile string
+	// Record is where the server records what it has confirmed. It is nil only in tests.
+	Record *confirmed.Files
 }
 
 // A Coordinator gathers writes by shard. It is safe for concurrent use.
@@ -69,7 +69,7 @@ type Coordinator struct {
 	callTime atomic.Int64
 	// epoch is the latest that a shard has named in refusing an attempt.
 	epoch   atomic.Uint64
-	floors  *floor.Keeper
+	floors  *confirmed.Keeper
 	tickets ticketBook
 	leases  leaseLine
 
@@ -82,10 +82,11 @@ type Coordinator struct {
 // New returns a Coordinator.
 func New(cfg Config) *Coordinator {
 	t := cfg.Topology.Snapshot()
+	floors := confirmed.Open(confirmed.Config{Topology: cfg.Topology, Network: cfg.Network, Log: cfg.Log, Files: cfg.Record})
 	c := &Coordinator{
-		metrics:    newMetrics(),
+		metrics:    newMetrics(floors),
 		cfg:        cfg,
-		floors:     floor.Open(floor.Config{Topology: cfg.Topology, Network: cfg.Network, Log: cfg.Log, File: cfg.FloorFile}),
+		floors:     floors,
 		hasher:     series.NewHasher(t.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(t)/256))),
 		pacer:      newPacer(t.Shards),
@@ -145,6 +146,9 @@ func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, p
 	if err == nil {
 		recycle(r.items.Swap(nil))
 		err = c.nameRefusals(r)
+	}
+	if err == nil {
+		err = c.floors.Record(ctx)
 	}
 	if err != nil {
 		c.failures.Inc()

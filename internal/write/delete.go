@@ -24,6 +24,9 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 	t := c.currentTable()
 	shards := t.topology.ShardsFor(deletion.Selectors)
 	missed, cause := t.saveOnEach(ctx, shards, wire.Delete, payload)
+	if err := c.floors.Record(ctx); err != nil { // an error too confirms the deletion on the shards that it does not list
+		return err
+	}
 	switch {
 	case cause == nil, ctx.Err() != nil, errors.Is(cause, ErrWithdrawn):
 		return cause

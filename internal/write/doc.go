@@ -1,5 +1,5 @@
 // Package write takes samples and edits to the leaders of their shards. It runs on every
-// query server, and keeps nothing that must survive.
+// query server, and keeps on disk only a record of what it has confirmed (see package confirmed).
 //
 // A request of 2,000 series has two or three samples for each of 800 shards, and a call
 // and its syncs cost as much as a thousand samples. So calls are shared:
@@ -7,7 +7,7 @@
 //	source ──▶ items by shard ── span ──▶ the shard's queue ──▶ a call to its leader
 //
 // An idle queue sends at once, and a busy one gathers the spans of many requests into one call.
-// A request is answered when its last span is saved, or when its first span fails.
+// A request is answered when its last span is saved and recorded, or when its first span fails.
 //
 // # A shard in trouble
 //

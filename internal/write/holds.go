@@ -5,12 +5,12 @@ import (
 	"context"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 // Floors returns what the server has confirmed.
-func (c *Coordinator) Floors() *floor.Keeper { return c.floors }
+func (c *Coordinator) Floors() *confirmed.Keeper { return c.floors }
 
 // checkHolds fails unless a replica in some term holds the shard's floor.
 func (c *call) checkHolds(ctx context.Context, replica int, term uint64) error {

@@ -1,13 +1,18 @@
 package write
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/sluice/internal/confirmed"
+)
 
 // metrics makes a Coordinator a prometheus.Collector.
 type metrics struct {
 	saved, refused, failures, calls, probes, rereads prometheus.Counter
+	unrecorded                                       prometheus.CounterFunc
 }
 
-func newMetrics() metrics {
+func newMetrics(floors *confirmed.Keeper) metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: "sluice_quorum_" + name, Help: help})
 	}
@@ -18,6 +23,9 @@ func newMetrics() metrics {
 		calls:    counter("calls_total", "Batches sent to shards' leaders, repeats included."),
 		probes:   counter("leader_probes_total", "Times that a replica was asked whether it leads."),
 		rereads:  counter("reread_writes_total", "Writes that were decoded again, for the labels of new or refused series."),
+		unrecorded: prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "sluice_quorum_unrecorded_writes_total", Help: "Writes and edits that the server confirmed while it could not write its --state-dir.",
+		}, func() float64 { return float64(floors.Unrecorded()) }),
 	}
 }
 
@@ -26,7 +34,7 @@ func (m metrics) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCol
 
 // Collect implements prometheus.Collector.
 func (m metrics) Collect(ch chan<- prometheus.Metric) {
-	for _, counter := range []prometheus.Counter{m.saved, m.refused, m.failures, m.calls, m.probes, m.rereads} {
+	for _, counter := range []prometheus.Metric{m.saved, m.refused, m.failures, m.calls, m.probes, m.rereads, m.unrecorded} {
 		ch <- counter
 	}
 }

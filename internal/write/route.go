@@ -154,8 +154,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 		c.server.noteCallTime(time.Since(began))
 	}
 	if reply.Position != (wire.Position{}) {
-		watch.Stop() // a wait for this server's disk is not the leader's fault
-		c.server.floors.Raise(to.replica, c.queue.residue, wire.Receipt{Position: reply.Position, ThirdIsAway: reply.ThirdIsAway})
+		c.server.floors.Raise(c.queue.residue, reply.Position)
 	}
 
 	c.shard.mu.Lock()

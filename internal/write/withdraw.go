@@ -46,7 +46,10 @@ func (c *Coordinator) Withdraw(ctx context.Context, attempt withdrawal.Attempt) 
 	for _, queues := range shards {
 		queues.byKind[wire.Withdraw].add(span{r, 0, withdrawal.AttemptBytes})
 	}
-	return r.wait(ctx)
+	if err := r.wait(ctx); err != nil {
+		return err
+	}
+	return c.floors.Record(ctx)
 }
 
 // Epoch returns the latest epoch that a shard has asked this server for.

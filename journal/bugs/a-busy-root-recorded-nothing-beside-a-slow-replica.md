@@ -10,6 +10,6 @@
 
 **Fix.** It asks about busy shards too, each second, and records the floor if the third replica does not get it within half a second.
 
-**Test.** `TestABusyServerRecordsWhatASlowReplicaLacks` in `internal/storage/replica`.
+That was later replaced: a server now [records every write](../recording-every-write.md), whatever the third replica does.
 
-**Cost.** One call a second for each server and shard that it writes to.
+**Test.** `TestEveryKindOfChangeIsRecordedBeforeItIsConfirmed` in `internal/storage/replica`.

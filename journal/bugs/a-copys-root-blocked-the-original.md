@@ -10,6 +10,6 @@
 
 **Fix.** The file's name has the cluster and the copy.
 
-**Test.** `TestClustersAndTheirCopiesShareNoFile` in `internal/floor`.
+**Test.** `TestClustersAndTheirCopiesShareNoFile` in `internal/confirmed`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A loss that no disk and no query server remembers goes unnoticed
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that listed what the manual and the journal admit.
 
@@ -8,10 +8,9 @@
 
 **Cause.** The cluster is then in exactly the state that it had before the writes.
 
-**Fix.** In part. A server now [keeps on its disk](../keeping-a-servers-floors.md) the entries that only two replicas have, and shows them to the shard, also if it was silent when that started. So its restart no longer hides the loss.
-Still open: other servers answer while the one that knows is away, and a loss passes if that one's file is gone too, or all three disks go back.
-It also passes if the third replica has only just fallen silent or behind, and the server or the leader is killed within 3 s of the write. Ending that takes a sync on the server before every 204.
+**Fix.** A first fix kept on the server's disk only the entries that two replicas had. It missed a third replica that had only just fallen silent, if the server or the leader was killed within 3 s of the write.
+A server now [records every write](../recording-every-write.md) before it confirms it, and shows the record to the shard, also if it was silent when that started. [Mids and leaves](a-loss-that-only-a-leaf-knew-of.md) are asked too.
 
-[Mids and leaves](a-loss-that-only-a-leaf-knew-of.md) are asked too.
+Other servers still answer while the one that knows is away, and a loss passes if that server's disk is lost too. Both take two bad disks in one shard, and [no protocol can end them](../what-no-protocol-can-end.md).
 
-**Test.** `TestALossThatNoDiskAndNoRootRemembersIsNoticed` and `TestAServerThatRestartsLetsAllDisksGoBack` in `internal/storage/replica`, with mutants. `TestALossRightAfterTheThirdReplicasCrashIsNoticed` has no pause around the write. `TestALossIsNoticedWhileTheServerThatKnowsOfItIsAway` and `TestALossRightAfterTheThirdReplicaFallsSilentIsNoticed` are expected to fail.
+**Test.** `TestALossOnTwoDisksIsNoticedAfterTheServersRestart` and `TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns` in `internal/storage/replica`, with mutants.

@@ -11,6 +11,6 @@
 **Fix.** The file also says how far the third replica had come. A shard that lacks even that has gone back on all three disks, and the server forgets the floor once a leader says so.
 Forgetting at a stop in good order would not do: a rolling restart looks the same.
 
-**Test.** `TestAllDisksGoBackAfterAStopUnderLoad` and, for the other side, `TestTwoDisksGoBackBeyondWhatTheThirdHas` in `internal/storage/replica`, with mutants.
+That fix was a guess, and [lost writes](two-disks-of-an-earlier-pair-pass-for-all-three.md). It has been [taken out](../recording-every-write.md). The manual's procedure now has the operator delete the servers' records, which works however the cluster was stopped.
 
-**Cost.** One more call before the first write that is recorded. A server that has restarted no longer notices two old disks if the third is emptied too, and the copies are from before that one left. Release cbf88cf3 does not either.
+**Test.** `TestCopiesOfAllDisksNeedAnOverrideOrServersWithoutRecords` in `internal/storage/replica`, and `TestCopiesOfAllDisksStartOnceTheServersRecordsAreDeleted` on real processes.

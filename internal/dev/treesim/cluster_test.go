@@ -180,7 +180,7 @@ func (c *cluster) start(name string) {
 					c.addMembership(node.Shard, &standing)
 					c.data.knows(node.Replica, &standing)
 				}
-				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Floor{}
+				standing.IsBehind = req.Confirmed.Of(node.Shard) != stream.Entry{}
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)

@@ -20,11 +20,22 @@ type envelope struct {
 
 // Marshal returns the text of a file with the given content.
 func Marshal(version int, content any) ([]byte, error) {
+	text, err := MarshalCompact(version, content)
+	if err != nil {
+		return nil, err
+	}
+	var indented bytes.Buffer
+	err = json.Indent(&indented, text, "", " ")
+	return indented.Bytes(), err
+}
+
+// MarshalCompact is Marshal without indentation, for a file that is written often.
+func MarshalCompact(version int, content any) ([]byte, error) {
 	text, err := json.Marshal(content)
 	if err != nil {
 		return nil, err
 	}
-	text, err = json.MarshalIndent(envelope{version, checksum(text), text}, "", " ")
+	text, err = json.Marshal(envelope{version, checksum(text), text})
 	return append(text, '\n'), err
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
@@ -31,7 +31,7 @@ type Config struct {
 	Topology *topology.Holder
 	Network  wire.Network
 	Placer   *placer.Placer
-	Floors   *floor.Keeper
+	Floors   *confirmed.Keeper
 	Spreader heal.Spreader
 	Ledger   *flow.Ledger
 	Log      *slog.Logger

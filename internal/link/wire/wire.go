@@ -42,33 +42,40 @@ const (
 // A HoldsRequest names the last entry of a shard that a query server was told is saved.
 type HoldsRequest struct {
 	Shard int
-	Floor stream.Floor
-	// AwaitsAll has a leader wait briefly until both its peers hold the entry too.
-	AwaitsAll   bool `json:",omitzero"`
+	Floor stream.Entry
+	// AsksModulus asks for HoldsReply.Modulus.
 	AsksModulus bool `json:",omitzero"`
 }
 
-// A HoldsReply comes from a replica that the floor does not stop. Only one that Leads says more.
+// A HoldsReply comes from a replica that holds the floor.
 type HoldsReply struct {
-	Leads bool
-	// OnAll is the last entry that all three replicas are known to have, or zero.
-	OnAll stream.Entry
-	// HasGoneBack says that the shard lacks even the floor's OnAll.
-	HasGoneBack bool `json:",omitzero"`
-	// Modulus is that of the shard's residue, if it was asked for and is sure.
+	// Modulus is that of the shard's residue, if it was asked for and the replica is sure of it, as only a leader can be.
 	Modulus int `json:",omitzero"`
 }
 
-// Remembered is what some query servers know of a shard's writes: the last that any log must hold, and the floors that they recall.
+// Remembered names the last entry of a shard that some query servers were told is saved. Read it with Last.
 type Remembered struct {
 	Position
-	Recalled []stream.Floor `json:",omitempty"`
+	// Recalled is where servers of release 94bc2de8 put the entries that they know from before their start.
+	Recalled []Position `json:",omitempty"`
 }
 
-// A Receipt names an entry that is saved. ThirdIsAway says that it may stay on two replicas for long.
+// Last returns the last entry that the shard's log must hold.
+func (r Remembered) Last() Position {
+	last := r.Position
+	for _, recalled := range r.Recalled {
+		if last.Less(recalled) {
+			last = recalled
+		}
+	}
+	return last
+}
+
+// A Receipt names an entry that is saved.
 type Receipt struct {
-	Position    Position
-	ThirdIsAway bool
+	Position Position
+	// MustRecord is always set. A server of release 94bc2de8 records the entry before it confirms it only if it is told to.
+	MustRecord bool `json:"ThirdIsAway"`
 }
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.

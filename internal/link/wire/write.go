@@ -283,8 +283,6 @@ type WriteReply struct {
 	// Position is that of the entry, for Saved. It travels in the place of Unknown, which version 3 then ignores.
 	// A replica of that version leaves it zero.
 	Position Position
-	// ThirdIsAway, beside Position, is as in a Receipt.
-	ThirdIsAway bool
 	// Refusals are in the order of their items, for Saved.
 	Refusals []batch.Refusal
 	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
@@ -300,8 +298,8 @@ const (
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
 	positionBytes    = 8 + 8 + 4 // release fd531f7c reads a load in the last four, and takes 0 for none
-	// thirdIsAway is a value of those four bytes. Release cbf88cf3 ignores them.
-	thirdIsAway = 1
+	// mustRecord is the value of the last four bytes of a position. See Receipt.MustRecord.
+	mustRecord = 1
 	// longEdit is added to the outcome of a reply whose header is followed by the history of its edit.
 	longEdit = 128
 )
@@ -321,11 +319,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	} else {
 		dst = r.LastEdit.appendHistory(le.AppendUint32(dst, positionBytes/unknownBytes))
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
-		var mark uint32
-		if r.ThirdIsAway {
-			mark = thirdIsAway
-		}
-		dst = le.AppendUint32(dst, mark)
+		dst = le.AppendUint32(dst, mustRecord)
 	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
@@ -376,7 +370,7 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 		return false
 	}
 	if r.Outcome == Saved && unknown*unknownBytes == positionBytes && le.Uint64(src) > 0 {
-		r.Position, r.ThirdIsAway = Position{le.Uint64(src), le.Uint64(src[8:])}, le.Uint32(src[16:]) == thirdIsAway
+		r.Position = Position{le.Uint64(src), le.Uint64(src[8:])}
 		unknown, src = 0, src[positionBytes:]
 	}
 	for range unknown {

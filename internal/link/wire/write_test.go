@@ -61,10 +61,10 @@ func FuzzWriteReply(f *testing.F) {
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reply, err := ParseWriteReply(encoded)
-		if reply.Position != (Position{}) { // the load follows it, and is dropped
+		if reply.Position != (Position{}) { // the four bytes that follow it are not read
 			end := len(encoded) - len(reply.Refusals)*refusalBytes
 			encoded = bytes.Clone(encoded)
-			clear(encoded[end-4 : end])
+			le.PutUint32(encoded[end-4:], mustRecord)
 		}
 		if err == nil && !bytes.Equal(reply.Append(nil), encoded) {
 			t.Fatalf("%x reads as %+v, which is written differently", encoded, reply)

@@ -6,7 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// An Entry names one of a shard's log.
+// An Entry names an entry of a shard's log.
 type Entry struct {
 	Term  uint64 `cbor:"1,keyasint"`
 	Index uint64 `cbor:"2,keyasint"`
@@ -17,25 +17,21 @@ func (e Entry) Less(other Entry) bool {
 	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
 }
 
-// A Floor is the last entry that a query server was told is saved.
+// A Floor is the last entry of a shard that a query server was told is saved.
 type Floor struct {
 	Entry
-	// OnAll is set if the server recalls the floor from before its start. It is an earlier entry, which all three replicas had.
-	// To lose that too, all three disks must go back, as an operator has them do on purpose. The floor does not bind such a log.
-	OnAll Entry `cbor:"3,keyasint,omitzero" json:",omitzero"`
+	// Obsolete is never read. Servers of release 94bc2de8 may send it, and a request with an unknown field is refused.
+	Obsolete Entry `cbor:"3,keyasint,omitzero" json:"-"`
 }
-
-// IsRecalled reports whether the floor binds only a log that holds OnAll.
-func (f Floor) IsRecalled() bool { return f.OnAll != Entry{} }
 
 // Floors holds the last entries that a query server was told are saved, by the modulus and then the remainder that their
 // shard had at the time. Both halves of a split continue its log, so an entry from before binds both.
 type Floors map[int]map[int]Floor
 
-// Raise notes an entry of the shard that had a residue.
-func (f *Floors) Raise(r series.Residue, e Floor) {
-	if old := (*f)[r.Modulus][r.Remainder]; e == old || e.Less(old.Entry) {
-		return
+// Raise notes an entry of the shard that had a residue, and reports whether that has raised its floor.
+func (f *Floors) Raise(r series.Residue, e Entry) bool {
+	if !(*f)[r.Modulus][r.Remainder].Less(e) {
+		return false
 	}
 	if *f == nil {
 		*f = make(Floors)
@@ -43,15 +39,16 @@ func (f *Floors) Raise(r series.Residue, e Floor) {
 	if (*f)[r.Modulus] == nil {
 		(*f)[r.Modulus] = make(map[int]Floor)
 	}
-	(*f)[r.Modulus][r.Remainder] = e
+	(*f)[r.Modulus][r.Remainder] = Floor{Entry: e}
+	return true
 }
 
 // All yields the floors, in no order.
-func (f Floors) All() iter.Seq2[series.Residue, Floor] {
-	return func(yield func(series.Residue, Floor) bool) {
+func (f Floors) All() iter.Seq2[series.Residue, Entry] {
+	return func(yield func(series.Residue, Entry) bool) {
 		for modulus, entries := range f {
 			for remainder, e := range entries {
-				if !yield(series.Residue{Remainder: remainder, Modulus: modulus}, e) {
+				if !yield(series.Residue{Remainder: remainder, Modulus: modulus}, e.Entry) {
 					return
 				}
 			}
@@ -68,9 +65,9 @@ func (f Floors) Clone() (clone Floors) {
 }
 
 // Of returns the last entry that a shard must hold, or zero.
-func (f Floors) Of(shard int) (last Floor) {
+func (f Floors) Of(shard int) (last Entry) {
 	for modulus, entries := range f {
-		if e := entries[shard%modulus]; last.Less(e.Entry) {
+		if e := entries[shard%modulus].Entry; last.Less(e) {
 			last = e
 		}
 	}
@@ -82,7 +79,7 @@ func (f Floors) For(p series.Placement, shards []int) (part Floors) {
 	for modulus, entries := range f {
 		for _, shard := range shards {
 			for remainder := shard % modulus; remainder < modulus; remainder += p.Residue(shard).Modulus {
-				part.Raise(series.Residue{Remainder: remainder, Modulus: modulus}, entries[remainder])
+				part.Raise(series.Residue{Remainder: remainder, Modulus: modulus}, entries[remainder].Entry)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
-	"kestrelgrid.example/sluice/internal/floor"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -74,18 +75,18 @@ var errUnserved = errors.New("its leader has no archive, or has yet to be upgrad
 // It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
 // The samples of a shard that takes no attachments count as left, which clients of every release then write.
 func Attach(
-	ctx context.Context, t *topology.Topology, network wire.Network, floors *floor.Keeper, attempt withdrawal.Attempt, day catalog.Attachment,
+	ctx context.Context, t *topology.Topology, network wire.Network, floors *confirmed.Keeper, attempt withdrawal.Attempt, day catalog.Attachment,
 ) (total catalog.Attached, _ error) {
 	var (
 		mu          sync.Mutex
 		hasUnserved bool
 	)
 	learnBy := time.Now().Add(learnWithin)
-	shards, ctx := errgroup.WithContext(ctx)
+	shards, shardsCtx := errgroup.WithContext(ctx)
 	for shard := range t.Shards {
 		shards.Go(func() error {
 			request := attachRequest{Attachment: day, Shard: shard, Modulus: t.Modulus(shard), Attempt: attempt}
-			counts, err := attachShard(ctx, t, network, floors, request, learnBy)
+			counts, err := attachShard(shardsCtx, t, network, floors, request, learnBy)
 			mu.Lock()
 			defer mu.Unlock()
 			if total = total.Plus(counts); errors.Is(err, errUnserved) {
@@ -94,7 +95,7 @@ func Attach(
 			return err
 		})
 	}
-	err := shards.Wait()
+	err := cmp.Or(shards.Wait(), floors.Record(ctx))
 	if hasUnserved {
 		total.Left = max(total.Left, day.Day.Samples-total.Added-total.Present)
 	}
@@ -105,10 +106,9 @@ func Attach(
 }
 
 func attachShard(
-	ctx context.Context, t *topology.Topology, network wire.Network, floors *floor.Keeper, request attachRequest, learnBy time.Time,
+	ctx context.Context, t *topology.Topology, network wire.Network, floors *confirmed.Keeper, request attachRequest, learnBy time.Time,
 ) (catalog.Attached, error) {
-	seated := t.Replicas(request.Shard)
-	replicas := seated
+	replicas := t.Replicas(request.Shard)
 	before, err := askLeader(ctx, replicas[:], network, request)
 	if err == nil {
 		err = floors.Show(ctx, replicas[0], request.Shard)
@@ -127,7 +127,7 @@ func attachShard(
 	if err := floors.Check(ctx, replicas[0], request.Shard, reply.Saved.Position.Term); err != nil {
 		return catalog.Attached{}, err
 	}
-	floors.Raise(slices.Index(seated[:], replicas[0]), t.Placement().Residue(request.Shard), reply.Saved)
+	floors.Raise(t.Placement().Residue(request.Shard), reply.Saved.Position)
 	return reply.Counts, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -23,7 +24,7 @@ func TestADayIsLeftToBeWrittenIfALeaderHasYetToBeUpgraded(t *testing.T) {
 				}
 				return []byte("null"), nil
 			}}
-			counts, err := Attach(t.Context(), cluster, network, nil, withdrawal.Attempt{}, day)
+			counts, err := Attach(t.Context(), cluster, network, confirmed.Open(confirmed.Config{Network: new(loopback)}), withdrawal.Attempt{}, day)
 			if isLeft := err == nil && counts == (catalog.Attached{Left: 7}); isLeft != (old > 0) {
 				t.Errorf("with %d old replicas and no new leader, the answer is %+v, %v", old, counts, err)
 			}

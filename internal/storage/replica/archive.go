@@ -130,7 +130,7 @@ func (r *Replica) Attach(
 			err = attachmentFailure(saved)
 		}
 		if err != nil || !saved.isStale {
-			return counts, wire.Receipt{Position: wire.Position(saved.position), ThirdIsAway: s.view.Load().isThirdAway()}, err
+			return counts, wire.Receipt{Position: wire.Position(saved.position), MustRecord: true}, err
 		}
 	}
 }

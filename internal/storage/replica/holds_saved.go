@@ -19,8 +19,8 @@ var errLacksConfirmed = fault.New(fault.Unavailable, "its log has gone on withou
 // holdsConfirmed tells whether the replica has committed an entry that a query server was told is saved.
 // A later override counts as that, since an operator has accepted its loss.
 //
-// So does a stretch whose leaps release cbf88cf3 has forgotten. Servers could not check the shard while it ran that
-// release, and its upgrade must not stop what they did until then.
+// So does a stretch of the log whose terms are no longer recorded, as on disks that release cbf88cf3 has used. Nothing can be
+// told about it, and each cold start since then has asked the servers for their floors.
 func (v *view) holdsConfirmed(saved raft.Position) continuity.Verdict {
 	switch {
 	case saved.Index == 0, raft.Era(v.Commit.Term) > raft.Era(saved.Term):
@@ -37,38 +37,15 @@ func (v *view) holdsConfirmed(saved raft.Position) continuity.Verdict {
 	}
 }
 
-// isThirdAway reports whether a leader saves entries that one of its peers may not get for long.
-func (v *view) isThirdAway() bool { return !v.peersSuffice || v.excluded != raft.None }
-
-// onAll returns the last entry that a leader knows it would take three bad disks to lose, or zero.
-func (v *view) onAll() stream.Entry {
-	onAll, fence := v.onBoth, raft.Position{Term: v.Roster.Term, Index: v.Roster.Index}
-	if v.excluded != raft.None && fence.Less(onAll) { // a pair starts without asking the third
-		onAll = fence
-	}
-	if onAll.Index == 0 || v.HoldsEntries(onAll) != continuity.Held {
-		return stream.Entry{}
-	}
-	return stream.Entry(onAll)
-}
-
-// isBoundBy reports whether the log is known to be one that must hold a floor.
-func (v *view) isBoundBy(floor stream.Floor) bool {
-	return v.holdsConfirmed(raft.Position(floor.OnAll)) == continuity.Held
-}
-
 // A lostEntry is one that a query server has confirmed, and the log has gone on without. No other server may know of it,
 // so the replica refuses them all, for as long as that is so.
 type lostEntry struct{ shown atomic.Pointer[raft.Position] }
 
-// check is holdsConfirmed, and remembers an entry that is lost. Only a leader can tell that a floor does not bind.
-func (l *lostEntry) check(v *view, floor stream.Floor) continuity.Verdict {
-	verdict := v.holdsConfirmed(raft.Position(floor.Entry))
+// check is holdsConfirmed, and remembers an entry that is lost.
+func (l *lostEntry) check(v *view, floor stream.Entry) continuity.Verdict {
+	verdict := v.holdsConfirmed(raft.Position(floor))
 	if verdict == continuity.Diverged {
-		if !v.isBoundBy(floor) {
-			return continuity.Unknown
-		}
-		l.note(v, raft.Position(floor.Entry))
+		l.note(v, raft.Position(floor))
 	}
 	return verdict
 }
@@ -103,22 +80,17 @@ func (r *Replica) answerHoldsSaved(_ *topology.Node, req wire.HoldsRequest) (non
 	)
 	_ = s.await(ctx, func() bool { // v and isHeld say how that ended
 		v = s.view.Load()
-		if isHeld = s.lostEntry.check(v, req.Floor) == continuity.Held; isHeld {
-			return !req.AwaitsAll || v.leader != s.self || !v.onAll().Less(req.Floor.Entry)
-		}
-		return s.lostEntry.stops(v) || s.commitsIn(v) && v.Term != req.Floor.Term
+		isHeld = s.lostEntry.check(v, req.Floor) == continuity.Held
+		return isHeld || s.lostEntry.stops(v) || s.commitsIn(v) && v.Term != req.Floor.Term
 	})
-	switch {
-	case isHeld && v.leader != s.self:
-		return none, nil
+	if !isHeld {
+		s.judgeLack(v, req.Floor)
+	}
+	switch source := s.store.Load(); {
+	case isHeld && req.AsksModulus && source.Applied() >= v.Commit.Index && s.stillLeads(v):
+		return wire.HoldsReply{Modulus: source.Residue().Modulus}, nil
 	case isHeld:
-		reply := wire.HoldsReply{Leads: true, OnAll: v.onAll()}
-		if source := s.store.Load(); req.AsksModulus && source.Applied() >= v.Commit.Index && s.stillLeads(v) {
-			reply.Modulus = source.Residue().Modulus
-		}
-		return reply, nil
-	case s.judgeLack(v, req.Floor):
-		return wire.HoldsReply{Leads: true, HasGoneBack: true}, nil
+		return none, nil
 	case s.lostEntry.stops(v):
 		return none, refusal(errLacksConfirmed)
 	default:
@@ -146,18 +118,13 @@ func (s *session) answerLacks(_ context.Context, _ int, request []byte) ([]byte,
 	return json.Marshal(lacksReply{s.self, v.Term})
 }
 
-// judgeLack follows a floor that v does not hold. Any replica may just be behind, but for one that still leads:
-// what that one lacks, the shard lacks. Then either all disks have gone back, or the three replicas stop.
-func (s *session) judgeLack(v *view, floor stream.Floor) (hasGoneBack bool) {
-	if !s.stillLeads(v) {
-		return false
+// judgeLack decides about a floor that v does not hold. A follower or a deposed leader may just be behind. But what a replica
+// lacks while it still leads, the shard lacks, so that replica stops itself and both its peers.
+func (s *session) judgeLack(v *view, floor stream.Entry) {
+	if s.stillLeads(v) {
+		s.lostEntry.note(v, raft.Position(floor))
+		s.tellLack(raft.Position(floor), func(lacksReply) bool { return false })
 	}
-	if !v.isBoundBy(floor) {
-		return true
-	}
-	s.lostEntry.note(v, raft.Position(floor.Entry))
-	s.tellLack(raft.Position(floor.Entry), func(lacksReply) bool { return false })
-	return false
 }
 
 func (s *session) commitsIn(v *view) bool { return v.leader == s.self && v.Commit.Term == v.Term }

@@ -2,15 +2,10 @@ package replica
 
 import (
 	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -141,8 +136,7 @@ func TestAWriterSendsNothingToANewLeaderThatLacksItsWrites(t *testing.T) {
 }
 
 func TestALossThatOneServerShowsStopsAllUntilAnOverride(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		s.restartWriterWith(filepath.Join(s.t.TempDir(), "floors"))
+	inShard(t, options{writersRecord: true}, func(s *shard) {
 		s.save(x.with(1))
 		s.goBackUnnoticed(func() { s.save(y.with(2)); time.Sleep(noticeTime) })
 		time.Sleep(time.Minute) // the server neither reads nor writes
@@ -204,112 +198,4 @@ func TestANewShardMustHoldWhatItsParentHadConfirmed(t *testing.T) {
 			})
 		})
 	}
-}
-
-// restartWriterWith kills the first writer, and starts one that has its floors in a file.
-func (s *shard) restartWriterWith(file string) {
-	node, old := s.topology.Tier(1)[0], s.writers[0]
-	e := s.newEndpoint(node)
-	s.plug(node, e)
-	s.writers[0] = write.New(write.Config{
-		Topology: s.layouts[0], Network: e, Ledger: s.newLedger(flow.NewLedger), Log: slog.New(traceHandler{&s.trace, node.Name}), FloorFile: file,
-	})
-	s.restartRoots()
-	old.Close()
-}
-
-// loseWhatCMisses leaves all replicas down, on disks that lack a confirmed write. Only those of A and B have gone back.
-func (s *shard) loseWhatCMisses(afterWrite time.Duration) {
-	a, b := s.backup(A), s.backup(B)
-	s.save(x.with(1))
-	time.Sleep(afterWrite)
-	s.crash(C)
-	s.restore(A, a)
-	s.restore(B, b)
-}
-
-const unnoticedLoss = "answer without a saved write"
-
-func (s *shard) requireLossToBeNoticed() {
-	s.start(A, B, C)
-	time.Sleep(time.Minute)
-	if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
-		s.t.Fatal("two replicas", unnoticedLoss)
-	}
-}
-
-func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
-	for name, lose := range map[string]func(*shard){
-		"the third is dead":   func(s *shard) { s.crash(C); time.Sleep(noticeTime); s.loseWhatCMisses(0) },
-		"the third is silent": func(s *shard) { s.isolate(C); s.loseWhatCMisses(3 * time.Second); s.healAll() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			inShard(t, options{preferred: new(A)}, func(s *shard) {
-				file := filepath.Join(s.t.TempDir(), "floors")
-				s.restartWriterWith(file)
-				lose(s)
-				s.restartWriterWith(file)
-				s.impose(false, func(r route) bool { return r.method == wire.LastSaved })
-				s.requireLossToBeNoticed()
-			})
-		})
-	}
-}
-
-func TestALossIsNoticedWhileTheServerThatKnowsOfItIsAway(t *testing.T) {
-	knownbug.Expect(t, unnoticedLoss, func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.restartWriterWith(filepath.Join(s.t.TempDir(), "floors"))
-			s.crash(C)
-			s.loseWhatCMisses(0)
-			away := s.topology.Tier(1)[0]
-			s.impose(false, func(r route) bool { return r.from.Is(away) || r.to.Is(away) })
-			s.requireLossToBeNoticed()
-		})
-	})
-}
-
-func TestAServerThatRestartsLetsAllDisksGoBack(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		file := filepath.Join(s.t.TempDir(), "floors")
-		s.restartWriterWith(file)
-		s.crash(C)
-		time.Sleep(noticeTime)
-		s.save(x.with(1))
-		_, err := os.Stat(file)
-		s.must(err)
-		s.start(C)
-		s.awaitReady(C)
-		time.Sleep(noticeTime)
-		s.save(y.with(2))
-		if s.restartWriterWith(file); s.confirmed() != nil {
-			s.t.Errorf("the server still requires %v, which all three replicas have", s.confirmed())
-		}
-	})
-}
-
-func TestALossOnTwoDisksOfAnEarlierPairIsNoticed(t *testing.T) {
-	knownbug.Expect(t, unnoticedLoss, func(t *testing.T) {
-		inShardWithFile(t, options{preferred: new(A), hasThreeMachines: true}, func(s *shard, file string) {
-			s.crash(C)
-			s.awaitFence(C)
-			time.Sleep(time.Minute)
-			a, b := s.backup(A), s.backup(B)
-			s.start(C)
-			s.awaitReady(C)
-			time.Sleep(time.Minute)
-			s.crash(C)
-			s.awaitFence(C)
-			s.save(x.with(1))
-			time.Sleep(time.Minute)
-			s.restore(A, a)
-			s.restore(B, b)
-			s.restartWriterWith(file)
-			s.start(A, B)
-			time.Sleep(time.Minute)
-			if result, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(2)}); err == nil && result.Saved == 1 {
-				s.t.Error("two replicas", unnoticedLoss)
-			}
-		})
-	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -41,19 +40,11 @@ func (s *session) askWriters() {
 		_, _ = receive(ctx, s.loop, s.liaison.tried)
 		_, _ = receive(s.ctx, s.loop, s.liaison.cleared)
 	}
-	var (
-		last     raft.Position
-		recalled []raft.Recall
-	)
+	var last wire.Position
 	for _, remembered := range saved {
-		if last.Less(raft.Position(remembered.Position)) {
-			last = raft.Position(remembered.Position)
-		}
-		for _, floor := range remembered.Recalled {
-			if onAll := raft.Position(floor.OnAll); s.view.Load().holdsConfirmed(onAll) != continuity.Diverged {
-				recalled = append(recalled, raft.Recall{Saved: raft.Position(floor.Entry), OnAll: onAll})
-			}
+		if last.Less(remembered.Last()) {
+			last = remembered.Last()
 		}
 	}
-	s.tell(func() { s.node.HeardFromWriters(last, recalled...) })
+	s.tell(func() { s.node.HeardFromWriters(raft.Position(last)) })
 }

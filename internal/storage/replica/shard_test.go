@@ -15,10 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -50,6 +53,8 @@ type shard struct {
 	machines []*machine
 	twins    []*machine
 	writers  []*write.Coordinator
+	// writerDisks hold the writers' records of what they have confirmed, if writersRecord is set.
+	writerDisks [2]*vfs.MemFS
 	// roots are the placers of the writers' nodes.
 	roots []*placer.Placer
 	// layouts are what those nodes know of the cluster, and stopRoots ends their asking for more.
@@ -80,6 +85,8 @@ type options struct {
 	preferred *int
 	// hasThreeMachines puts the roots on the machine of A. Otherwise each node has its own.
 	hasThreeMachines bool
+	// writersRecord gives the writers disks. They then also show their floors unasked.
+	writersRecord bool
 	// healAfter, if set, makes it a cluster that heals: a second shard and spares, each node on a machine of its own.
 	healAfter time.Duration
 	// growth, if set, gives that cluster other shards, and the spares to split them too.
@@ -165,12 +172,19 @@ func newShard(t *testing.T, o options) *shard {
 	return s
 }
 
+const recordPrefix = "/state/root"
+
+// startWriter starts a writer as after a power cut, with what its predecessor has synced.
 func (s *shard) startWriter(i int, known *topology.Topology) {
 	node := s.topology.Tier(1)[i]
 	e := s.newEndpoint(node)
 	s.plug(node, e)
 	cfg := write.Config{Name: node.Name, Topology: topology.Hold(known), Network: e, Ledger: s.newLedger(flow.NewLedger)}
 	cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
+	if s.writersRecord {
+		s.writerDisks[i] = cmp.Or(s.writerDisks[i], vfs.NewCrashableMem()).CrashClone(vfs.CrashCloneCfg{})
+		cfg.Record = &confirmed.Files{FS: s.writerDisks[i], Prefix: recordPrefix}
+	}
 	s.layouts[i], s.writers[i] = cfg.Topology, write.New(cfg)
 }
 

@@ -98,7 +98,7 @@ func simulateWith(t *testing.T, archive *bucket, seed uint64, verbose bool) (see
 	s.ops = map[point][]*op{}
 	s.clocks = pick(random, allRight, allRight, oneWrong, allWrong)
 	o := options{
-		seed: seed, verbose: verbose, bucket: archive,
+		seed: seed, verbose: verbose, bucket: archive, writersRecord: true,
 		retention: pick(random, 0, kept),
 		memory:    pick[int64](random, 64<<10, 1<<20),
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
@@ -267,6 +267,8 @@ func (s *schedule) finish() {
 			m.clockError, m.retention = 0, s.retention
 		}
 	}
+	s.clients.Wait()
+	s.restartWriters() // what they have recorded must not stop a sound shard
 	s.recover()
 	s.awaitEqual(func(shown *reading) bool { return shown.cutoff == s.cutoff })
 	time.Sleep(scrub.MinRest + 5*scrub.Step) // for a pass of each scrub

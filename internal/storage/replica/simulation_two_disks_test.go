@@ -136,7 +136,7 @@ func (s *schedule) rollBackTwo() {
 }
 
 // fork takes two disks back while the third lacks what they lose. The map notices that if the copies are from before
-// the third was fenced, and the writers in any case. The shard must then wait for an override. If neither can,
+// the third was fenced, and the writers unless they lose their disks too. The shard must then wait for an override. If neither can,
 // one of the true disks returns later. All three must then halt, with their disks, until an operator empties that one.
 func (s *schedule) fork() {
 	a, b, absent, ok := s.beginOnGoodDisks("fork")
@@ -159,7 +159,9 @@ func (s *schedule) fork() {
 	trueDisk := s.backup(a)
 	s.restore(a, copyOfA)
 	s.restore(b, copyOfB)
-	if shown != "writers show a loss" {
+	if shown == "writers show a loss" {
+		s.restartWriters()
+	} else {
 		defer s.impose(false, func(r route) bool { return r.method == wire.LastSaved })()
 	}
 	if shown != "" {
@@ -171,7 +173,7 @@ func (s *schedule) fork() {
 		s.overrideUntilReady([]int{A, B, C})
 		return
 	}
-	s.restartWriters()
+	s.wipeWriters()
 	s.forgive(lostSince)
 	s.start(A, B, C)
 	s.awaitReady(A, B, C)
@@ -246,7 +248,13 @@ func (s *schedule) refillAheadOfLog(replica int) (isAhead bool) {
 	return isAhead
 }
 
-// restartWriters has them forget what they have confirmed so far.
+// wipeWriters restarts them on empty disks, so that they forget what they have confirmed.
+func (s *shard) wipeWriters() {
+	clear(s.writerDisks[:])
+	s.restartWriters()
+}
+
+// restartWriters cuts their power, and starts them again.
 func (s *shard) restartWriters() {
 	for i, old := range s.writers {
 		s.startWriter(i, s.topology)

@@ -29,8 +29,6 @@ type view struct {
 	confirmed uint64
 	// bothCommit is the lower of the commit indexes that the peers last had.
 	bothCommit uint64
-	// onBoth is the last committed entry that both peers last had.
-	onBoth raft.Position
 	// leaderHeard is when a follower last heard from its leader.
 	leaderHeard time.Time
 	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has caught
@@ -99,7 +97,7 @@ func (s *session) publish() {
 	v.lost[s.self], v.neverUsed = v.Lost, v.Lost && v.Last.Index == 0 && s.store.Load().Applied() == 0
 	sources, answering := v.sources[:0], 0
 	v.blocked, v.alone, v.peersSuffice = v.obstacle != raft.NoObstacle, v.leader == s.self, true
-	v.onBoth, v.lacksSource = v.Commit, v.needed > 0
+	v.lacksSource = v.needed > 0
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.occupants[peer] = s.node.Occupant(peer)
@@ -113,13 +111,6 @@ func (s *session) publish() {
 		v.lacksSource = v.lacksSource && (!reachable || status.Refills && max(status.Stored, status.Ahead) < v.needed)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
-		has := status.Commit
-		if status.Last.Term == v.Commit.Term { // its log is then one with this one
-			has = status.Last
-		}
-		if has.Less(v.onBoth) {
-			v.onBoth = has
-		}
 		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)
 		switch {
 		case s.contacts[peer].isAway():

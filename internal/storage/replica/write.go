@@ -60,7 +60,6 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.edit(s.store.Load().LastEdit())
-	reply.ThirdIsAway = v.isThirdAway()
 	return reply.Append(nil), nil
 }
 

@@ -55,6 +55,7 @@ func TestABackupAfterInitSupersedesNothingThatWasLost(t *testing.T) {
 					e2e.Run(t, "init", "--topology", o.old.TopologyFile(), "--name", node).Succeeded()
 				}
 			}
+			o.old.DeleteServerRecords()
 			if o.old.Up("--wait", "0"); len(shards) == 1 { // the map is left, and knows that the shard had more
 				o.override()
 			}

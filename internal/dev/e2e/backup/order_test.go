@@ -54,6 +54,7 @@ func TestABackupOfDisksThatWereRolledBackSupersedesNothingThatWasLost(t *testing
 			t.Fatal(err)
 		}
 	}
+	o.old.DeleteServerRecords()
 	o.old.Up()
 	since := sample("d", today()-day) // without a new entry, the restore asks which backup is the later
 	o.old.Save(since)

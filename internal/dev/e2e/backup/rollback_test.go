@@ -37,6 +37,7 @@ func TestNightlyJobsTellARollbackFromManyRestarts(t *testing.T) {
 		c.Wipe(node)
 		must(t, os.CopyFS(c.Node(node).DataDir, os.DirFS(filepath.Join(dir, node))))
 	}
+	c.DeleteServerRecords()
 	restartOften("since")
 	c.Save(sample("b", midnight))
 	const refusal = "may be the better copy: shard 0 has gone on from an older state"

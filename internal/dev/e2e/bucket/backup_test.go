@@ -130,6 +130,7 @@ func TestNoMistakeAndNoOtherClusterSpoilsABackup(t *testing.T) {
 			e2e.Run(t, "init", "--topology", r.TopologyFile(), "--name", node.Name).Succeeded()
 		}
 	}
+	r.DeleteServerRecords()
 	r.Up()
 	r.backUp("--keep", "0s").Exited(1, "may be the better copy")
 	r.backUp("--keep", "0s", "--take-over").Exited(2)

@@ -216,6 +216,7 @@ func TestANewClusterDoesNotOverwriteGoodNights(t *testing.T) {
 		r.Wipe(name)
 		e2e.Run(t, "init", "--topology", r.TopologyFile(), "--name", name).Succeeded()
 	}
+	r.DeleteServerRecords()
 	r.Up()
 	r.Save(readings(1, 1))
 	writes := r.countWrites()

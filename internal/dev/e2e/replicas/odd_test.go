@@ -35,6 +35,7 @@ func TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
+	c.DeleteServerRecords()
 	c.Up()
 	for range 50 { // until the log is longer than the copy's
 		c.Save(early)

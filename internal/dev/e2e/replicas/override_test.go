@@ -75,7 +75,8 @@ func TestTwoOldDisksWithAFenceWaitForTheThird(t *testing.T) {
 	c.Save(late)
 	awaitInStep(t, c, fenced)
 
-	c.Down() // so that no root remembers the write
+	c.Down()
+	c.DeleteServerRecords() // so that no root remembers the write
 	restoreA()
 	restoreB()
 	for _, name := range []string{"root-0", a, b} {

@@ -221,7 +221,7 @@ func TestScriptsCatchMutants(t *testing.T) {
 		"an addition does not ask the partner": {"fence_lifted", "learner.go",
 			" && n.peers[partner].answered", ""},
 		"writers are not believed": {"witness", "recovery.go",
-			" && best.Less(saved):", " && false:"},
+			" && best.Less(r.saved):", " && false:"},
 		"a follower fetches from an old disk": {"fork_beside_a_laggard", "node.go",
 			" && !n.hasBadDisk(m.From, m.Status)", ""},
 		"terms do not leap": {"fork", "recovery.go",

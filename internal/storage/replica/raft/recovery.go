@@ -38,8 +38,6 @@ type recovery struct {
 	term    uint64
 	// undecided is the end of the log when recovery ended.
 	undecided Position
-	// recalled is as given to HeardFromWriters.
-	recalled []Recall
 }
 
 // An Obstacle is why a shard cannot go on without a peer or an operator.
@@ -96,24 +94,9 @@ func (d *durable) hasBadDisk(peer int, s Status) bool {
 	return s.Lost || s.Joined[peer] < d.state.Joined[peer]
 }
 
-// A Recall is a saved entry that a writer knows of from before its own start. Only a log that reaches OnAll must have it.
-type Recall struct{ Saved, OnAll Position }
-
-// savedAfter returns the last entry that the writers require of a log which reaches a position.
-func (r *recovery) savedAfter(reached Position) Position {
-	saved := r.saved
-	for _, recall := range r.recalled {
-		if !reached.Less(recall.OnAll) && saved.Less(recall.Saved) {
-			saved = recall.Saved
-		}
-	}
-	return saved
-}
-
 // HeardFromWriters gives the last entry of which writers were told before this start, as far as they remember.
 // Beside a peer that recovers too, a Node waits for that, since the two may have lost the same entries.
-func (n *Node) HeardFromWriters(saved Position, recalled ...Recall) {
-	n.recovery.recalled = recalled
+func (n *Node) HeardFromWriters(saved Position) {
 	if n.recovery.hasAskedWriters = true; n.recovery.saved.Less(saved) {
 		n.recovery.saved = saved
 	}
@@ -171,7 +154,6 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		sources, hasBadPeer = append(sources, reply), hasBadPeer || n.hasBadDisk(peer, reply) || lacksPair
 		end, ahead = max(end, reply.Last.Index), max(ahead, reply.Ahead)
 	}
-	saved := r.savedAfter(best)
 	isCold := slices.ContainsFunc(sources, func(s Status) bool { return s.Role == Recovering })
 	switch {
 	case hasBadPeer && n.state.Lost:
@@ -182,7 +164,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		return nil, MapAway
 	case isCold && !n.hasAskedAround(): // those may yet show two bad disks
 		return nil, NoObstacle
-	case best.Less(r.mark), Era(saved.Term) >= Era(n.state.Term) && best.Less(saved):
+	case best.Less(r.mark), Era(r.saved.Term) >= Era(n.state.Term) && best.Less(r.saved):
 		return nil, TwoLost
 	default:
 		return sources, NoObstacle

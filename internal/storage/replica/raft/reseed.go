@@ -72,7 +72,7 @@ func (n *Node) Freeze(id HistoryID) Disk {
 	n.state.Frozen, n.role, n.leader, n.recovery.planned = id, Recovering, None, false
 	terms := slices.Concat([]Position{n.log.base.Position}, n.log.terms)
 	return Disk{
-		Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.savedAfter(n.log.last),
+		Status: n.Status(), Terms: terms, Store: n.stored, Mended: n.mended, Saved: n.recovery.saved,
 		Salvages: n.state.Salvages, HadRecovered: n.thawsRecovered, Branch: n.ownBranch(),
 	}
 }

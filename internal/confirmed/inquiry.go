@@ -1,16 +1,14 @@
-package floor
+package confirmed
 
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -36,30 +34,25 @@ func (k *Keeper) answerLastSaved(from *topology.Node, req wire.LastSavedRequest)
 	if shard < 0 {
 		return wire.Remembered{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
 	}
-	return unite(k.confirmedBelow()[shard], k.remembered(shard)), nil
+	return latest(k.confirmedBelow()[shard], k.remembered(shard)), nil
 }
 
 func (k *Keeper) remembered(shard int) wire.Remembered {
-	floor := k.of(shard)
-	if floor.IsRecalled() {
-		return wire.Remembered{Recalled: []stream.Floor{floor}}
-	}
-	return wire.Remembered{Position: wire.Position(floor.Entry)}
+	return wire.Remembered{Position: wire.Position(k.floorOf(shard))}
 }
 
-func unite(a, b wire.Remembered) wire.Remembered {
-	if a.Less(b.Position) {
-		a.Position = b.Position
+func latest(a, b wire.Remembered) wire.Remembered {
+	if a.Last().Less(b.Last()) {
+		return wire.Remembered{Position: b.Last()}
 	}
-	a.Recalled = slices.Concat(a.Recalled, b.Recalled)
-	return a
+	return wire.Remembered{Position: a.Last()}
 }
 
 // answerConfirmed answers wire.Confirmed.
 func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Remembered, error) {
 	floors := make(map[int]wire.Remembered)
 	for shard := range k.cfg.Topology.Snapshot().Shards {
-		if k.of(shard).Index > 0 {
+		if k.floorOf(shard).Index > 0 {
 			floors[shard] = k.remembered(shard)
 		}
 	}
@@ -104,7 +97,7 @@ func (k *Keeper) inquire() map[int]wire.Remembered {
 				mu.Lock()
 				defer mu.Unlock()
 				for shard, remembered := range saved {
-					last[shard] = unite(last[shard], remembered)
+					last[shard] = latest(last[shard], remembered)
 				}
 			})
 		}

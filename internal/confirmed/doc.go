@@ -1,0 +1,36 @@
+// Package confirmed remembers which writes a query server has confirmed to its clients, and keeps the cluster from going on
+// without them.
+//
+// A write is saved once two of its shard's three replicas have it on disk. If both of those disks later go back to earlier
+// copies, and the third replica had missed the write, the three disks agree with each other, and none shows that anything
+// is missing. The query server that confirmed the write is then the only one that knows. It cannot bring the data back, but
+// it can turn a silent loss into an error.
+//
+// # Floors
+//
+// A shard's floor is the last entry of its log that this server was told is saved. A log that holds the floor holds every
+// earlier entry too, so one entry for each shard covers all of the server's writes. A floor belongs to a residue of the
+// series' hashes rather than to a shard's number, so it also binds the shards that are split off later.
+//
+// # Invariants
+//
+//   - No client hears that a change is saved before the floor that covers it is on this server's disk. Every path that confirms
+//     a change calls [Keeper.Raise] for each shard, and then [Keeper.Record] once. Requests share their syncs.
+//   - The server neither writes to a log nor reads from one that lacks its floor. Writes call [Keeper.Check], and queries carry
+//     the floors from [Keeper.For] down to the replicas.
+//   - A floor only rises, and outlasts restarts. It stops binding a shard when an operator overrides the loss, which begins a
+//     later era of that log. The only floor that is ever forgotten is that of a shard which no longer exists, because the whole
+//     cluster has gone back to before the growth that made it.
+//
+// # How a shard learns of a loss
+//
+// A replica that starts asks the roots for its shard's floor, and a root asks the mids and leaves. A server that was away at
+// that moment shows its floors with its next read or write, and unasked every 30 s. A replica that finds a floor missing from
+// its log refuses every server, so that those which know nothing of the write cannot answer without it either.
+//
+// # When the server's own disk fails
+//
+// The record matters only after two disks of one shard have gone bad, so its own failure must not stop writes. If it cannot be
+// read or written, or a sync takes more than 3 s, the server logs a warning, counts the requests, and confirms them anyway.
+// It keeps its floors in memory, and records them as soon as the disk works again.
+package confirmed

@@ -1,0 +1,114 @@
+package confirmed
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const (
+	// maxSaveTime is how long one save can hold up requests. Beyond that the disk counts as hung.
+	maxSaveTime = 3 * time.Second
+	// restPerByte spaces the saves out, so that a busy server writes at most 2 MB a second to its disk. With 800 shards saves
+	// begin about 8 ms apart, where a request takes over 500 ms anyway. With a few shards the rest is shorter than any sync.
+	restPerByte = 500 * time.Nanosecond
+)
+
+// A recorder makes versions of the floors durable, by group commit.
+//
+// One save runs at a time, and writes the newest version that there is when it begins. A caller whose version is newer waits
+// for that save to end, and then starts the next one, or joins it. So a caller waits for at most two syncs, however many shards
+// its request has touched, and all callers that arrive during one sync share the next.
+type recorder struct {
+	snapshot func() (content []byte, version uint64)
+	// write returns once the content is durable.
+	write func(content []byte) error
+	log   *slog.Logger
+
+	mu sync.Mutex
+	// Callers have waited for the versions up to wanted. Saves have ended for those up to tried, and succeeded up to durable.
+	wanted, tried, durable uint64
+	// running is done once the save that runs has ended or is overdue. It is nil between saves.
+	running context.Context
+
+	// These belong to the save that runs.
+	restUntil time.Time
+	isFailing bool
+}
+
+// await reports whether a version has become durable. It gives up if a save of that version fails, or any save is overdue.
+func (r *recorder) await(ctx context.Context, version uint64) (isDurable bool, _ error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wanted = max(r.wanted, version)
+	for r.tried < version {
+		running := r.start()
+		if running.Err() != nil {
+			break
+		}
+		r.mu.Unlock()
+		select {
+		case <-running.Done():
+		case <-ctx.Done():
+		}
+		if r.mu.Lock(); ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+	}
+	return r.durable >= version, nil
+}
+
+// retry starts a save if callers have given up on a version that is still not durable.
+func (r *recorder) retry() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.durable < r.wanted {
+		r.start()
+	}
+}
+
+// settle returns once the save that runs, if any, has ended or is overdue.
+func (r *recorder) settle() {
+	r.mu.Lock()
+	running := r.running
+	r.mu.Unlock()
+	if running != nil {
+		<-running.Done()
+	}
+}
+
+// start begins a save unless one runs, and returns r.running. The caller holds r.mu.
+func (r *recorder) start() context.Context {
+	if r.running == nil {
+		var end context.CancelFunc
+		r.running, end = context.WithCancel(context.Background())
+		go r.save(end)
+	}
+	return r.running
+}
+
+func (r *recorder) save(end context.CancelFunc) {
+	defer end()
+	time.Sleep(time.Until(r.restUntil))
+	content, version := r.snapshot()
+	r.restUntil = time.Now().Add(time.Duration(len(content)) * restPerByte)
+	overdue := time.AfterFunc(maxSaveTime, func() {
+		r.log.Warn("the server confirms writes without recording them, because its disk hangs; check the disk of --state-dir")
+		end()
+	})
+	err := r.write(content)
+	overdue.Stop()
+	if err != nil && !r.isFailing {
+		r.log.Warn("the server confirms writes without recording them; give it a folder that it can write with --state-dir", "error", err)
+	} else if err == nil && r.isFailing {
+		r.log.Info("the server records its confirmed writes again")
+	}
+	r.isFailing = err != nil
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.running, r.tried = nil, version; err == nil {
+		r.durable = version
+	}
+}

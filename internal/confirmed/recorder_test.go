@@ -1,0 +1,153 @@
+package confirmed
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// agreeable is a network on which every replica holds every floor.
+type agreeable struct{}
+
+func (agreeable) Handle(string, transport.CallHandler) {}
+func (agreeable) Call(context.Context, *topology.Node, string, []byte) ([]byte, error) {
+	return []byte("{}"), nil
+}
+
+// A server is a Keeper on a disk whose syncs the test decides.
+type server struct {
+	*Keeper
+	t      *testing.T
+	shards int
+	disk   *vfs.MemFS
+	syncs  atomic.Int64
+}
+
+func inServer(t *testing.T, shards int, sync func() error, test func(*server)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{t: t, shards: shards, disk: vfs.NewCrashableMem()}
+		disk := errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileSyncData {
+				return nil
+			}
+			s.syncs.Add(1)
+			return sync()
+		}))
+		s.Keeper = Open(Config{
+			Topology: topology.Hold(topology.New(topology.Shape{Shards: shards, Tiers: []int{1}})),
+			Network:  agreeable{}, Log: discard, Files: &Files{disk, "/state/root"},
+		})
+		defer s.Close()
+		test(s)
+	})
+}
+
+// confirm is a request that has been saved on every shard. It returns how long it has waited.
+func (s *server) confirm(index uint64) time.Duration {
+	began := time.Now()
+	for shard := range s.shards {
+		s.Raise(series.Residue{Remainder: shard, Modulus: s.shards}, wire.Position{Term: 1 << 40, Index: index})
+	}
+	if err := s.Record(s.t.Context()); err != nil {
+		s.t.Error(err)
+	}
+	return time.Since(began)
+}
+
+// afterPowerCut returns the index of the last shard's floor that the disk would then have.
+func (s *server) afterPowerCut() uint64 {
+	return loadFrom(Files{s.disk.CrashClone(vfs.CrashCloneCfg{}), "/state/root"}).Of(s.shards - 1).Index
+}
+
+func TestRequestsShareSyncsAndNoneReturnsBeforeItsOwn(t *testing.T) {
+	const requests, interval = 200, time.Millisecond
+	for _, syncTime := range []time.Duration{0, 20 * time.Millisecond, maxSaveTime - time.Millisecond} {
+		inServer(t, 800, func() error { time.Sleep(syncTime); return nil }, func(s *server) {
+			var senders sync.WaitGroup
+			for index := range uint64(requests) {
+				senders.Go(func() {
+					waited := s.confirm(index + 1)
+					if got := s.afterPowerCut(); got <= index || waited > 2*syncTime+10*time.Millisecond {
+						t.Errorf("with syncs of %v, request %d returned after %v with %d on disk", syncTime, index+1, waited, got)
+					}
+				})
+				time.Sleep(interval)
+			}
+			senders.Wait()
+			if syncs := s.syncs.Load(); syncs > requests/4 || s.Unrecorded() > 0 {
+				t.Errorf("%d requests took %d syncs of %v, and %d are unrecorded", requests, syncs, syncTime, s.Unrecorded())
+			}
+		})
+	}
+}
+
+func TestAServerThatConfirmsNothingNewWritesNothing(t *testing.T) {
+	inServer(t, 2, func() error { return nil }, func(s *server) {
+		must(t, s.Record(s.t.Context()))
+		s.confirm(5)
+		s.confirm(4) // a late reply
+		if time.Sleep(time.Hour); s.syncs.Load() != 1 {
+			t.Errorf("it has synced %d times, want once", s.syncs.Load())
+		}
+	})
+}
+
+func TestAServerGoesOnBesideAFailedDiskAndCatchesUp(t *testing.T) {
+	var isBroken atomic.Bool
+	for name, c := range map[string]struct {
+		sync      func() error
+		firstWait time.Duration
+	}{
+		"failing": {sync: func() error {
+			if isBroken.Load() {
+				return errors.New("no space left on device")
+			}
+			return nil
+		}},
+		"hung": {firstWait: maxSaveTime, sync: func() error {
+			for isBroken.Load() {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inServer(t, 1, c.sync, func(s *server) {
+				isBroken.Store(true)
+				if first, second := s.confirm(1), s.confirm(2); first != c.firstWait || second > time.Millisecond || s.Unrecorded() != 2 {
+					t.Errorf("two requests waited %v and %v, and %d count as unrecorded", first, second, s.Unrecorded())
+				}
+				isBroken.Store(false)
+				if time.Sleep(3 * time.Second); s.afterPowerCut() != 2 {
+					t.Errorf("once the disk works, it has floor %d, want 2", s.afterPowerCut())
+				}
+				if s.confirm(3); s.afterPowerCut() != 3 || s.Unrecorded() != 2 {
+					t.Errorf("the next request leaves floor %d, and %d count as unrecorded", s.afterPowerCut(), s.Unrecorded())
+				}
+			})
+		})
+	}
+}
+
+func TestARequestThatIsCancelledDoesNotWaitForTheDisk(t *testing.T) {
+	inServer(t, 1, func() error { time.Sleep(2 * time.Second); return nil }, func(s *server) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		s.Raise(series.Residue{Modulus: 1}, wire.Position{Term: 1, Index: 1})
+		if err := s.Record(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it gets %v", err)
+		}
+	})
+}

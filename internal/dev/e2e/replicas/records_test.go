@@ -1,0 +1,117 @@
+package replicas_test
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+// goBackToCopies leaves a stopped cluster whose three disks lack the write late. Its root was killed right after that 204.
+func goBackToCopies(t *testing.T) *e2e.Cluster {
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+	c.Save(early)
+	c.Down()
+	var restores []func()
+	for _, name := range replicas {
+		restores = append(restores, copyDisk(t, c, name))
+	}
+	c.Up()
+	c.Save(late)
+	c.Kill("root-0")
+	c.Down()
+	for _, restore := range restores {
+		restore()
+	}
+	return c
+}
+
+func TestCopiesOfAllDisksWaitForAnOverride(t *testing.T) {
+	t.Parallel()
+	c := goBackToCopies(t)
+	c.Up("--wait", "0")
+	awaitBlocked(t, c, "`sluice override`", replicas...)
+	if status, text, err := post(t.Context(), c.URL, of("m", 2, -1)); status != http.StatusServiceUnavailable {
+		t.Errorf("a write gets %d %s, %v", status, text, err)
+	}
+	c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
+	c.AwaitReady()
+	c.Down()
+	c.Up()
+	c.RequireHolds(0, early)
+}
+
+func TestCopiesOfAllDisksStartOnceTheServersRecordsAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := goBackToCopies(t)
+	c.DeleteServerRecords()
+	c.Up()
+	c.RequireHolds(0, early)
+	c.Save(late)
+}
+
+func TestAServerThatCannotWriteItsRecordConfirmsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	const unrecorded = "sluice_quorum_unrecorded_writes_total"
+	c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
+	c.Save(early)
+	c.Save(early)
+	files, err := filepath.Glob(filepath.Join(c.Dir, "root-0@*.confirmed.json"))
+	if err != nil || len(files) != 2 {
+		t.Fatalf("the root has the files %v (%v)", files, err)
+	}
+	for _, file := range files { // the test may run as root, whom no file mode stops
+		must(t, os.Remove(file))
+		must(t, os.Mkdir(file, 0o750))
+	}
+	c.Restart("root-0")
+	c.Save(late)
+	if count := c.Metric("root-0", unrecorded); count == 0 || !strings.Contains(c.Log("root-0"), "--state-dir") {
+		t.Errorf("%s is %v, and the log says:\n%s", unrecorded, count, c.Log("root-0"))
+	}
+	c.RequireHolds(0, early.With(late))
+}
+
+// Either side may be of the last release. A root of that release records a write at once only if the leader tells it to.
+func TestAMixedClusterNoticesALossAfterItsRootsCrash(t *testing.T) {
+	t.Parallel()
+	const last = "94bc2de8"
+	for name, upgraded := range map[string][]string{"a new root": {"root-0"}, "new replicas": replicas} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := e2e.UpRelease(t, last, "--shards", "1", "--leaves", "0", "--mids", "0")
+			start := func(nodes ...string) {
+				for _, node := range nodes {
+					if slices.Contains(upgraded, node) {
+						c.Start(node)
+					} else {
+						e2e.Finish(t, exec.Command(e2e.Release(t, last), "start", "--dir", c.Dir, node)).Succeeded()
+					}
+				}
+			}
+			c.Save(early)
+			c.Down()
+			var restores []func()
+			for _, node := range replicas {
+				restores = append(restores, copyDisk(t, c, node))
+			}
+			all := append([]string{"root-0"}, replicas...)
+			start(all...)
+			c.AwaitReady()
+			c.Save(late)
+			for _, node := range all {
+				c.Kill(node)
+			}
+			for _, restore := range restores {
+				restore()
+			}
+			start(all...)
+			awaitBlocked(t, c, "`sluice override`", replicas...)
+		})
+	}
+}

@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/confirmed"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// These tests are about what a query server knows from before its restart.
+
+// leapFar takes the shard to a term that one cold start from an earlier disk does not reach.
+func (s *shard) leapFar() {
+	for range 12 {
+		s.crash(A, B, C)
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+	}
+}
+
+// requireRecorded makes a change through the first writer, cuts its power at the moment of the answer, and compares its floors.
+func (s *shard) requireRecorded(change string, do func() error) {
+	s.t.Helper()
+	before := s.confirmed().Of(0)
+	s.must(do())
+	want := s.confirmed().Of(0)
+	if s.restartWriters(); !before.Less(want) || s.confirmed().Of(0) != want {
+		s.t.Errorf("%s has moved the floor from %v to %v, and a power cut leaves %v", change, before, want, s.confirmed().Of(0))
+	}
+}
+
+func TestEveryKindOfChangeIsRecordedBeforeItIsConfirmed(t *testing.T) {
+	inShard(t, options{writersRecord: true, bucket: new(bucket)}, func(s *shard) {
+		ctx, day := s.t.Context(), s.publish(map[point]float64{{"old", daysAgo(5)}: 1}).Days[0]
+		errorOf := func(_ any, err error) error { return err }
+		s.requireRecorded("a write", func() error { return errorOf(s.writers[0].Write(ctx, []write.Series{x.with(1)})) })
+		s.requireRecorded("a repeated write", func() error { return errorOf(s.writers[0].Write(ctx, []write.Series{x.with(1)})) })
+		s.requireRecorded("a replacement", func() error { return errorOf(s.writers[0].Replace(ctx, []write.Series{x.with(2)})) })
+		s.requireRecorded("a deletion", func() error { return s.writers[0].Delete(ctx, deletion("x", 0, series.MaxTime)) })
+		s.requireRecorded("an attachment", func() error { return errorOf(s.attachDay(day)) })
+		s.requireRecorded("a withdrawal", func() error { return s.writers[0].Withdraw(ctx, nthAttempt(1)) })
+	})
+}
+
+// loseWhatCMisses leaves all replicas down, on disks that lack a confirmed write. Only those of A and B have gone back.
+// The writers lose their power at the moment of the answer.
+func (s *shard) loseWhatCMisses() {
+	a, b := s.backup(A), s.backup(B)
+	s.save(x.with(1))
+	s.restartWriters()
+	s.crash(C)
+	s.restore(A, a)
+	s.restore(B, b)
+}
+
+func TestALossOnTwoDisksIsNoticedAfterTheServersRestart(t *testing.T) {
+	for third, loseThird := range map[string]func(*shard){
+		"has long been dead":     func(s *shard) { s.crash(C); time.Sleep(noticeTime) },
+		"has just crashed":       func(s *shard) { s.crash(C) },
+		"has just fallen silent": func(s *shard) { s.isolate(C) },
+	} {
+		for when, unheard := range map[string]string{"at the start": wire.HoldsSaved, "later": wire.LastSaved} {
+			t.Run("the third "+third+", and the server is heard "+when, func(t *testing.T) {
+				inShard(t, options{writersRecord: true, preferred: new(A)}, func(s *shard) {
+					loseThird(s)
+					s.loseWhatCMisses()
+					s.healAll()
+					s.impose(false, func(r route) bool { return r.method == unheard })
+					s.start(A, B, C)
+					s.requireOneOverride()
+				})
+			})
+		}
+	}
+}
+
+func TestALossOnTwoDisksOfAnEarlierPairIsNoticed(t *testing.T) {
+	inShard(t, options{writersRecord: true, preferred: new(A), hasThreeMachines: true}, func(s *shard) {
+		s.crash(C)
+		s.awaitFence(C)
+		time.Sleep(time.Minute)
+		a, b := s.backup(A), s.backup(B)
+		s.start(C)
+		s.awaitReady(C)
+		time.Sleep(time.Minute)
+		s.crash(C)
+		s.awaitFence(C)
+		s.save(x.with(1))
+		time.Sleep(time.Minute)
+		s.restore(A, a)
+		s.restore(B, b)
+		s.restartWriters()
+		s.start(A, B)
+		time.Sleep(time.Minute)
+		for i, writer := range s.writers {
+			if _, err := writer.Write(s.t.Context(), []write.Series{x.with(2)}); err == nil {
+				s.t.Errorf("writer %d saves another value for a confirmed sample", i)
+			}
+		}
+	})
+}
+
+// goBackToCopies puts all three disks back to before a confirmed write, and leaves the replicas down.
+func (s *shard) goBackToCopies(leaps bool) {
+	s.save(x.with(1))
+	copies := []*vfs.MemFS{s.backup(A), s.backup(B), s.backup(C)}
+	if leaps {
+		s.leapFar()
+	}
+	s.save(y.with(2))
+	for i, disk := range copies {
+		s.restore(i, disk)
+	}
+}
+
+func TestCopiesOfAllDisksNeedAnOverrideOrServersWithoutRecords(t *testing.T) {
+	for name, leaps := range map[string]bool{"from the same term": false, "from a much earlier term": true} {
+		t.Run(name+", the servers keep their records", func(t *testing.T) {
+			inShard(t, options{writersRecord: true}, func(s *shard) {
+				s.goBackToCopies(leaps)
+				s.restartWriters()
+				s.start(A, B, C)
+				s.requireOneOverride()
+				s.restartWriters()
+				s.save(y.with(3))
+			})
+		})
+		t.Run(name+", their records are deleted", func(t *testing.T) {
+			inShard(t, options{writersRecord: true}, func(s *shard) {
+				s.goBackToCopies(leaps)
+				s.wipeWriters()
+				s.start(A, B, C)
+				s.save(y.with(3))
+				time.Sleep(time.Minute)
+				s.awaitReady(A, B, C)
+			})
+		})
+	}
+}
+
+// The shard's log may be in the very term of the floor, and yet shorter.
+func TestARestartedServerChecksItsFloorBeforeItsFirstWrite(t *testing.T) {
+	inShard(t, options{writersRecord: true}, func(s *shard) {
+		s.save(x.with(1))
+		floor := s.confirmed().Of(0)
+		s.recordFloor(series.Residue{Modulus: 1}, stream.Entry{Term: floor.Term, Index: floor.Index + 100})
+		s.restartWriters()
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil || !strings.Contains(err.Error(), "has confirmed") {
+			s.t.Errorf("a write gets %v", err)
+		}
+	})
+}
+
+// recordFloor has the first writer record a floor, as if it had confirmed that entry.
+func (s *shard) recordFloor(residue series.Residue, floor stream.Entry) {
+	s.writers[0].Floors().Raise(residue, wire.Position(floor))
+	s.must(s.writers[0].Floors().Record(s.t.Context()))
+}
+
+func TestAServerForgetsAShardWhoseSplitWasUndone(t *testing.T) {
+	inShard(t, options{writersRecord: true}, func(s *shard) {
+		s.recordFloor(series.Residue{Remainder: 1, Modulus: 2}, stream.Entry{Term: 2000, Index: 90})
+		if s.restartWriters(); s.confirmed() == nil {
+			s.t.Fatal("the server has not read its record")
+		}
+		time.Sleep(noticeTime)
+		if s.restartWriters(); s.confirmed() != nil {
+			s.t.Errorf("the server still requires %v", s.confirmed())
+		}
+	})
+}
+
+func TestAServerThatHasNotHeardOfASplitKeepsTheNewShardsFloor(t *testing.T) {
+	inFamily(t, func(f *family) {
+		before := f.layouts[0].Snapshot()
+		f.arm()()
+		f.pass(time.Minute)
+		cfg := confirmed.Config{
+			Topology: topology.Hold(before), Network: f.process(f.topology.Tier(1)[0]), Log: slog.New(slog.DiscardHandler),
+			Files: &confirmed.Files{FS: vfs.NewMem(), Prefix: recordPrefix},
+		}
+		keeper, floor := confirmed.Open(cfg), f.raftStatus(f.heirs[0]).Commit
+		keeper.Raise(series.Residue{Remainder: 1, Modulus: 2}, wire.Position(floor))
+		f.must(keeper.Record(f.t.Context()))
+		keeper.Close()
+
+		keeper = confirmed.Open(cfg)
+		defer keeper.Close()
+		f.pass(time.Minute)
+		if got := keeper.For(before.Placement(), before.AllShards()).Of(1); got != stream.Entry(floor) {
+			f.t.Errorf("the new shard's floor is %v, want %v", got, floor)
+		}
+	})
+}
+
+func (s *shard) requireOneOverride() {
+	s.t.Helper()
+	time.Sleep(time.Minute)
+	for i := range raft.Size {
+		if _, err := s.standingFor(i, nil); err == nil || !s.status(i).Blocked {
+			s.t.Fatalf("%s is not blocked, and another server's scan gets %v", letter(i), err)
+		}
+	}
+	s.healAll()
+	s.mustOverride()
+	time.Sleep(noticeTime)
+	s.awaitReady(A, B, C)
+	s.save(y.with(3))
+}
+
+func TestALostWriteOfAHigherTermStopsTheShard(t *testing.T) {
+	inShard(t, options{writersRecord: true}, func(s *shard) {
+		s.goBackUnnoticed(func() { s.leapFar(); s.save(y.with(2)) })
+		if floor, commit := s.confirmed().Of(0), s.raftStatus(A).Commit; floor.Term <= commit.Term || floor.Index <= commit.Index {
+			s.t.Fatalf("the floor %v is not beyond %v", floor, commit)
+		}
+		s.requireOneOverride()
+	})
+}
+
+func TestADeposedLeaderTakesNoLaterWriteForLost(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		time.Sleep(time.Minute)
+		former := s.leading()
+		session := s.live(former).session.Load()
+		v := session.view.Load()
+		s.isolate(former)
+		s.save(y.with(2))
+		s.healAll()
+		if session.judgeLack(v, s.confirmed().Of(0)); session.lostEntry.stops(v) {
+			s.t.Error("it stops")
+		}
+	})
+}
+
+// This is beyond the assumption of one bad disk: two disks have gone back, and the only server that knows is away.
+func TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns(t *testing.T) {
+	inShard(t, options{writersRecord: true}, func(s *shard) {
+		s.crash(C)
+		s.loseWhatCMisses()
+		away := s.topology.Tier(1)[0]
+		reconnect := s.impose(false, func(r route) bool { return r.from.Is(away) || r.to.Is(away) })
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		_, err := s.writers[1].Write(s.t.Context(), []write.Series{y.with(3)})
+		s.must(err)
+		reconnect()
+		s.requireOneOverride()
+	})
+}
