@@ -85,16 +85,19 @@ func TestSmallFramesDoNotOverfillASlowLink(t *testing.T) {
 	knownbug.Expect(t, "sound nodes are blamed", func(t *testing.T) {
 		s := fleet(8, 1)
 		s.link = smallFramesLink
-		scenario(t, "three exports", s, func(t *testing.T, c *cluster) {
-			for range 3 {
-				if got := c.mustRead(everything(), nil); got.longestPause > 250*time.Millisecond {
-					t.Errorf("the client saw a pause of %v", got.longestPause)
+		// About one cluster in twelve gets through by chance, so a fix must hold on ten.
+		for range 10 {
+			scenario(t, "three exports", s, func(t *testing.T, c *cluster) {
+				for range 3 {
+					if got := c.mustRead(everything(), nil); got.longestPause > 250*time.Millisecond {
+						t.Errorf("the client saw a pause of %v", got.longestPause)
+					}
+					if len(c.suspects()) > 0 {
+						t.Errorf("sound nodes are blamed: %v", c.suspects())
+					}
 				}
-				if len(c.suspects()) > 0 {
-					t.Errorf("sound nodes are blamed: %v", c.suspects())
-				}
-			}
-		})
+			})
+		}
 	})
 }
 
