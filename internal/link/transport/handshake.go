@@ -40,9 +40,12 @@ const (
 	Version3 = 3
 	// Version4 gives errors their fault.Reason.
 	Version4 = 4
+	// Version5 changes no message. It tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
+	// Version4, so that a later release can refuse those two.
+	Version5 = 5
 )
 
-var supported = versionRange{Oldest: Version3, Newest: Version4}
+var supported = versionRange{Oldest: Version3, Newest: Version5}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
