@@ -61,10 +61,7 @@ type Plan map[int]topology.Learner
 
 // Watched returns the nodes of which a plan needs to know.
 func Watched(t *topology.Topology, m *placer.Map) []*topology.Node {
-	nodes := t.Spares()
-	for _, host := range m.Lost {
-		nodes = append(nodes, t.StorageOn(host)...)
-	}
+	nodes := slices.Concat(t.Spares(), onLostMachines(t, m))
 	for shard := range t.Shards {
 		replicas := t.Replicas(shard)
 		if learner := t.Learner(shard); learner != nil {

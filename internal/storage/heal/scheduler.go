@@ -155,6 +155,9 @@ func (p Plan) apply(l *topology.Layout) {
 func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Map) map[string]Sighting {
 	watched, layout := Watched(t, m), t.Layout()
 	seen := restingSpares(t, s.seen, s.looks)
+	for _, n := range onLostMachines(t, m) { // an old sighting would pass for the machine's return
+		delete(seen, n.Name)
+	}
 	watched = slices.DeleteFunc(watched, func(n *topology.Node) bool { _, isResting := seen[n.Name]; return isResting })
 	nodes := slices.Concat(watched, t.Tier(t.Height()))
 	for shard := range t.Shards {

@@ -118,7 +118,8 @@ func TestPlansInSites(t *testing.T) {
 
 func TestAMachineIsLostUntilItAnswers(t *testing.T) {
 	f := newFleetInSites(3, 0)
-	f.lose(time.Second, "storage-0-b", "storage-1-b")
+	f.file.Node("storage-2-b").Address = "storage-0-b:9401" // a node that stays down on a machine that returns
+	f.lose(time.Second, "storage-0-b", "storage-1-b", "storage-2-b")
 	if err := f.give(AddDespite([]string{"storage-0-b", "storage-1-b"}, Machine{Host: "new", Rack: "1", Counts: topology.Counts{Storage: 1}})); err != nil {
 		t.Fatal(err)
 	}

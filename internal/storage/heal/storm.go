@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 const (
@@ -84,9 +85,24 @@ func onePerMachine(nodes []*topology.Node, passes func(*topology.Node) bool) (fi
 	return first
 }
 
-// stillLost returns the map's lost machines, without those that have answered since or have been removed.
+// stillLost returns the map's lost machines, without those on which any node has answered since, or that have been removed.
 func (s Scene) stillLost() []string {
+	isSilent := map[string]bool{}
+	for _, n := range onLostMachines(s.Topology, s.Map) {
+		soFar, isKnown := isSilent[n.Host()]
+		isSilent[n.Host()] = (soFar || !isKnown) && s.Seen[n.Name].SilentFor > 0
+	}
 	return slices.DeleteFunc(slices.Clone(s.Map.Lost), func(host string) bool {
-		return !slices.ContainsFunc(s.Topology.StorageOn(host), func(n *topology.Node) bool { return s.Seen[n.Name].SilentFor > 0 })
+		return !isSilent[host]
+	})
+}
+
+// onLostMachines returns the storage nodes of the map's lost machines.
+func onLostMachines(t *topology.Topology, m *placer.Map) []*topology.Node {
+	if len(m.Lost) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
+		return n.Role != topology.Storage || !slices.Contains(m.Lost, n.Host())
 	})
 }

@@ -165,7 +165,7 @@ func (p *Placer) findRivals(ctx context.Context, v register.Value) (rivals, unhe
 
 // unheard returns the storage nodes that a canvass has not reached, if the cluster may have moved to those since v.
 // They must be most of the nodes, or half with a spare among them, and be on three machines, not all in one rack.
-// Drained nodes do not count, since they are often off for good, nor spares that have yet to be started.
+// Drained nodes do not count, since they are often off for good, nor spares that have yet to be started or are on a lost machine.
 func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 	t := p.Topology.Snapshot()
 	m, _ := p.coder.decode(v.Data) // it is empty until it is founded
@@ -176,7 +176,7 @@ func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 	machines, racks := map[string]bool{}, map[string]bool{}
 	for _, name := range namesOf(t, topology.Storage) {
 		n := t.Node(name)
-		mayBeOff := slices.Contains(m.Drained, name) || n.IsSpare() && slices.Contains(m.Unstarted, name)
+		mayBeOff := slices.Contains(m.Drained, name) || n.IsSpare() && (slices.Contains(m.Unstarted, name) || slices.Contains(m.Lost, n.Host()))
 		if _, ok := found[name]; ok || p.unservedBy(name).HasLasted() {
 			heard++
 		} else if !mayBeOff {

@@ -47,6 +47,7 @@ func TestWhichSilentNodesStopAColdStart(t *testing.T) {
 	}{
 		"three spares":                     {cluster: onOwnMachines(1, 3), silent: spares, waits: true},
 		"one rack":                         {cluster: inOneRack, silent: spares},
+		"spares on lost machines":          {cluster: onOwnMachines(1, 3), last: Map{Lost: spares}, silent: spares},
 		"added spares":                     {cluster: onOwnMachines(1, 0), last: planned, silent: spares},
 		"added spares that have run":       {cluster: onOwnMachines(1, 0), last: started, silent: spares, waits: true},
 		"spares that once had seats":       {cluster: onOwnMachines(1, 3), last: seated(spares[0], spares[1], spares[2]), silent: first, waits: true},

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,8 +27,8 @@ func TestMain(m *testing.M) { e2e.Main(m) }
 
 // A fleet is a cluster on several machines. Its clients use the root of the first machine.
 type fleet struct {
-	t                *testing.T
-	dir, credentials string
+	t                         *testing.T
+	program, dir, credentials string
 	// file is the latest topology file, and topology its content.
 	file     string
 	topology *topology.Topology
@@ -37,26 +38,27 @@ type fleet struct {
 
 func loopback(machine int) string { return fmt.Sprint("127.0.0.", 2+machine) }
 
-// newFleet deploys a cluster on so many machines, which take turns among three racks.
-func newFleet(t *testing.T, machines int, flags ...string) *fleet {
+// newFleet has a program deploy a cluster on so many machines, which take turns among three racks.
+// Nodes that are started later run the current program.
+func newFleet(t *testing.T, program string, machines int, flags ...string) *fleet {
 	t.Helper()
 	e2e.RequireLoopbacks(t)
-	f := &fleet{t: t, dir: t.TempDir(), credentials: t.TempDir(), machines: map[string]*e2e.Cluster{}}
+	f := &fleet{t: t, program: program, dir: t.TempDir(), credentials: t.TempDir(), machines: map[string]*e2e.Cluster{}}
 	file := filepath.Join(f.dir, "fleet.json")
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
 	plan := append([]string{"topology", "--out", file, "--data-dir", f.dir, "--base-port", port, "--heal-after", "2s"}, flags...)
 	for machine := range machines {
 		plan = append(plan, loopback(machine))
 	}
-	e2e.Run(t, plan...).Succeeded()
-	e2e.Run(t, "certs", "--topology", file, "--out", f.credentials).Succeeded()
+	f.run(plan...)
+	f.run("certs", "--topology", file, "--out", f.credentials)
 	token, err := os.ReadFile(filepath.Join(f.credentials, "admin.token"))
 	f.must(err)
 	t.Setenv("SLUICE_TOKEN", strings.TrimSpace(string(token)))
 	t.Setenv("SLUICE_CA_FILE", filepath.Join(f.credentials, "ca.pem"))
 	f.load(file)
 	for machine := range machines {
-		e2e.Run(t, "init", "--topology", file, "--host", loopback(machine)).Succeeded()
+		f.run("init", "--topology", file, "--host", loopback(machine))
 	}
 	for machine := range machines {
 		f.up(loopback(machine), f.credentials)
@@ -75,6 +77,11 @@ func (f *fleet) must(err error) {
 	}
 }
 
+func (f *fleet) run(args ...string) {
+	f.t.Helper()
+	e2e.Finish(f.t, exec.Command(f.program, args...)).Succeeded()
+}
+
 func (f *fleet) load(file string) {
 	f.t.Helper()
 	loaded, err := topology.Load(file)
@@ -84,15 +91,18 @@ func (f *fleet) load(file string) {
 
 func (f *fleet) up(host, credentials string) {
 	f.t.Helper()
-	f.machines[host] = e2e.New(f.t)
-	f.machines[host].Up("--topology", f.file, "--host", host, "--credentials", credentials, "--wait", "0s")
+	m := e2e.New(f.t)
+	f.run("up", "--dir", m.Dir, "--topology", f.file, "--host", host, "--credentials", credentials)
+	client, err := m.State().HTTPClient()
+	f.must(err)
+	m.URL, m.HTTP, f.machines[host] = m.State().URL, client, m
 }
 
 // add adds a machine, and starts it from the folder that the command writes.
 func (f *fleet) add(host string, flags ...string) {
 	f.t.Helper()
 	folder := filepath.Join(f.dir, host)
-	e2e.Run(f.t, append([]string{"machine", "add", host, "--server", f.first.URL, "--credentials", f.credentials, "--out", folder}, flags...)...).Succeeded()
+	f.run(append([]string{"machine", "add", host, "--server", f.first.URL, "--credentials", f.credentials, "--out", folder}, flags...)...)
 	f.load(filepath.Join(folder, "topology.json"))
 	f.up(host, filepath.Join(folder, "credentials"))
 }

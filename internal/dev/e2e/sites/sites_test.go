@@ -13,7 +13,7 @@ import (
 // The second half follows the runbook for a lost site.
 func TestSitesFailInTurnAndALostOneIsRebuilt(t *testing.T) {
 	const nine, whole = "a a a b b b c c c", "a b c"
-	f := newFleet(t, 9, "--sites", "a,b,c", "--shards", "3", "--leaves", "3", "--mids", "0", "--spares", "3")
+	f := newFleet(t, e2e.Program(t), 9, "--sites", "a,b,c", "--shards", "3", "--leaves", "3", "--mids", "0", "--spares", "3")
 	sender := f.startSender()
 	f.awaitMap(nine, whole)
 
@@ -57,8 +57,9 @@ func TestSitesFailInTurnAndALostOneIsRebuilt(t *testing.T) {
 	f.first.RequireHolds(0, saved)
 }
 
+// Each node gets the new program and the new file in one restart, so nodes of a release without sites run beside it.
 func TestRacksThatHaveDriftedBecomeSitesByARollingRestart(t *testing.T) {
-	f := newFleet(t, 6, "--shards", "2", "--leaves", "0", "--mids", "0", "--roots", "3", "--spares", "0")
+	f := newFleet(t, e2e.Release(t, "94bc2de8"), 6, "--shards", "2", "--leaves", "0", "--mids", "0", "--roots", "3", "--spares", "0")
 	sender := f.startSender()
 	f.add(loopback(20), "--rack", "1", "--nodes", "1")
 	drifted := topology.InSite("3", f.topology.StorageOn(loopback(2)))[0]
