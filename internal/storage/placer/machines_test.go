@@ -169,7 +169,9 @@ type site struct {
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
 	apart  atomic.Pointer[[]string]
-	disks  map[string]*vfs.MemFS
+	// cutLinks holds pairs of racks that do not reach each other.
+	cutLinks sync.Map
+	disks    map[string]*vfs.MemFS
 }
 
 func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
@@ -207,7 +209,8 @@ func (s *site) cutOff(names []string) { s.apart.Store(&names) }
 
 func (s *site) separates(a, b *topology.Node) bool {
 	apart := s.apart.Load()
-	return apart != nil && slices.Contains(*apart, a.Name) != slices.Contains(*apart, b.Name)
+	_, isCut := s.cutLinks.Load([2]string{min(a.Rack, b.Rack), max(a.Rack, b.Rack)})
+	return isCut || apart != nil && slices.Contains(*apart, a.Name) != slices.Contains(*apart, b.Name)
 }
 
 // An outlet is one node's end of a site.

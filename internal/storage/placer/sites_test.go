@@ -168,6 +168,43 @@ func TestNoRequestWaitsForASiteThatIsDark(t *testing.T) {
 	})
 }
 
+// Each of the two sites takes the other for dark, and has a quorum with the third. So at first both lead.
+func TestACutLinkLeavesOnePlacerLeading(t *testing.T) {
+	for _, link := range [][2]string{{"x", "y"}, {"x", "z"}, {"y", "z"}} {
+		runInSites(t, inSites(3, 3, 3, 3), func(s *threeSites) {
+			for _, n := range s.cluster.Nodes {
+				s.network.onCall.Store(n.Name, func(context.Context) { time.Sleep(30 * time.Millisecond) })
+			}
+			s.network.cutLinks.Store(link, true)
+			time.Sleep(moveAfter + 8*callTimeout)
+			leading := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(n *topology.Node) bool { return !s.placers[n.Name].Leads() })
+			if len(leading) != 1 {
+				s.t.Errorf("without the link %s, %d placers lead", link, len(leading))
+			}
+			for _, root := range s.cluster.Tier(1) {
+				s.require(root.Name, nine)
+			}
+		})
+	}
+}
+
+// Until then it would not count after another restart, and its node would not be ready.
+func TestAPlacerThatCannotReachTheFirstBecomesSure(t *testing.T) {
+	runInSites(t, inSites(3, 3, 3, 3), func(s *threeSites) {
+		s.network.cutLinks.Store([2]string{"x", "y"}, true)
+		time.Sleep(settleTime)
+		for _, machine := range []string{"x1", "y1"} {
+			s.powerOn(s.cluster, machine)
+			time.Sleep(settleTime)
+			for _, n := range s.nodesOn(machine) {
+				if s.placers[n.Name].LacksMap() {
+					s.t.Errorf("%s lacks the map", n.Name)
+				}
+			}
+		}
+	})
+}
+
 func TestSitesAreTakenUpAndGivenUpByARollingRestart(t *testing.T) {
 	with, without := inSites(4, 3, 3, 3), inSites(4, 3, 3, 3)
 	without.Cluster, without.Sites = with.Cluster, nil

@@ -225,7 +225,7 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	case first >= 0 && v.Members[first] != self && !isLeaving:
 		t.noteRivals(promises[v.Members[first]].Rivals)
 		if slices.Contains(unsure, self) {
-			t.nudge(ctx, v.Members[first])
+			t.becomeSure(ctx, v.Members, first)
 		}
 		return true
 	case len(unsure) > 0 || v.Former != nil:
@@ -240,6 +240,19 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	}
 	t.move(ctx, v.Members, isLeaving)
 	return true
+}
+
+// becomeSure gets this node into a round, which the first placer that answers it should run. But if the first of all has
+// long been silent here and is still the first, then it leads behind a cut link, and will never hear of this node.
+func (t *tender) becomeSure(ctx context.Context, placers []string, first int) {
+	t.mu.Lock()
+	isCutOff := t.silent[placers[0]].lasted > moveAfter
+	t.mu.Unlock()
+	if isCutOff {
+		_, _ = t.change(ctx, register.Change{Ask: []string{t.cfg.Self.Name}}, nil) // or else in the next round of calls
+	} else {
+		t.nudge(ctx, placers[first])
+	}
 }
 
 // nudge has another placer tend at once.

@@ -76,6 +76,12 @@ type Change struct {
 	Keep *Value
 }
 
+// newcomers returns the Members that are to join. A move waits only for these. Members that stay may be in a site that
+// is dark, and a round that waited for them would be overtaken by any other.
+func (c Change) newcomers() []string {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(name string) bool { return slices.Contains(c.From, name) })
+}
+
 // forceStep puts a forced round beyond any that absent members can have seen.
 const forceStep = 1 << 32
 
@@ -209,7 +215,7 @@ func (r *round) prepare(ctx context.Context, earlier map[string]Promise) (map[st
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	answers, isPending, promises := make(chan answer), map[string]bool{}, map[string]Promise{}
-	awaited := union(r.change.Ask, r.change.Members)
+	awaited := union(r.change.Ask, r.change.newcomers())
 	for began := time.Now(); ctx.Err() == nil; {
 		for _, name := range union(r.latest().Everyone(), awaited, r.change.Consult) {
 			_, wasAsked := isPending[name]
@@ -325,9 +331,9 @@ func (r *round) next(promises map[string]Promise) (next Value, err error) {
 // mayMove reports whether each newcomer has promised, and has a disk that is not empty. Were several with empty disks
 // to restart before they had accepted, they would pass for members that have lost theirs.
 func (r *round) mayMove(promises map[string]Promise) bool {
-	return !slices.ContainsFunc(r.change.Members, func(name string) bool {
+	return !slices.ContainsFunc(r.change.newcomers(), func(name string) bool {
 		p, ok := promises[name]
-		return !slices.Contains(r.change.From, name) && (!ok || p.Memory == Lost)
+		return !ok || p.Memory == Lost
 	})
 }
 
