@@ -47,6 +47,7 @@ It must not fail for a write on its way, a deletion, or a replica that lags. Tho
 | **Read the two in turn, each at least as far in the log as the other was** | Chosen (`internal/query/recheck.go`). It needs nothing new from a replica. |
 
 A write ends the difference by reaching the one, and a deletion by reaching the other. The rule has to hold both ways: a holder that has missed a deletion is behind, and not odd.
+While one of the two stays behind or fails, the leaf waits for it or for the third, for `shard_wait`, and then fails.
 After 24 looks the difference is lasting. Only then does the leaf wait for the third replica for `shard_wait`, so a restart fails no read, and a slow third decides after all.
 
 A look's stream stays open, and answers for later series too. The first version had one such stream for both replicas. Where each lacks some samples of every series, that meant two openings a series: a simulated read of 4,000 series took 4.5 s, against 1.7 s with one for each, and 0.4 s where the replicas agree.

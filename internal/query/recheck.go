@@ -1,9 +1,12 @@
 package query
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -20,36 +23,58 @@ import (
 // A write ends that by reaching the lacker, and a deletion or an expiry by reaching the holder. Either way the sample was saved
 // at some time during the query, and it stays. If the two still differ after maxLooks, one of them is not sound.
 //
-// A replica that fails or does not catch up proves nothing, and the sample stays.
+// A replica that fails or does not catch up proves nothing. The read then waits for it or for the third, as for a shard.
 type recheck struct {
-	lookups   [2]lookup // for what the data input lacks, and the second
-	restUntil time.Time
+	lookups [2]lookup // for what the data input lacks, and the second
+	// waitsSince is when the read began to wait for the replicas to agree on the series waitsAt. It is zero while it does not wait.
+	waitsSince time.Time
+	waitsAt    series.Key
 }
 
 // maxLooks is so many that a sample which is deleted and written again and again all but never looks like a difference that stays.
 const maxLooks = 2 * maxTries
 
-// findLasting returns a doubt in which the two inputs' replicas differ for good, if it finds one.
-func (q *quorum) findLasting(key series.Key, doubts []doubt, decoder *chunk.Decoder) (_ doubt, found bool) {
+func (r *recheck) waitsIn(key series.Key) bool {
+	return !r.waitsSince.IsZero() && bytes.Equal(key, r.waitsAt)
+}
+
+// awaitAgreement opens the inputs again, since one of them may have failed or been split, or fails once the shard has been waited for.
+func (q *quorum) awaitAgreement(key series.Key, open doubt) error {
+	r := &q.recheck
+	if !r.waitsIn(key) {
+		r.waitsSince, r.waitsAt = time.Now(), slices.Clone(key)
+	} else if waited := time.Since(r.waitsSince); waited >= q.run.req.ShardWait {
+		message := fmt.Sprintf("waited %v for two replicas of shard %d that agree (%s)", waited.Round(minShun), q.shard, q.describe(key, open))
+		return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{q.shard}}
+	} else {
+		q.run.pause(minShun)
+	}
+	q.openInputs()
+	return nil
+}
+
+// findOpen returns a doubt on which the two inputs' replicas do not come to agree, or nil. isLasting says that they differ for good.
+func (q *quorum) findOpen(key series.Key, doubts []doubt, decoder *chunk.Decoder) (_ *doubt, isLasting bool) {
 	if q.isLabels() && q.run.req.topology.Synthetic.Series > 0 { // the label may be that of a generated series
-		return doubt{}, false
+		return nil, false
 	}
 	members := [...]member{q.member(q.data), q.member(q.second())}
 	for lacker := range members {
 		own := slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool { return d.lacker != lacker })
-		if len(own) == 0 || time.Now().Before(q.recheck.restUntil) {
+		if len(own) == 0 {
 			continue
 		}
-		l, began := &q.recheck.lookups[lacker], time.Now()
+		l, first := &q.recheck.lookups[lacker], own[0]
 		lasting, isKnown := q.lookInTurn(l, members[lacker], members[1-lacker], key, own, decoder)
 		if !isKnown {
 			l.close()
-			q.recheck.restUntil = restAfter(time.Since(began))
-		} else if len(lasting) > 0 {
-			return lasting[0], true
+			return &first, false
+		}
+		if len(lasting) > 0 {
+			return &lasting[0], true
 		}
 	}
-	return doubt{}, false
+	return nil, false
 }
 
 // lookInTurn returns those of the doubts that outlast maxLooks.

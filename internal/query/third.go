@@ -30,7 +30,8 @@ const (
 // If the third has the sample too, it stays. Otherwise it is left out, provided that both replicas which lack it have applied
 // every entry that was saved before the query. One of them is sound, so that sample was never saved, or was written or deleted
 // during the query. If the third is away or either stays behind, the two must come to agree (recheck.go).
-// Two that do not cannot tell a sample too many from one that is lost. The read then waits for the third, or fails.
+// Two that do not agree cannot tell an extra sample from a lost one. The read then waits for the third, or fails.
+// So a sample that only one replica keeps is never shown, and is never left out without a vote.
 //
 // A Name counts as a sample at the end of its series.
 type third struct {
@@ -58,34 +59,48 @@ func (q *quorum) isLabels() bool {
 // judge returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
 // reopened the inputs instead, the caller must move the cursor past them all.
 func (q *quorum) judge(key series.Key, doubts []doubt, decoder *chunk.Decoder) (out []doubt, reopened bool, _ error) {
+	defer func() {
+		if !reopened {
+			q.recheck.waitsSince = time.Time{}
+		}
+	}()
+	patience := q.run.patienceForThird()
+	if q.recheck.waitsIn(key) {
+		patience, q.third.restUntil = maxThirdWait, time.Time{}
+	}
 	if !time.Now().Before(q.third.restUntil) {
-		if out, reopened, decided := q.outvote(key, doubts, decoder, false); decided {
+		if out, reopened, decided := q.outvote(key, doubts, decoder, patience, false); decided {
 			return out, reopened, nil
 		}
 	}
-	lasting, found := q.findLasting(key, doubts, decoder)
-	if !found {
+	open, isLasting := q.findOpen(key, doubts, decoder)
+	if open == nil {
 		return nil, false, nil
 	}
-	if out, reopened, decided := q.outvote(key, doubts, decoder, true); decided {
+	if !isLasting {
+		return nil, true, q.awaitAgreement(key, *open)
+	}
+	patience = q.run.req.ShardWait + maxThirdWait
+	if out, reopened, decided := q.outvote(key, doubts, decoder, patience, true); decided {
 		return out, reopened, nil
 	}
-	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, lasting.at)
+	return nil, false, fault.New(fault.Internal, "%s, and no third replica can say which is right; "+
+		"see the runbook for SluiceReplicasDiffer", q.describe(key, *open))
+}
+
+func (q *quorum) describe(key series.Key, d doubt) string {
+	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, d.at)
 	if q.isLabels() {
 		what = "a label"
-	} else if lasting.at == series.EndOfSeries {
+	} else if d.at == series.EndOfSeries {
 		what = fmt.Sprint("the series ", key)
 	}
-	return nil, false, fault.New(fault.Internal, "%s has %s that %s lacks, and no third replica can say which is right; "+
-		"see the runbook for SluiceReplicasDiffer", nodes[1-lasting.lacker].Name, what, nodes[lasting.lacker].Name)
+	return fmt.Sprintf("%s has %s that %s lacks", nodes[1-d.lacker].Name, what, nodes[d.lacker].Name)
 }
 
 // outvote is judge by the third replica alone. If it is needed, the read waits for it as for a shard.
-func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, isNeeded bool) (_ []doubt, reopened, decided bool) {
-	t, patience, began := &q.third, q.run.patienceForThird(), time.Now()
-	if isNeeded {
-		patience = q.run.req.ShardWait + maxThirdWait
-	}
+func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, patience time.Duration, isNeeded bool) (_ []doubt, reopened, decided bool) {
+	t, began := &q.third, time.Now()
 	var lone []doubt
 	answered := q.turnToThird(isNeeded)
 	if answered {

@@ -1,6 +1,6 @@
 # A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** open, in the case that is named below.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
@@ -18,12 +18,15 @@ A guess that a third replica which trails the others would use up the leaf's pat
 **Second fix.** While the third replica was down, silent or far behind, the sample still showed. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.
 The leaf now [reads those two in turn](../asking-the-third-replica.md#without-a-third-replica) until they agree. If they never do, it waits for the third as for a shard, and then fails.
 
-**Limit.** The sample still shows if the third cannot decide and one of the other two is behind or fails as well. Nothing then tells it from a write that is on its way.
+**Third fix.** The sample still showed if the third replica could not decide, and one of the other two was behind or failed as well. Nothing then tells it from a write that is on its way.
+The leaf now opens its streams again until a second replica has the sample or a vote is possible, and fails after `shard_wait`. It never leaves the sample out without a vote.
 
-**A third fix was built, and taken out.** The leaf opened its streams again until a second replica had the sample, and failed after `shard_wait`. That ended the case.
-But a confirmed write looks just the same while one replica is cut off from its peers and another is frozen. Those reads succeed today, from the one replica that has the write, and with the fix they all failed.
-The simulation showed that first, and its replicas that lag for ever were wrongly taken for an artefact. `TestReplicasThatMissedWritesGiveOneAnswer` then showed it on real processes.
-So the choice is between an outage after two ordinary faults, and a wrong sample after the same two and bad memory. To end both, a replica would have to show the log entry that has brought the sample.
+This fix was built, taken out, and put back. A confirmed write looks just the same while one replica is cut off from its peers and another is frozen, and the fix fails those reads.
+At first that outage seemed worse than a wrong sample after the same two faults and bad memory. But a shard in that state has no quorum and takes no writes anyway, and Sluice promises a right answer or an error.
+To avoid both, a replica would have to show the log entry that brought the sample.
+
+**Cost.** With one replica away, a read of a new sample waits until the other has applied it. While only one reachable replica has the newest writes, their reads wait for `shard_wait`, and fail.
+Bad memory on a leader, before it has replicated a write, or on a query server is still not caught: all replicas then agree.
 
 **Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported`, `TestAnOddSampleIsLeftOutWhileAReplicaIsDown` and the others in `internal/dev/treesim/third_test.go`, with mutants, and those in `internal/dev/e2e/replicas/odd_test.go`.
-`TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind` has that case, and is expected to fail.
+`TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind` has the last case. `TestAReplicaThatLagsFailsNoRead` and `TestWritesAndDeletionsFailNoReadWhileAReplicaIsDown` show that one dead replica causes no error, and `TestReplicasThatMissedWritesGiveOneAnswer` shows the cost.

@@ -168,6 +168,9 @@ func (c *cluster) start(name string) {
 			Scan: c.growth.guard(node, func(residue series.Residue, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard%c.shape.Shards, node.Replica, req.MinEdit)
+				if caughtUp := c.data.caughtUp[node.Replica]; caughtUp != nil && req.KnownEdit == stream.NoEditKnown {
+					held = caughtUp()
+				}
 				s := newScan(c.growth.within(residue, held), req, filter, cut)
 				if req.KnownEdit == stream.NoEditKnown {
 					s.late = c.data.whole

@@ -30,6 +30,8 @@ type dataset struct {
 	// whole has the saved samples of each series that add has left incomplete on some replica. What it lacks
 	// is on its way: a replica has that by the time a leaf asks how far it has come.
 	whole map[string]chunk.Samples
+	// caughtUp, if set, returns what a replica holds by the time that a leaf looks at it again.
+	caughtUp [3]func() []stored
 	// lagging has, for some shards, the replica that has not applied lastEdit until it is asked to.
 	lagging map[int]int
 	// edits, if set, counts edits that change nothing. One comes before each stream opens.

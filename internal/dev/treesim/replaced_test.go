@@ -15,7 +15,7 @@ func TestAReplacedProcessIsNotBelieved(t *testing.T) {
 		for _, replica := range []int{replaced, lacking} {
 			s.data.replicas[0][replica] = s.data.replicas[0][replica][:10]
 		}
-		s.data.replicas[0][holder] = s.data.saved
+		s.data.replicas[0][holder], s.data.caughtUp[lacking] = s.data.saved, func() []stored { return s.data.saved }
 		s.data.applied = func(replica int) uint64 { return uint64(len(s.data.replicas[0][replica])) }
 		s.data.joined = [3][3]uint64{{1, 1, 1}, {1, 1, 1}, {1, 1, 1}}
 		s.data.joined[lacking][replaced], s.data.joined[holder][replaced] = 2, 2

@@ -51,6 +51,7 @@ func (d *dataset) withStale(stale, lagging int, says staleness) (whole int) {
 		d.replicas[0][replica] = d.saved[:len(d.saved)/2]
 	}
 	d.applied = func(replica int) uint64 { return uint64(len(d.replicas[0][replica])) }
+	d.caughtUp[lagging] = func() []stored { return d.saved }
 	d.knows = func(replica int, s *stream.Standing) { says(replica, stale, lagging, s) }
 	return 0 + 1 + 2 - stale - lagging
 }
@@ -220,6 +221,7 @@ func TestAStaleThirdDecidesNothing(t *testing.T) {
 		s := plain(20, 1, 1)
 		s.data.withStale(0, 1, says)
 		s.data.applied = nil
+		clear(s.data.caughtUp[:])
 		scenario(t, name, s, func(t *testing.T, c *cluster) {
 			got, err := c.read(t.Context(), everything(), nil)
 			if wrong := got.check(c.data.expect(everything()), err == nil); wrong != nil || !isUndecided(err) {

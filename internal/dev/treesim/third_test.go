@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,7 +85,7 @@ func TestAReplicaThatIsBehindOutvotesNoSample(t *testing.T) {
 		lacking := 0
 		for range reads {
 			got, err := c.read(t.Context(), everything(), nil)
-			if err != nil && !isUndecided(err) {
+			if err != nil && !isUndecided(err) && !strings.Contains(err.Error(), "that storage-0-c lacks") { // it never catches up
 				t.Fatal(err)
 			}
 			if got.check(c.data.expect(everything()), err == nil) != nil {
@@ -162,18 +163,44 @@ func TestAReadThatNeedsTheThirdReplicaWaitsForIt(t *testing.T) {
 
 // The first replica has a sample that the second lacks, and the third is down. Either of the two may be the one that is ahead.
 func TestAReplicaThatLagsFailsNoRead(t *testing.T) {
-	for name, applied := range map[string][3]uint64{"it has missed the write": {9, 8}, "it has missed the deletion": {8, 9}} {
+	for name, late := range map[string]int{"it has missed the write": 1, "it has missed the deletion": 0} {
 		s := plain(20, 1, 1)
 		held := &s.data.replicas[0][1][7]
 		held.Samples = held.Slice(1, held.Len())
-		s.data.applied = func(replica int) uint64 { return applied[replica] }
+		var lags atomic.Bool
+		s.data.applied = func(replica int) uint64 {
+			if replica == late && lags.Load() {
+				return 8
+			}
+			return 9
+		}
+		s.data.caughtUp[late] = func() []stored {
+			if lags.Load() {
+				return s.data.replicas[0][late]
+			}
+			return s.data.replicas[0][1-late]
+		}
 		scenario(t, name, s, func(t *testing.T, c *cluster) {
 			c.kill(c.topology.Replicas(0)[2].Name)
-			for range 6 {
-				if took := c.timed(everything()); took > time.Second {
-					t.Errorf("the read took %v", took)
+			for lag := time.Millisecond; lag < stream.DefaultShardWait; lag *= 6 {
+				lags.Store(true)
+				time.AfterFunc(lag, func() { lags.Store(false) })
+				if took := c.timed(everything()); took > lag+time.Second {
+					t.Errorf("beside a lag of %v, the read took %v", lag, took)
 				}
 			}
+		})
+	}
+}
+
+func TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind(t *testing.T) {
+	for name, applied := range map[string][3]uint64{"the sound one": {9, 8, 9}, "the odd one": {8, 9, 9}} {
+		s := plain(20, 1, 1)
+		s.data.shift(0, 7)
+		s.data.applied = func(replica int) uint64 { return applied[replica] }
+		scenario(t, name, s, func(_ *testing.T, c *cluster) {
+			c.kill(c.topology.Replicas(0)[2].Name)
+			c.requireNoQuorum(nil)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -42,26 +43,29 @@ func buildWithoutFences(t *testing.T) string {
 		Build(t, "kestrelgrid.example/sluice/cmd/sluice")
 }
 
-// requireUnited runs exports while one replica of each shard is frozen, and another lags behind the third.
-// It requires that the lag lasts, and that the leaves have met it.
-func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, frozen rune, exports func()) {
+// requireUnited repeats exports until a leaf has paired the lagging replica of a shard with another one,
+// and so has had to unite them. It requires that the lag lasts.
+func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, whole rune, exports func()) {
 	t.Helper()
-	whole := 'a' + 'b' + 'c' - lagging - frozen
-	c.AwaitReady(append(storage(shards, whole), storage(shards, frozen)...)...)
-	whileFrozen(c, storage(shards, frozen), exports)
+	fetches := func() (sum float64) {
+		for _, node := range c.State().Nodes {
+			if !strings.HasPrefix(node.Name, "storage-") {
+				sum += c.Metric(node.Name, "sluice_witness_fetches_total")
+			}
+		}
+		return sum
+	}
+	c.AwaitReady(append(storage(shards, whole), storage(shards, 'a'+'b'+'c'-lagging-whole)...)...)
+	e2e.Eventually(t, func() error {
+		if exports(); fetches() == 0 {
+			return errors.New("no leaf has found that two replicas differ")
+		}
+		return nil
+	})
 	for shard, name := range storage(shards, lagging) {
 		if applied(c, name) >= applied(c, storage(shards, whole)[shard]) {
 			t.Errorf("%s has missed nothing", name)
 		}
-	}
-	fetches := 0.0
-	for _, node := range c.State().Nodes {
-		if !strings.HasPrefix(node.Name, "storage-") {
-			fetches += c.Metric(node.Name, "sluice_witness_fetches_total")
-		}
-	}
-	if fetches == 0 {
-		t.Error("no leaf has found that two replicas differ")
 	}
 }
 
@@ -101,9 +105,19 @@ func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 						"--start", "0", "--end", "9.999", "--step", "10", "--agg", agg, "--format", "none")
 				}
 			}
+			requireUnited(t, c, 1, order[2], order[1], exports)
+
+			// Only one replica that answers now has the last writes. They are neither shown nor left out.
+			whileFrozen(c, storage(1, order[0]), func() {
+				c.Sluice("export", append(query, "none", "--shard-wait", "3s")...).Exited(1, "two replicas of shard 0 that agree")
+			})
 			exports()
-			requireUnited(t, c, 1, order[2], order[0], exports)
-			exports()
+
+			// As soon as the lagging replica can catch up, the read needs no third.
+			whileFrozen(c, storage(1, order[0]), func() {
+				time.AfterFunc(time.Second, func() { board.part(nil) })
+				exports()
+			})
 		})
 	}
 }
@@ -153,7 +167,7 @@ func TestMissedWritesAreExportedThroughSmallServers(t *testing.T) {
 
 	want := gridReference(dayMinutes)
 	began = time.Now()
-	requireUnited(t, c, shards, 'c', 'a', func() { requireGrid(t, c, want) })
+	requireUnited(t, c, shards, 'c', 'b', func() { requireGrid(t, c, want) })
 	t.Logf("exported %+v in %v", want, time.Since(began))
 	for _, name := range []string{"root-0", "mid-0", "leaf-1"} {
 		if usage, ok := c.Usage(name); ok {
