@@ -49,9 +49,10 @@ type call struct {
 	// payloadAt is where the items begin in the last attempt's message.
 	payloadAt int
 	// unknown holds the series whose keys the leader has asked for, and the last attempt that carried each.
-	unknown   map[series.ID]int
-	keyBytes  int // of those
-	newSeries []newSeries
+	unknown  map[series.ID]int
+	keyBytes int // of those
+	// newSeries are those that their senders' quotas have allowed, and that are not known to be saved yet.
+	newSeries []*charge
 
 	// Only the worker changes spans. It holds the shard's lock to change which requests they name.
 	spans []sentSpan
@@ -133,6 +134,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return true, nil
 	}
 
+	defer c.shard.charges.endAttempt(c.shard.charges.beginAttempt())
 	sentAt := time.Now()
 	reply, err := c.sendCounted(ctx, to, message)
 	took := time.Since(sentAt)

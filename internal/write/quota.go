@@ -6,18 +6,10 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/token"
 )
 
 // A shard cannot begin a series without its key, and asks for the keys that it lacks. So a server learns there which
 // series are new, at no cost to any other write, and holds a sender to its limit by taking those items back.
-
-// A newSeries is one that a sender's quota has allowed, and that is not known to be saved yet.
-type newSeries struct {
-	id    series.ID
-	quota *token.SeriesQuota
-	taken token.Minute
-}
 
 // overLimit holds the series that each span's sender may not begin.
 type overLimit map[*sentSpan]map[series.ID]bool
@@ -31,9 +23,8 @@ func (c *call) allowNew(s *sentSpan, id series.ID, refused overLimit) bool {
 	if refused[s][id] {
 		return false
 	}
-	taken, ok := quota.Take()
-	if ok {
-		c.newSeries = append(c.newSeries, newSeries{id, quota, taken})
+	if charge := c.shard.charges.take(quota, id); charge != nil {
+		c.newSeries = append(c.newSeries, charge)
 		return true
 	}
 	if refused[s] == nil {
@@ -77,21 +68,25 @@ func (s *span) refuseNew(refused map[series.ID]bool) {
 
 // settleSaved counts the new series whose keys the last attempt has carried.
 func (c *call) settleSaved() {
+	var saved []*charge
 	unsent := c.newSeries[:0]
 	for _, s := range c.newSeries {
 		if c.unknown[s.id] == c.attempts {
-			s.quota.Settle(s.taken, true)
+			saved = append(saved, s)
 		} else {
 			unsent = append(unsent, s)
 		}
 	}
 	c.newSeries = unsent
+	c.shard.charges.settleSaved(saved)
 }
 
 // settleRest gives back the series of requests that have failed, unless an attempt without a reply may have saved them.
 func (c *call) settleRest() {
-	for _, s := range c.newSeries {
-		s.quota.Settle(s.taken, c.pinned)
+	if c.pinned {
+		c.shard.charges.settleUnanswered(c.newSeries)
+	} else {
+		c.shard.charges.settleUnsaved(c.newSeries)
 	}
 	c.newSeries = nil
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -99,6 +101,67 @@ func TestRetriesDuringAnOutageDoNotUseUpALimit(t *testing.T) {
 		}
 		f.change(0, func(*fakeShard) { f.intercept = nil })
 		if result, err := write(scrape(0, 10, 1, 1)...); err != nil || result.Saved != 10 {
+			t.Errorf("%v: %v", result, err)
+		}
+	})
+}
+
+// The leader tells each of the calls that the series are new. The slower answers arrive after the first call has saved them.
+func TestCallsSideBySideCountEachNewSeriesOnce(t *testing.T) {
+	for _, lag := range []time.Duration{0, 10 * commitTime} {
+		withCluster(t, 1, func(f *fakeCluster) {
+			const meters, requests = 1000, 16
+			f.limitCalls(20_000)
+			var calls, running, mostRunning atomic.Int64
+			f.intercept = func(_ context.Context, _ *topology.Node, answer func() []byte) ([]byte, error) {
+				mostRunning.Store(max(mostRunning.Load(), running.Add(1)))
+				defer running.Add(-1)
+				reply := answer()
+				time.Sleep(commitTime + time.Duration(calls.Add(1)%3)*lag)
+				return reply, nil
+			}
+			write := f.limitedTo(meters)
+			var senders sync.WaitGroup
+			for at := range int64(requests) {
+				senders.Go(func() {
+					if result, err := write(scrape(0, meters, at, 1)...); err != nil || result.Saved != meters {
+						t.Errorf("with a lag of %v, %d of %d samples are saved: %v", lag, result.Saved, meters, err)
+					}
+				})
+			}
+			if senders.Wait(); mostRunning.Load() < 2 {
+				t.Error("the calls ran one at a time")
+			}
+			if result, err := write(scrape(meters, 1, 0, 1)...); err != nil || result.Refused != 1 {
+				t.Errorf("a series beyond the limit gets %v, %v", result, err)
+			}
+			synctest.Wait()
+			if left := len(f.currentTable().queue(wire.Samples, 0).shard.charges.byKey); left > 0 {
+				t.Errorf("the server still remembers %d series", left)
+			}
+		})
+	}
+}
+
+// A leader that has lost its followers asks for keys, and then never answers. It may have saved the series.
+func TestRetriesOfAnUnansweredWriteCountEachNewSeriesOnce(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		write := f.limitedTo(10)
+		var asksForKeys sync.Once
+		f.change(0, func(*fakeShard) {
+			f.intercept = func(_ context.Context, _ *topology.Node, answer func() []byte) (reply []byte, err error) {
+				err = fault.New(fault.Unavailable, "no answer")
+				asksForKeys.Do(func() { reply, err = answer(), nil })
+				return reply, err
+			}
+		})
+		if result, err := write(scrape(0, 10, 1, 1)...); err == nil {
+			t.Fatalf("during the outage: %v", result)
+		}
+		time.Sleep(time.Minute)
+		f.change(0, func(*fakeShard) { f.intercept = nil })
+		f.mustSave(scrape(100, 1, 1, 1)...)
+		if result, err := write(scrape(0, 11, 1, 1)...); err != nil || result.Saved != 10 || result.Refused != 1 {
 			t.Errorf("%v: %v", result, err)
 		}
 	})

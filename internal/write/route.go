@@ -44,6 +44,8 @@ type shard struct {
 	// isOld is for wire.CallWrite.
 	isOld [topology.Replicas]atomic.Bool
 
+	charges chargeBook
+
 	mu    sync.Mutex
 	route route
 }
