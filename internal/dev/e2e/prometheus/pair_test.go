@@ -92,9 +92,7 @@ func TestSendersAPairCountsEachCounterOnce(t *testing.T) {
 			}
 		}
 	}
-	load := e2e.Command(t, "import", "--server", cluster.URL, "--label-column=feeder", "--label-column=meter", "--label-column=_replica", "-")
-	load.Stdin = strings.NewReader(rows.String())
-	e2e.Finish(t, load).Succeeded()
+	importCounters(t, cluster, rows.String())
 
 	counter := e2e.Snippets(t, "docs/senders.md", "promql")[1].Text
 	points := rangeQuery(t, cluster.URL, counter, (start+300)*1000, (start+hour-60)*1000, 60_000).samples(t)
@@ -106,4 +104,39 @@ func TestSendersAPairCountsEachCounterOnce(t *testing.T) {
 	if len(points) != 55 {
 		t.Errorf("%d points, want 55", len(points))
 	}
+}
+
+// Each meter's register jumps every 15 minutes, and the two servers scrape 30 s apart, so their windows see different jumps.
+// A query that picks a copy by its rate counts too many of them.
+func TestSendersAPairDoesNotOverstateACounterThatJumps(t *testing.T) {
+	t.Parallel()
+	cluster, _ := up(t)
+	const start, meters, period, length = 1767225600, 60, 900, 4 * 3600
+	var rows strings.Builder
+	rows.WriteString("timestamp,feeder,meter,_replica,grid_energy_total\n")
+	for replica, lag := range map[string]int{"a": 7, "b": 37} {
+		for meter := range meters {
+			for at := lag; at < length+period; at += 60 { // each meter gains 1 a second on average
+				fmt.Fprintf(&rows, "%d,f1,m%d,%s,%d\n", start+at, meter, replica, 100_000+period*((at+meter*period/meters)/period))
+			}
+		}
+	}
+	importCounters(t, cluster, rows.String())
+
+	counter := e2e.Snippets(t, "docs/senders.md", "promql")[1].Text
+	points := rangeQuery(t, cluster.URL, counter, (start+600)*1000, (start+length+300)*1000, 300_000).samples(t)
+	var sum float64
+	for _, point := range points {
+		sum += math.Float64frombits(point.bits)
+	}
+	if mean := sum / (length / 300); math.Abs(mean/meters-1) > 0.001 {
+		t.Errorf("the mean rate is %v, want %d", mean, meters)
+	}
+}
+
+func importCounters(t *testing.T, cluster *e2e.Cluster, rows string) {
+	t.Helper()
+	load := e2e.Command(t, "import", "--server", cluster.URL, "--label-column=feeder", "--label-column=meter", "--label-column=_replica", "-")
+	load.Stdin = strings.NewReader(rows)
+	e2e.Finish(t, load).Succeeded()
 }
