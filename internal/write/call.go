@@ -78,6 +78,8 @@ func (c *call) deliver() {
 	alarm := time.AfterFunc(patience, func() { c.shedWhileStalled(ctx, cancel) })
 	defer alarm.Stop()
 	defer c.settleRest()
+	watch := refusalWatch{call: c}
+	defer watch.stop()
 
 	backoff := timing.Backoff{Min: minPause, Max: maxPause}
 	for {
@@ -89,7 +91,10 @@ func (c *call) deliver() {
 		if !c.hasSpans() && progress {
 			return
 		}
-		if !progress {
+		if progress {
+			watch.stop()
+		} else {
+			watch.start(ctx)
 			timing.Sleep(ctx, backoff.Next())
 		}
 	}

@@ -316,7 +316,8 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	if fault.Is(err, fault.ShardUnavailable) && wire.KindOf(request) != wire.Locate || fault.ReasonOf(err) == fault.Split {
+	isRefused := fault.Is(err, fault.ShardUnavailable) || fault.Is(err, fault.MemoryBudget)
+	if isRefused && wire.KindOf(request) != wire.Locate || fault.ReasonOf(err) == fault.Split {
 		c.refusals[replica] = fault.From(err).Message
 	}
 	if err == nil && reply.Leader != wire.NoLeader {

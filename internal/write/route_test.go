@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -156,4 +157,31 @@ func TestALikelyLeaderThatIsSilentDelaysTheFirstWriteOnlyUntilItIsOverdue(t *tes
 			t.Errorf("the write took %v", time.Since(began))
 		}
 	})
+}
+
+// A leader whose disk hangs cannot learn that it is deposed, and may refuse each attempt long before that is overdue.
+func TestLeavesADeposedLeaderThatRefusesEachAttemptAtOnce(t *testing.T) {
+	for name, refuse := range map[string]func() ([]byte, error){
+		"busy": func() ([]byte, error) {
+			return wire.WriteReply{Outcome: wire.Busy, Leader: 0, Term: 1}.Append(nil), nil
+		},
+		"out of memory": func() ([]byte, error) { return nil, fault.New(fault.MemoryBudget, "no room") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 1, func(f *fakeCluster) {
+				f.mustSave(one(keyOf(1), 1, 1))
+				f.change(0, func(s *fakeShard) { s.leader, s.term = 1, 2 })
+				f.intercept = func(_ context.Context, to *topology.Node, answer func() []byte) ([]byte, error) {
+					if to.Replica == 0 {
+						return refuse()
+					}
+					return answer(), nil
+				}
+				began := time.Now()
+				if f.mustSave(one(keyOf(1), 2, 1)); time.Since(began) > minOverdue+2*maxPause {
+					t.Errorf("the write took %v", time.Since(began))
+				}
+			})
+		})
+	}
 }
