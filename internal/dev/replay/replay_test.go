@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 	"weak"
+
+	"kestrelgrid.example/sluice/internal/dev/long"
 )
 
 // sources each describe an outcome that Go leaves to chance.
@@ -113,6 +115,7 @@ func TestTheSeedDecidesAllThatGoLeavesToChance(t *testing.T) {
 		fmt.Print(outcomes)
 		return
 	}
+	long.Only(t)
 	program := Build(t)
 	run := func(seed uint64) map[string]string {
 		output, err := program.Run(t.Context(), t.Name(), seed)

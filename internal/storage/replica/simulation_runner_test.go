@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/dev/replay"
 )
 
@@ -32,17 +33,20 @@ func runSchedules(t *testing.T, count, enough uint64, simulate simulation, event
 	if testing.Short() {
 		count = enough / 10
 	}
-	var seeds []uint64
-	for i := range count {
-		seeds = append(seeds, *firstSeed+i)
-	}
-	total := runSeeds(t, simulate, seeds...)
+	total := runSeeds(t, simulate, firstSeeds(count)...)
 	// A simulation in which nothing happens would pass.
 	for _, event := range events {
 		if total[event] == 0 && count >= enough && *onlySeed == 0 {
 			t.Errorf("no schedule had %q", event)
 		}
 	}
+}
+
+func firstSeeds(count uint64) (seeds []uint64) {
+	for i := range count {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	return seeds
 }
 
 // runSeeds runs the schedules of the seeds, or only that of the flag -seed, and adds up their events.
@@ -57,11 +61,14 @@ func runSeeds(t *testing.T, simulate simulation, seeds ...uint64) map[string]int
 	if *onlySeed != 0 {
 		seeds = []uint64{*onlySeed}
 	}
-	if replay.IsPossible() && !*threads {
+	if long.Wanted() && replay.IsPossible() && !*threads { // the quick tests need no second build
 		simulate = inProcessOf(replay.Build(t))
-	} else {
-		defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
 	}
+	return runInParallel(t, simulate, seeds)
+}
+
+func runInParallel(t *testing.T, simulate simulation, seeds []uint64) map[string]int {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
 	var mu sync.Mutex
 	total := map[string]int{}
 	var running errgroup.Group
@@ -121,12 +128,22 @@ func holdDeepStack(ctx context.Context, frames int) byte {
 	return frame[frames/2]
 }
 
+// The seeded runtime runs one goroutine at a time, and so cannot show a bug that needs two at once.
+func TestSchedulesOnThreads(t *testing.T) {
+	if long.Short() {
+		t.Skip("the quick tests and the race detector run every simulation on the ordinary runtime")
+	}
+	t.Run("one shard", func(t *testing.T) { runInParallel(t, simulate, firstSeeds(100)) })
+	t.Run("healing", func(t *testing.T) { runInParallel(t, simulateHealing, firstSeeds(20)) })
+	t.Run("growing", func(t *testing.T) { runInParallel(t, simulateGrowing, firstSeeds(40)) })
+}
+
 var replays = flag.Uint64("replays", 4, "how many schedules of each simulation are run twice, and compared")
 
 // A trace has the time of every step to the microsecond, and the delay of a message depends on its bytes and on the
 // time at which it is sent. So the least difference between two runs soon shows in their traces.
 func TestASeedGivesTheSameTraceTwice(t *testing.T) {
-	if !replay.IsPossible() {
+	if long.Only(t); !replay.IsPossible() {
 		t.Skip("this build runs the simulations on the ordinary runtime")
 	}
 	program := replay.Build(t)
