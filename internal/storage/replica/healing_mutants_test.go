@@ -23,6 +23,9 @@ func TestMovesCatchMutants(t *testing.T) {
 		"a failed seal is no fault":      {"TestAStoreThatCannotWriteIsADiskFailure", "status.go", "return s.store.Load().SealFailure()", "return nil"},
 		"a successor confirms a guess":   {"TestTheSuccessorsOfHeirsDoNotConfirmTheirGuess", "../heal/settings.go", "shard >= t.File().FirstShards()", "false"},
 
+		"only the longer log is fetched": {"TestAStoreIsCopiedOnceThoughTheOtherPeerTrimsItsLogMeanwhile", "raft/replication.go",
+			"fillsGap := gapEnd >", "fillsGap := false && gapEnd >"},
+
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
 		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},
 		"a parent that is cut releases":   {underWay, "bequest.go", "err != nil || b.hasCutOff(req.Seat.Shard)", "err != nil"},

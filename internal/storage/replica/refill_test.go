@@ -281,3 +281,33 @@ func TestAReplicaThatWaitsForARefillAnswersReads(t *testing.T) {
 		s.expect(want, C)
 	})
 }
+
+// Only the source keeps its log for a copy. The other peer trims its own, and tells the replica so.
+func TestAStoreIsCopiedOnceThoughTheOtherPeerTrimsItsLogMeanwhile(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	for name, fallBehind := range map[string]func(*shard){
+		"an empty disk": func(s *shard) { s.wipe(C) },
+		"an old store":  func(s *shard) { s.stop(C) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{limits: sizedLimits, preferred: new(A)}, func(s *shard) {
+				s.saveMergedDays(2)
+				fallBehind(s)
+				size := s.storeOf(A).Stats().DiskBytes
+				s.repeatWrites(2 * size) // which is more than a log is kept of
+				s.flush(A, B)
+				resume := s.impose(true, func(r route) bool { return r.method == "reply to "+wire.Snapshot })
+				s.start(C)
+				s.awaitEvery(time.Millisecond, "lent", func() bool { return s.count(wire.Snapshot) > 0 })
+				s.repeatWrites(2 * size)
+				s.flush(A, B)
+				resume()
+				s.awaitReady(C)
+				if copies := strings.Count(s.trace.String(), "refilling the store"); copies != 1 {
+					s.t.Errorf("the store was copied %d times", copies)
+				}
+			})
+		})
+	}
+}

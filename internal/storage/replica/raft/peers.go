@@ -32,6 +32,10 @@ type peer struct {
 	fetched Position
 	// withheld says that its last reply to a fetch brought none of the entries that it has. It may be unable to read them.
 	withheld bool
+	// trimmed is the index after which its log begins, if its last Append or reply to a Fetch said that this replica needs earlier ones.
+	// Otherwise it is 0. supplies says that this replica took what it offered then, or would have with a store that reached trimmed.
+	trimmed  uint64
+	supplies bool
 }
 
 // peers holds one for each seat. That of the replica's own stays zero.
