@@ -107,7 +107,7 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 	best := slices.MaxFunc(append(seated, Survey{}), func(a, b Survey) int {
 		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
 	})
-	named := s.nodes
+	laidOut, named := *s, s.nodes
 	for seat, id := range best.Nodes {
 		if node := cfg.Topology.NodeByID(uint64(id)); node != nil {
 			named[seat] = node
@@ -121,7 +121,28 @@ func (cfg Config) followBestLog(ctx context.Context, s *shardSurvey, kept raft.F
 			s.surveys[seat], s.errs[seat] = Survey{}, errors.New("another node has its seat")
 		}
 	}
+	for seat, v := range laidOut.surveys {
+		if v.IsGuest && !v.Founding.Excludes(kept) && s.isOutdoneBy(seat, v) {
+			s.nodes[seat], s.surveys[seat], s.errs[seat] = laidOut.nodes[seat], v, nil
+		}
+	}
 	return s
+}
+
+// isOutdoneBy reports whether a guest has entries that no surveyed replica has, and can take a seat at no cost.
+//
+// If the layout gives it that seat, it may have stood in there, and have missed a record that the map has since forgotten.
+// No log then names it, and yet it may hold the only copy of saved writes.
+func (s *shardSurvey) isOutdoneBy(seat int, guest Survey) bool {
+	if guest.Last.Index == 0 || s.count(func(v Survey) bool { return !v.Last.Less(guest.Last) }) > 0 {
+		return false
+	}
+	if s.errs[seat] != nil {
+		return !s.isRunning(seat)
+	}
+	v := s.surveys[seat]
+	isEmpty := v.Last.Index == 0 && v.Lendable == 0
+	return isEmpty || !v.HasRecovered && v.History == guest.History && v.Lendable <= guest.Last.Index
 }
 
 func (cfg Config) surveyNodes(ctx context.Context, shard int, nodes [raft.Size]*topology.Node) *shardSurvey {

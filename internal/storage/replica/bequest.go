@@ -54,16 +54,33 @@ func (r *Replica) handleHeirs(method string, answer func(*bequest, context.Conte
 	})
 }
 
-// confirmedCut returns the shard's last cut, once two voters know of it. Until then, two that do not could show a
-// reader the child's series without the child's writes.
-func (b *bequest) confirmedCut() *placer.Cut {
-	var cut placer.Cut
-	v, note := b.view.Load(), b.store.Load().CutNote()
-	if note == nil || json.Unmarshal(note, &cut) != nil || v.confirmed < cut.Birth.Roster.Index {
+// A cutNote is what a parent's store keeps of its cuts. Each note repeats the earlier ones, because a map that has been
+// rebuilt or put back may have forgotten a cut of which the heirs have yet to hear, and only the parent can tell them.
+type cutNote struct {
+	placer.Cut
+	Earlier []placer.Cut `json:",omitempty"`
+}
+
+// cuts returns those that the store has a note of, the oldest first.
+func (b *bequest) cuts() []placer.Cut {
+	var note cutNote
+	if json.Unmarshal(b.store.Load().CutNote(), &note) != nil {
 		return nil
 	}
-	cut.In = v.History.ID
-	return &cut
+	return append(note.Earlier, note.Cut)
+}
+
+// confirmedCut returns the cut that has split off a child, once two voters know of it. Until then, two that do not could
+// show a reader the child's series without the child's writes.
+func (b *bequest) confirmedCut(child int) *placer.Cut {
+	v := b.view.Load()
+	for _, cut := range b.cuts() {
+		if cut.Child == child && cut.Birth.Roster.Index <= v.confirmed {
+			cut.In = v.History.ID
+			return &cut
+		}
+	}
+	return nil
 }
 
 // lacksCut reports whether the replica has all of its shard's log, as far as it knows, and not the layout's last cut.
@@ -147,7 +164,7 @@ func (b *bequest) hasCutOff(child int) bool { return !b.store.Load().Residue().H
 
 func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
 	var cut *placer.Cut
-	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(); return cut != nil }) != nil || cut.Child != child {
+	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(child); return cut != nil }) != nil {
 		return nil, fault.New(fault.Unavailable, "the replica that it copies cannot confirm the cut")
 	}
 	return cbor.Marshal(heir.News{Cut: cut})

@@ -47,7 +47,7 @@ func (c *cutter) step() {
 	t, source := c.nodes.Snapshot(), c.store.Load()
 	switch held, due := source.Residue().Modulus, t.Placement().Residue(c.shard).Modulus; {
 	case held > due:
-		if cut := c.confirmedCut(); cut != nil {
+		if cut := c.confirmedCut(c.shard + held/2); cut != nil { // the last
 			c.loop.start(&c.recording, "recording a cut", func() error { return c.record(cut) })
 		}
 	case !c.mayPropose():
@@ -191,7 +191,7 @@ func (c *cutter) append(cut *placer.Cut) error {
 	if !c.mayPropose() || status.Last != cut.Birth.After || moved.Remainder != cut.Child {
 		return errors.New("the log has gone on meanwhile")
 	}
-	note, err := json.Marshal(cut)
+	note, err := json.Marshal(cutNote{*cut, c.cuts()})
 	if err == nil {
 		c.loop.logger.Info("the shard is split", "keeps", kept, "gives", moved)
 		c.propose(source.CutCommand(kept.Modulus, note))

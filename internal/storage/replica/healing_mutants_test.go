@@ -26,6 +26,10 @@ func TestMovesCatchMutants(t *testing.T) {
 		"only the longer log is fetched": {"TestAStoreIsCopiedOnceThoughTheOtherPeerTrimsItsLogMeanwhile", "raft/replication.go",
 			"fillsGap := gapEnd >", "fillsGap := false && gapEnd >"},
 
+		"an override takes no guest": {"TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten", "../override/survey.go",
+			" && s.isOutdoneBy(seat, v)", " && false"},
+		"a parent keeps only its last cut": {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
+
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
 		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},
 		"a parent that is cut releases":   {underWay, "bequest.go", "err != nil || b.hasCutOff(req.Seat.Shard)", "err != nil"},

@@ -149,7 +149,7 @@ func (s *session) publish() {
 			v.ledFrom = old.ledFrom
 		}
 	}
-	v.blocked = v.blocked && !v.isGuest || v.obstacle == raft.OtherFounding
+	v.blocked = v.blocked && !v.isGuest || v.obstacle == raft.OtherFounding || v.obstacle == raft.MapOlder
 	v.caughtUp, v.behind = s.readiness.isCaughtUp(&v), s.readiness.isBehind(&v)
 
 	if old != nil && *old == v {
