@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,11 +131,7 @@ func (h *healing) chooseMoves() []func() {
 func (h *healing) linger() { h.pass(logUniform(h.random, time.Second, 3*h.healAfter)) }
 
 func (h *healing) remember() {
-	var disks []*vfs.MemFS
-	for i := range h.machines {
-		disks = append(disks, h.backup(i))
-	}
-	h.copies, h.pastLayouts = append(h.copies, disks), append(h.pastLayouts, h.layouts[0].Snapshot().Layout())
+	h.copies, h.pastLayouts = append(h.copies, h.backUpAll()), append(h.pastLayouts, h.layouts[0].Snapshot().Layout())
 }
 
 func (h *healing) someHolder() int {
@@ -168,11 +165,7 @@ func (h *healing) counted() (counted [][]int, ok bool) {
 	for shard, mark := range marks {
 		rosters := []raft.Roster{mark}
 		for _, m := range h.machines {
-			v := m.lastView
-			if m.replica != nil {
-				v = m.replica.session.Load().view.Load()
-			}
-			if v != nil && v.LastRoster.Index > mark.Index && slices.ContainsFunc(mark.Nodes[:], func(id raft.NodeID) bool { return id == v.Node }) {
+			if v := m.view(); v != nil && v.LastRoster.Index > mark.Index && slices.ContainsFunc(mark.Nodes[:], func(id raft.NodeID) bool { return id == v.Node }) {
 				rosters = append(rosters, v.Roster, v.LastRoster)
 			}
 		}
@@ -195,7 +188,8 @@ func (h *healing) counted() (counted [][]int, ok bool) {
 // claim reports whether a machine's disk may go bad, and if so takes it for bad.
 func (h *healing) claim(machine int) bool {
 	counted, ok := h.counted()
-	isOtherBad := func(i int) bool { return i != machine && h.spoiled[i] != nil }
+	behind := h.behindOverrides()
+	isOtherBad := func(i int) bool { return i != machine && (h.spoiled[i] != nil || slices.Contains(behind, i)) }
 	for _, members := range counted {
 		if slices.Contains(members, machine) && slices.ContainsFunc(members, isOtherBad) {
 			return false
@@ -208,6 +202,63 @@ func (h *healing) claim(machine int) bool {
 		h.expectDamageOn(machine)
 	}
 	return ok
+}
+
+// view returns how the machine's replica stands, or stood when it last ended. It is nil if none has ever run there.
+func (m *machine) view() *view {
+	if m.replica != nil {
+		return m.replica.session.Load().view.Load()
+	}
+	return m.lastView
+}
+
+// lastReseeds returns, by shard, the row with the latest reseed that any placer has accepted. It needs no quorum.
+func (h *healing) lastReseeds() map[int]raft.Row {
+	rows := map[int]raft.Row{}
+	for _, m := range h.machines {
+		if m.placer == nil {
+			continue
+		}
+		accepted, _ := m.placer.Accepted()
+		for shard, row := range accepted.Rows {
+			if len(row.Ancestors) > 0 && rows[shard].Reseed.Roster.Term < row.Reseed.Roster.Term { // a cut has no ancestors
+				rows[shard] = row.Row
+			}
+		}
+	}
+	return rows
+}
+
+// votersOf returns the machines that a reseed names, and those of them whose logs have yet to begin its history.
+func (h *healing) votersOf(r raft.Reseed) (voters, late []int) {
+	for i, m := range h.machines {
+		if seat := slices.Index(r.Roster.Nodes[:], raft.NodeID(m.node.ID())); seat >= 0 && seat != r.Roster.Out() {
+			if voters = append(voters, i); m.view() == nil || m.view().Last.Less(r.Roster.Position()) {
+				late = append(late, i)
+			}
+		}
+	}
+	return voters, late
+}
+
+// behindOverrides returns the voters that lack some of what an override has kept, or whose disks it sets aside.
+// The map counts them from its record on, but their disks are bad until they have copied the seed.
+func (h *healing) behindOverrides() (behind []int) {
+	for _, row := range h.lastReseeds() {
+		if row.Reseed.Lossless {
+			continue
+		}
+		_, late := h.votersOf(row.Reseed)
+		for _, i := range late {
+			v := h.machines[i].view()
+			if v == nil || v.Last.Index < row.Reseed.After.Index {
+				behind = append(behind, i)
+			} else if through, _ := row.Continues(v.History.ID); !row.IsCurrent(v.History.ID) && v.Commit.Index > through {
+				behind = append(behind, i)
+			}
+		}
+	}
+	return behind
 }
 
 func (h *healing) expectDamageOn(machine int) {
@@ -310,7 +361,28 @@ func (h *healing) dropMap() {
 	h.disturbances = append(h.disturbances, disturbance{raft.None, h.cutMap()})
 }
 
+// putMapBack may make the map forget a reseed that only some of its voters have joined. The next override then sets the
+// others' disks aside, so those count as bad. The move is left out only if that could leave a sample without a sound copy.
 func (h *healing) putMapBack() {
+	synctest.Wait()
+	var bad []int
+	for _, row := range h.lastReseeds() {
+		voters, late := h.votersOf(row.Reseed)
+		if len(late) == 0 || len(late) == len(voters) {
+			continue
+		}
+		mayHaveDamage := func(i int) bool {
+			return !slices.Contains(late, i) && h.spoiled[i] != nil && (h.spoiled[i].passes > 0 || h.status(i).DamagedFiles > 0)
+		}
+		if slices.ContainsFunc(voters, mayHaveDamage) {
+			return
+		}
+		bad = append(bad, late...)
+	}
+	for _, i := range bad {
+		h.tally("the map forgets a reseed that some have joined")
+		h.spoiled[i] = cmp.Or(h.spoiled[i], &badDisk{replica: i})
+	}
 	h.note("the map goes back")
 	h.rewindMap(pick(h.random, h.copies...))
 }
@@ -444,6 +516,7 @@ func (h *healing) attend(turn int) {
 	}
 	if turn > 1 {
 		h.freeASpare()
+		h.emptyDisksThatAskForIt()
 	}
 	if turn == 0 || !h.isBlocked() {
 		return
@@ -456,6 +529,21 @@ func (h *healing) attend(turn int) {
 		}
 	}
 	h.operate()
+}
+
+// emptyDisksThatAskForIt follows the status of a replica whose history the map does not know.
+func (h *healing) emptyDisksThatAskForIt() {
+	for i := range h.machines {
+		shard := h.seatOf(i).Shard
+		if !strings.Contains(h.status(i).Waiting, emptyIt) || shard >= h.shards() {
+			continue
+		}
+		if peers := slices.DeleteFunc(h.holders(shard), func(j int) bool { return !h.areReady([]int{j}) }); len(peers) >= 2 {
+			h.note("a disk is emptied as its status asks", letter(i))
+			h.wipe(i)
+			h.start(i)
+		}
+	}
 }
 
 // freeASpare empties a retired voter's disk, if a pair has no other spare. It would wait for three voters.
