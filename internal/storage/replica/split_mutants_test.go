@@ -32,7 +32,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 			"c.placers.Do(ctx, placer.Request{Shard: c.shard})", "(placer.Reply{}), error(nil)"},
 		"an entry comes before the cut": {"TestAnElectionInThePauseCallsTheCutOff", "cutter.go",
 			"status.Last != cut.Birth.After", "status.Last.Index == 0"},
-		"one voter tells of a cut":            {"TestACutOfWhichOneVoterKnowsIsNotRecorded", "bequest.go", " || v.confirmed < cut.Birth.Roster.Index", ""},
+		"one voter tells of a cut":            {"TestACutOfWhichOneVoterKnowsIsNotRecorded", "bequest.go", " && cut.Birth.Roster.Index <= v.confirmed", ""},
 		"an open scan ends as if whole":       {"TestACutFailsTheScansThatExpectTheWholeShard", "scan.go", "cmp.Or(s.checkCut(), err)", "cmp.Or(err)"},
 		"a series that has just moved is bad": {"TestANewSeriesThatACutOvertakesIsNotRefused", "write.go", "; isLate {", "; isLate && false {"},
 		"no heir is sure":                     {"TestTwoHeirsBeginWithoutOneThatDiesAtTheCut", "raft/birth.go", "if isSure {", "if false {"},
