@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"text/tabwriter"
 	"time"
@@ -163,7 +164,7 @@ func holdForCopy(cmd *cobra.Command, in *repository.Repository, name string) err
 	if name == "" || len(name) > result.MaxJobName || !utf8.ValidString(name) {
 		return usagef("--hold needs a name of 1 to %d bytes of UTF-8", result.MaxJobName)
 	}
-	if _, err := in.Backups(cmd.Context()); err != nil { // a place without any would keep nothing
+	if _, err := inventoryOf(cmd, in); err != nil { // a place without any would keep nothing
 		return err
 	}
 	holder := "copy:" + name // which is no cluster's, and no date
@@ -174,22 +175,35 @@ func holdForCopy(cmd *cobra.Command, in *repository.Repository, name string) err
 	return nil
 }
 
+// inventoryOf only warns a client that may not list, since it can still work on the backups that the catalog names.
+func inventoryOf(cmd *cobra.Command, from *repository.Repository) (repository.Inventory, error) {
+	in, err := from.Inventory(cmd.Context())
+	if errors.Is(err, repository.ErrMayNotList) {
+		cmd.PrintErrf("sluice: warning: %v\n", repository.ErrMayNotList)
+		return in, nil
+	}
+	return in, err
+}
+
 func listBackups(cmd *cobra.Command, from *repository.Repository) error {
-	head, err := from.Backups(cmd.Context())
+	in, err := inventoryOf(cmd, from)
 	if err != nil {
 		return err
 	}
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "RUN\tBEGAN\tFINISHED\tDAYS\tSAMPLES\tSIZE\tWRITTEN\tCLUSTER")
-	for _, b := range head.Backups {
+	fmt.Fprintln(table, "RUN\tBEGAN\tFINISHED\tDAYS\tSAMPLES\tSIZE\tWRITTEN\tCLUSTER\tNAME")
+	for _, b := range in.All() {
 		began := "unknown"
 		if !b.Began.IsZero() {
 			began = utcText(b.Began.UnixMilli())
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", b.Run, began, utcText(b.Finished.UnixMilli()),
-			b.Days, b.Samples, byteSize(b.Bytes), byteSize(b.Written), fault.Printable(b.Cluster))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", b.Run, began, utcText(b.Finished.UnixMilli()),
+			b.Days, b.Samples, byteSize(b.Bytes), byteSize(b.Written), fault.Printable(b.Cluster), fault.Printable(b.Name()))
 	}
-	for _, holder := range head.Holders {
+	for _, b := range in.Doubtful {
+		cmd.PrintErrf("sluice: %s does not list %s, so only `sluice restore --backup` takes it\n", catalog.HeadName, b.Name())
+	}
+	for _, holder := range in.Holders {
 		cmd.PrintErrf("sluice: the archive of %s may read the day files of runs up to %d\n", fault.Printable(holder.ID), holder.Through)
 	}
 	return table.Flush()

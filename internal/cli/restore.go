@@ -45,6 +45,7 @@ Exit status: 0 complete, 1 failed or some samples refused, 2 wrong usage,
 	flags := cmd.Flags()
 	flags.StringVar(&f.from, "from", "", "`place` of the backups: s3://BUCKET/PREFIX, or a folder")
 	flags.StringVar(&f.asOf, "as-of", "", "take the last backup that had finished by this `time`")
+	flags.StringVar(&f.job.Backup, "backup", "", "take the backup with this `name` or run number, as sluice backup --list shows them")
 	flags.StringArrayVar(&f.job.Match, "match", nil, "PromQL series `selector`; repeat it for the union (default: all series)")
 	flags.BoolVar(&f.job.Replace, "replace", false, "replace saved values at the same series and times")
 	flags.BoolVar(&f.job.DryRun, "dry-run", false, "name the backup and count the samples; save nothing")
@@ -53,12 +54,13 @@ Exit status: 0 complete, 1 failed or some samples refused, 2 wrong usage,
 	flags.Lookup("all-time").Usage = "all the time that the backup has (the default)"
 	flags.Lookup("tz").Usage = "time `zone` of dates, such as Europe/Oslo (default UTC)"
 	_ = cmd.MarkFlagRequired("from") // the flag exists
+	cmd.MarkFlagsMutuallyExclusive("as-of", "backup")
 	return cmd
 }
 
 func (f *restoreFlags) resolve(cmd *cobra.Command) (err error) {
 	// An unset variable in a script must not widen a restore, which revives deleted samples.
-	for _, name := range []string{"as-of", "day", "start", "end"} {
+	for _, name := range []string{"as-of", "backup", "day", "start", "end"} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
 			return usagef("--%s is empty", name)
 		}

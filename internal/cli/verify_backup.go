@@ -23,7 +23,7 @@ func findRepository(cmd *cobra.Command, path string, servers *serverFlags) *repo
 		return nil
 	}
 	if _, err := from.Folder.Size(cmd.Context(), catalog.HeadName); errors.Is(err, fs.ErrNotExist) {
-		if _, err := from.Backups(cmd.Context()); !errors.Is(err, repository.ErrHeadLost) {
+		if _, err := from.Inventory(cmd.Context()); !errors.Is(err, repository.ErrHeadLost) {
 			return nil
 		}
 	} else if err != nil {
@@ -43,7 +43,7 @@ func verifyBackups(cmd *cobra.Command, from *repository.Repository, servers *ser
 		}
 		defer tasks.Client.Close()
 	}
-	head, err := from.Backups(ctx)
+	in, err := inventoryOf(cmd, from)
 	if err != nil {
 		return err
 	}
@@ -52,13 +52,13 @@ func verifyBackups(cmd *cobra.Command, from *repository.Repository, servers *ser
 		return err
 	}
 	bar := newBar(cmd, false, "read", progressbar.OptionShowBytes(true))
-	err = cmp.Or(backup.Verify(ctx, from, head.Backups, runner, func(bytes int64) { _ = bar.Add64(bytes) }), runner.Close(ctx))
+	err = cmp.Or(backup.Verify(ctx, from, in.All(), runner, func(bytes int64) { _ = bar.Add64(bytes) }), runner.Close(ctx))
 	_ = bar.Clear()
-	latest, _ := head.Latest()
+	latest, _ := in.Latest()
 	if err := cmp.Or(err, minimum.Check(series.Totals{Samples: latest.Samples})); err != nil {
 		return fmt.Errorf("%v: %w", from, err)
 	}
-	for _, b := range head.Backups {
+	for _, b := range in.All() {
 		fmt.Fprintln(cmd.OutOrStdout(), describeBackup(b))
 	}
 	if tasks.Client == nil {

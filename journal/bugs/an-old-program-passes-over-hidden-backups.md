@@ -1,6 +1,6 @@
 # Backups stay hidden once cbf88cf3 has added to an older catalog
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** its author, while fixing [the choice of the latest backup](catching-up-an-older-catalog-missed-cases.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** cbf88cf3 uses the hidden runs' numbers again, and the head can list only numbers that rise with time.
 
-**Fix.** Only in part. A manifest counts as a backup if the head lists one that finished later and has no higher number. `--list`, `verify`, restores and `--keep` add those in memory. They are never stored, since holders and cbf88cf3's `--keep` go by numbers. For the same reason their days are written and not attached, and their restore permits no take-over.
+**Fix.** A restore [asks between such backups](../asking-between-backups.md), and `--keep` spares them until they are too old.
 
-**Still open.** If cbf88cf3's first runs fail, they use up numbers, and the hidden backups with those look like runs that gave way. Those must not be listed: one may write its manifest after `--keep` has removed its files. And without the right to list, no later manifest can be found.
+An earlier fix counted a manifest as a backup if the head listed one that had finished later and had no higher number. That missed the backups whose numbers cbf88cf3 had used up in failed runs, took a run that gave way for the latest backup if the head was older or lost, and saw nothing without the right to list.
 
-**Test.** `TestBackupsThatAnOldProgramPassedOverAreListed` and `TestKeepGoesByTheAgeOfBackupsThatWerePassedOver` in `internal/transfer/backup` pass. `TestBackupsThatAnOldProgramPassedOverAfterFailuresAreListed` is expected to fail.
+**Test.** `TestBackupsThatAnOldProgramPassedOverAfterFailuresAreListed` and `TestKeepGoesByTheAgeOfDoubtfulBackups` in `internal/transfer/backup`, `TestWhichBackupARestoreTakes` in `internal/transfer/restore`, `TestARestoreAsksBetweenBackupsThatTheCatalogDoesNotOrder` in `internal/dev/e2e/backup`, and `TestARestoreThatMayNotListNeedsABackupsName` in `internal/dev/e2e/bucket`.

@@ -15,7 +15,9 @@ package catalog
 import (
 	"cmp"
 	"io"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/dayfile"
@@ -66,16 +68,10 @@ type Backup struct {
 	// Bytes is the size of its day files, and Written that of those which the run has added.
 	Bytes   int64 `json:"bytes"`
 	Written int64 `json:"written_bytes"`
-	// TookOver is known only from the manifest.
-	TookOver bool `json:"-"`
-	// Unlisted says that the stored head lacks it, so that its Run may stand for another backup there.
-	Unlisted bool `json:"-"`
 }
 
-// PassedOver reports whether b was made after another backup without knowing of it, as its number shows.
-func (b Backup) PassedOver(other Backup) bool {
-	return b.Run <= other.Run && b.Finished.After(other.Finished)
-}
+// Name returns the name by which users choose b. Unlike its Run, no other backup has it.
+func (b Backup) Name() string { return strings.TrimSuffix(path.Base(b.Manifest), ".json") }
 
 // A Holder is a cluster whose archive may read any day file of the runs up to Through.
 // Only the holder knows which files it reads, so no other cluster removes any of them.
@@ -150,11 +146,19 @@ type Manifest struct {
 	TookOver bool `json:"took_over,omitempty"`
 	// RunBegan is when the run began, in milliseconds by the clock of Lineage.Now. Older manifests lack it.
 	RunBegan int64 `json:"run_began_ms,omitempty"`
+	// Origin repeats what the run has put into the head, in case an older head is put back. Older manifests lack it.
+	Origin *Origin `json:"origin,omitempty"`
+}
+
+// An Origin tells the copies of one cluster apart. Its fields are those of a Head.
+type Origin struct {
+	Copy  string            `json:"copy,omitempty"`
+	Hosts map[string]string `json:"hosts,omitempty"`
 }
 
 // Backup returns what the manifest tells of its entry in the head.
 func (m Manifest) Backup(run int, name string) Backup {
-	b := Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC(), Days: len(m.Days), TookOver: m.TookOver}
+	b := Backup{Run: run, Manifest: name, Cluster: m.Cluster, Finished: time.UnixMilli(m.Lineage.Now).UTC(), Days: len(m.Days)}
 	for _, day := range m.Days {
 		b.Samples, b.Bytes = b.Samples+day.Samples, b.Bytes+day.Bytes
 	}

@@ -27,6 +27,9 @@ func FolderOf(day int64) string { return path.Join(DaysFolder, Date(day)) }
 // NewManifestName returns a name that has never been used.
 func NewManifestName(run int) string { return newName(ManifestsFolder, run, "json") }
 
+// ManifestOf returns the manifest of the backup with that Name.
+func ManifestOf(name string) string { return ManifestsFolder + "/" + name + ".json" }
+
 // NewHoldRecordName returns a name that has never been used.
 func NewHoldRecordName(run int) string { return newName(HoldsFolder, run, "json") }
 

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
+	"kestrelgrid.example/sluice/internal/transfer/repository"
 )
 
 // A loss looks like a deletion. If a cluster that has lost data went on making backups,
@@ -43,7 +44,7 @@ func (r *backupRun) admit(ctx context.Context, head catalog.Head) error {
 	}
 	restore, isRestored := head.RestoreOf(r.cluster.Cluster)
 	isRestored = isRestored && restore.Finished.UnixMilli() >= r.began.Began &&
-		r.To.CheckLatest(ctx, head, restore.Run) == nil // release cbf88cf3 records the restore of any backup
+		r.To.CheckLatest(ctx, head, restore.Run) == nil // a head of release cbf88cf3 may record the restore of any backup
 	switch isOther := head.Cluster != r.cluster.Cluster; {
 	case isOther && !isRestored:
 		return fault.New(fault.BadRequest, "%v holds the backups of another cluster, %.64q; choose another place, "+
@@ -55,6 +56,9 @@ func (r *backupRun) admit(ctx context.Context, head catalog.Head) error {
 			"if it takes that one's place for good, add --take-over once", r.To, head.Cluster)
 	case len(head.Backups) == 0:
 		return nil
+	case head.Copy == repository.UnknownCopy:
+		return fault.New(fault.BadRequest, "%v/%s is an older copy from before a take-over, so it is unknown which copy of this cluster makes these backups; "+
+			"if it is this one, add --take-over once", r.To, catalog.HeadName)
 	case head.Copy != r.cluster.Copy:
 		return fault.New(fault.BadRequest, "%v holds the backups of another copy of this cluster, since its folder was copied or moved; "+
 			"choose another place, or if this one takes that one's place for good, add --take-over once", r.To)

@@ -175,7 +175,7 @@ func (r *backupRun) publish(ctx context.Context) (catalog.Backup, error) {
 	}
 	manifest := catalog.Manifest{
 		Cluster: r.cluster.Cluster, Lineage: ended, Days: r.draft.finishedDays(), Behind: r.unread.changed, DeletedThrough: deletedThrough(r.began),
-		TookOver: r.TakeOver, RunBegan: r.began.Now,
+		TookOver: r.TakeOver, RunBegan: r.began.Now, Origin: &catalog.Origin{Copy: r.cluster.Copy, Hosts: r.cluster.Hosts},
 	}
 	if err := r.review(manifest); err != nil {
 		return catalog.Backup{}, err

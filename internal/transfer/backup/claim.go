@@ -29,7 +29,7 @@ func newClaim(ctx context.Context, on *repository.Repository, admit func(*catalo
 			}
 		}
 		if head.RunID != id {
-			if _, err := on.CatchUp(ctx, head); err != nil {
+			if err := on.CatchUp(ctx, head); err != nil {
 				return err
 			}
 			if err := on.RecallHolds(ctx, head); err != nil {

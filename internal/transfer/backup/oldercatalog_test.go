@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
@@ -58,10 +58,10 @@ func (h *history) copyHead() (putBack func()) {
 	return func() { must(h.T, os.WriteFile(path, text, 0o600)) }
 }
 
-func (h *history) head() catalog.Head {
-	head, err := h.to.Backups(h.Context())
+func (h *history) head() repository.Inventory {
+	in, err := h.to.Inventory(h.Context())
 	must(h.T, err)
-	return head
+	return in
 }
 
 func (h *history) prune() { h.keep(0) }
@@ -75,7 +75,9 @@ func (h *history) keep(age time.Duration) {
 
 func (h *history) requireListed(want ...string) {
 	h.Helper()
-	if got := h.head().Backups; !slices.EqualFunc(got, want, func(b catalog.Backup, name string) bool { return b.Manifest == name }) {
+	got := h.head().All()
+	slices.SortStableFunc(got, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })
+	if !slices.EqualFunc(got, want, func(b catalog.Backup, name string) bool { return b.Manifest == name }) {
 		h.Fatalf("the backups are %v, want %v", got, want)
 	}
 }
@@ -107,22 +109,56 @@ func TestBackupsThatAnOldProgramPassedOverAreListed(t *testing.T) {
 	h.requireListed(h.supersede()...)
 }
 
-func TestKeepGoesByTheAgeOfBackupsThatWerePassedOver(t *testing.T) {
-	h := newHistory(t)
-	all := append(h.supersede(), h.backUp())
-	h.changeHolds(func(head *catalog.Head) { head.Release(repository.UnknownHolders) })
-	h.keep(time.Since(time.Time{}))
-	h.requireListed(all...)
-	h.prune()
-	h.requireListed(all[4])
+func TestKeepGoesByTheAgeOfDoubtfulBackups(t *testing.T) {
+	for _, run := range []int{2, 3, 4} { // the old program's runs before that have failed
+		h := newHistory(t)
+		all := append(h.supersedeAs(run), h.backUp())
+		h.changeHolds(func(head *catalog.Head) { head.Release(repository.UnknownHolders) })
+		h.keep(time.Since(time.Time{}))
+		h.requireListed(all...)
+		h.prune()
+		h.requireListed(all[4])
+	}
 }
 
 // Its runs 2 and 3 have failed.
 func TestBackupsThatAnOldProgramPassedOverAfterFailuresAreListed(t *testing.T) {
-	knownbug.Expect(t, "the backups are", func(t *testing.T) {
+	h := newHistory(t)
+	h.requireListed(h.supersedeAs(4)...)
+}
+
+func TestARunThatWasOvertakenAsItEndedIsNotDoubtful(t *testing.T) {
+	h := newHistory(t)
+	first := h.backUp()
+	h.begin()
+	slow, began := h.claim.run, time.UnixMilli(h.now+1)
+	h.begin()
+	left := catalog.Manifest{Cluster: "cluster", Lineage: result.Lineage{Now: h.now + 2}}
+	must(t, repository.Add(t.Context(), h.to, catalog.NewManifestName(slow), left))
+	third := h.publish()
+	_, err := h.claim.update(t.Context(), func(head *catalog.Head) { head.Backups[1].Began = began })
+	must(t, err)
+	h.requireListed(first, third)
+}
+
+func TestAnOlderCatalogLearnsWhichCopyHasTakenOver(t *testing.T) {
+	moved := &catalog.Origin{Copy: "b", Hosts: map[string]string{"storage-0-a": "elsewhere"}}
+	for _, c := range []struct {
+		manifest catalog.Manifest
+		want     catalog.Origin
+	}{
+		{catalog.Manifest{TookOver: true, Origin: moved}, *moved},
+		{catalog.Manifest{TookOver: true}, catalog.Origin{Copy: repository.UnknownCopy}}, // as release 94bc2de8 wrote them
+		{catalog.Manifest{}, catalog.Origin{}},
+	} {
 		h := newHistory(t)
-		h.requireListed(h.supersedeAs(4)...)
-	})
+		h.backUp()
+		c.manifest.Cluster, c.manifest.Lineage.Now = "cluster", h.now+1
+		must(t, repository.Add(t.Context(), h.to, catalog.NewManifestName(2), c.manifest))
+		if head := h.head(); head.Copy != c.want.Copy || !maps.Equal(head.Hosts, c.want.Hosts) {
+			t.Errorf("the head has the copy %q at %v, want %+v", head.Copy, head.Hosts, c.want)
+		}
+	}
 }
 
 // A run that is killed just before it publishes leaves the same head, so nothing may need a --release.
@@ -149,7 +185,7 @@ func TestARunThatGaveWayHidesNoBackup(t *testing.T) {
 	must(t, repository.Add(t.Context(), h.to, catalog.NewManifestName(slow), left))
 
 	must(t, os.Remove(filepath.Join(h.dir, catalog.HeadName)))
-	head, err := h.to.Backups(t.Context())
+	head, err := h.to.Inventory(t.Context())
 	if got, _ := head.Latest(); got.Manifest != third {
 		t.Errorf("without a head, the latest is %s, want %s: %v", got.Manifest, third, err)
 	}

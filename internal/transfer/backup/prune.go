@@ -50,9 +50,6 @@ func (d *damageError) Error() string {
 // prune takes the backups that are too old out of the head, and only then removes objects.
 func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Removed, _ error) {
 	head, _, err := r.To.Head(ctx)
-	if err == nil {
-		err = r.To.AddUnlisted(ctx, &head)
-	}
 	if err != nil {
 		return Removed{}, err
 	}
@@ -63,10 +60,13 @@ func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Remo
 	if err != nil {
 		return Removed{}, err
 	}
+	doubtful, err := retirement.chooseDoubtful(ctx, head, retired, oldest)
+	if err != nil {
+		return Removed{}, err
+	}
 	if days, err := retirement.damagedDays(ctx, own); err != nil || len(days) > 0 {
 		return Removed{}, cmp.Or[error](err, &damageError{days})
 	}
-	unlisted := retirement.keepUnlisted(head.Backups, retired)
 	head, err = r.claim.update(ctx, func(head *catalog.Head) {
 		before := len(head.Backups)
 		head.Backups = slices.DeleteFunc(head.Backups, func(b catalog.Backup) bool { return retired[b.Manifest] && !isHeld(*head, b) })
@@ -82,7 +82,7 @@ func (r *backupRun) prune(ctx context.Context, own catalog.Backup) (removed Remo
 			r.Notify(fmt.Sprintf("the day files of runs up to %d stay, since another cluster may read them; if it is gone for good, add --release %s", h.Through, h.ID))
 		}
 	}
-	err = s.all(ctx, append(head.Backups, unlisted...))
+	err = s.all(ctx, append(head.Backups, doubtful...))
 	removed.Objects = s.removed.Load()
 	return removed, err
 }

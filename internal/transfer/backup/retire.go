@@ -46,41 +46,68 @@ func (r *retirement) choose(ctx context.Context, head catalog.Head, oldest time.
 		if b.Finished.After(oldest) || head.Backups[i+1].Finished.After(oldest) {
 			successor = b
 			continue
-		} else if isHeld(head, b) {
-			continue
 		}
-		if mayFill, err := r.mayFillGap(ctx, head.Gaps, b, successor); err != nil {
-			return nil, err
-		} else if mayFill {
-			successor = b
-			continue
-		}
-		switch damage, err := r.compare(ctx, b, successor); {
+		switch fate, err := r.fateOf(ctx, head, b, successor); {
 		case err != nil:
 			return nil, err
-		case damage != nil:
-			r.Notify(fmt.Sprintf("warning: backup %d stays, since it may have what backup %d has lost: %v", b.Run, successor.Run, damage))
-		default:
+		case fate == fillsGap:
+			successor = b
+		case fate == leaves:
 			retired[b.Manifest] = true
 		}
 	}
 	return retired, nil
 }
 
-// keepUnlisted returns the unlisted backups that stay, and takes those out of retired by which they are found.
-func (r *retirement) keepUnlisted(all []catalog.Backup, retired map[string]bool) (kept []catalog.Backup) {
-	for _, b := range all {
-		if !b.Unlisted || retired[b.Manifest] && b.Run <= r.claim.run { // a sweep leaves the manifest of a higher number
+// chooseDoubtful returns the doubtful backups that stay. Each is judged as a listed one would be,
+// but none is another's successor, since its run may never have published it.
+func (r *retirement) chooseDoubtful(ctx context.Context, head catalog.Head, retired map[string]bool, oldest time.Time) (kept []catalog.Backup, _ error) {
+	doubtful, err := r.To.Doubtful(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range doubtful {
+		next := slices.IndexFunc(head.Backups, func(listed catalog.Backup) bool { return listed.Finished.After(b.Finished) })
+		// A sweep leaves the manifest of a higher number than its own, so it must leave its files too.
+		if next < 0 || head.Backups[next].Finished.After(oldest) || b.Run > r.claim.run {
+			kept = append(kept, b)
 			continue
 		}
-		kept = append(kept, b)
-		for _, later := range all {
-			if later.PassedOver(b) {
-				delete(retired, later.Manifest)
-			}
+		for retired[head.Backups[next].Manifest] { // the latest never is
+			next++
+		}
+		if fate, err := r.fateOf(ctx, head, b, head.Backups[next]); err != nil {
+			return nil, err
+		} else if fate != leaves {
+			kept = append(kept, b)
 		}
 	}
-	return kept
+	return kept, nil
+}
+
+// A fate is what becomes of a backup that is too old.
+type fate int
+
+const (
+	stays fate = iota
+	// fillsGap means that it stays, and takes its successor's place for the backups before it.
+	fillsGap
+	leaves
+)
+
+func (r *retirement) fateOf(ctx context.Context, head catalog.Head, old, successor catalog.Backup) (fate, error) {
+	if isHeld(head, old) {
+		return stays, nil
+	}
+	if mayFill, err := r.mayFillGap(ctx, head.Gaps, old, successor); mayFill || err != nil {
+		return fillsGap, err
+	}
+	damage, err := r.compare(ctx, old, successor)
+	if damage == nil || err != nil {
+		return leaves, err
+	}
+	r.Notify(fmt.Sprintf("warning: backup %d stays, since it may have what backup %d has lost: %v", old.Run, successor.Run, damage))
+	return stays, nil
 }
 
 // mayFillGap reports whether an old backup may be the last to have some state of a gap's day.
@@ -148,11 +175,11 @@ func (r *retirement) compareDay(ctx context.Context, old, successor catalog.Day)
 	if err != nil && !catalog.IsUnusable(err) {
 		return nil, err
 	}
-	stays := make(map[string]bool)
+	kept := make(map[string]bool)
 	for _, f := range now.Files() {
-		stays[f.Name] = true
+		kept[f.Name] = true
 	}
-	if err == nil && !slices.ContainsFunc(was.Files(), func(f catalog.File) bool { return !stays[f.Name] }) {
+	if err == nil && !slices.ContainsFunc(was.Files(), func(f catalog.File) bool { return !kept[f.Name] }) {
 		return nil, nil
 	}
 	return r.check(ctx, successor, was.Files())

@@ -32,7 +32,7 @@ func HoldForCopy(ctx context.Context, t *topology.Topology) error {
 func (r *Repository) Hold(ctx context.Context, holder string) error {
 	head, _, err := r.Head(ctx)
 	if err == nil {
-		_, err = r.catchUpIfAllowed(ctx, &head)
+		err = r.catchUpIfAllowed(ctx, &head)
 	}
 	if latest, found := head.Latest(); err != nil || !found || head.Holds(holder, latest.Run) {
 		return err

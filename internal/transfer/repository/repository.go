@@ -3,12 +3,10 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -71,69 +69,12 @@ func blameFile(err error) error {
 	return fault.New(fault.Internal, "%v", err).Because(fault.ObjectUnreadable)
 }
 
-// ErrHeadLost comes with a head that has only the backups, as their manifests describe them.
-// Those whose manifests are unusable come first, and have neither Cluster nor Finished.
-var ErrHeadLost = errors.New(catalog.HeadName + " is missing or damaged; the backups can still be restored, " +
-	"but new ones need a copy of that file, or another place")
-
-// Backups returns the head, with the backups that it lacks if it is an older copy. It fails if there is no backup.
-// Of those that it lacks, the ones with unusable manifests come first, as with ErrHeadLost.
-func (r *Repository) Backups(ctx context.Context) (catalog.Head, error) {
-	head, tag, err := r.Head(ctx)
-	if tag == "" && (err == nil || catalog.IsUnusable(err)) {
-		if found, err := r.findBackups(ctx, 0, nil); err != nil || len(found) > 0 {
-			return catalog.Head{Backups: found}, cmp.Or(err, ErrHeadLost)
-		}
-	}
-	if err == nil {
-		var unusable []catalog.Backup
-		if unusable, err = r.catchUpIfAllowed(ctx, &head); err == nil {
-			err = unlessDenied(r.AddUnlisted(ctx, &head))
-		}
-		head.Backups = append(unusable, head.Backups...)
-	}
-	if err == nil && len(head.Backups) == 0 {
-		err = fault.New(fault.BadRequest, "%v holds no finished backup; exports go in with `sluice import`", r)
-	}
-	return head, err
-}
-
-// findBackups lists the backups after a run from their manifests, but for the known ones.
-// They have neither Began nor Written. It leaves out a run during which a newer one finished, as it has given way to that.
-func (r *Repository) findBackups(ctx context.Context, after int, known []catalog.Backup) (found []catalog.Backup, _ error) {
-	began := map[string]int64{}
-	entries, err := r.Folder.List(ctx, catalog.ManifestsFolder)
-	for _, entry := range entries {
-		name := path.Join(catalog.ManifestsFolder, entry)
-		run, isManifest := catalog.RunOf(name)
-		if !isManifest || run <= after || slices.ContainsFunc(known, func(b catalog.Backup) bool { return b.Manifest == name }) {
-			continue
-		}
-		switch m, err := r.Manifest(ctx, name); {
-		case catalog.IsUnusable(err):
-			found = append(found, catalog.Backup{Run: run, Manifest: name})
-		case err != nil:
-			return nil, err
-		case m.Cluster != "": // a draft names none
-			found = append(found, m.Backup(run, name))
-			began[name] = m.RunBegan
-		}
-	}
-	found = slices.DeleteFunc(slices.Clone(found), func(b catalog.Backup) bool {
-		return began[b.Manifest] != 0 && slices.ContainsFunc(found, func(newer catalog.Backup) bool {
-			return newer.Run > b.Run && newer.Finished.UnixMilli() >= began[b.Manifest] && !newer.Finished.After(b.Finished)
-		})
-	})
-	slices.SortFunc(found, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })
-	return found, err
-}
-
 // Update changes the head in one step, and returns the result. change is called again if another write
 // has come between. That write may be Update's own, whose answer was lost, so change must be idempotent.
 // It is given a head that has caught up, and the holders that it adds are recorded.
 func (r *Repository) Update(ctx context.Context, change func(*catalog.Head) error) (catalog.Head, error) {
 	return r.UpdateAsStored(ctx, func(head *catalog.Head) error {
-		if _, err := r.catchUpIfAllowed(ctx, head); err != nil {
+		if err := r.catchUpIfAllowed(ctx, head); err != nil {
 			return err
 		}
 		before := slices.Clone(head.Holders)

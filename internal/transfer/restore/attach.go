@@ -28,7 +28,7 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 			others = append(others, day)
 		}
 	}
-	if len(attachable) == 0 || r.cluster.Shards == 0 || r.lacksHead || r.report.Backup.Unlisted {
+	if len(attachable) == 0 || r.cluster.Shards == 0 || !r.isListed {
 		return nil, days, nil
 	}
 	holder, err := r.Client.ArchiveHolder(ctx, r.From)

@@ -13,7 +13,7 @@ import (
 // record notes in the catalog that the cluster has been given all that is left of the latest backup, which lets it take over.
 // The samples are saved without that, so a failure is only reported.
 func (r *restoreRun) record(ctx context.Context) {
-	if r.DryRun || r.lacksHead || r.report.Backup.Unlisted || !r.selectsAll(series.MinTime, series.MaxTime) {
+	if r.DryRun || !r.isListed || !r.selectsAll(series.MinTime, series.MaxTime) {
 		return
 	}
 	// A value of the cluster's own may be a later correction, so it bars nothing.

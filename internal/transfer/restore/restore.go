@@ -7,7 +7,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,7 +18,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/outcome"
 	"kestrelgrid.example/sluice/internal/format/catalog"
-	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -39,6 +37,8 @@ type Job struct {
 	From   *repository.Repository
 	// AsOf picks the last backup that had finished by then.
 	AsOf int64
+	// Backup, if set, picks the backup with that name, or the only one with that run's number.
+	Backup string
 	// Match, Start and End select the samples. No selector means all series.
 	Match      []string
 	Start, End int64
@@ -71,8 +71,9 @@ type restoreRun struct {
 	days  map[int64]*outcome.Item // by their starts
 	// hasArchive says that the cluster keeps its old days in a bucket.
 	hasArchive bool
-	// lacksHead says that the catalog's head is lost. Nothing may be recorded then, since a new head would list no backup.
-	lacksHead bool
+	// isListed says that the catalog's head lists the backup, or can catch up to it. Only then may the restore be recorded there,
+	// or its days be attached, since both go by the run's number.
+	isListed bool
 
 	mu          sync.Mutex
 	report      Report
@@ -126,37 +127,6 @@ func (r *restoreRun) advice() string {
 func (r *restoreRun) leavesOut(date string) bool {
 	day, _ := time.Parse(time.DateOnly, date)
 	return day.UnixMilli() > r.End || day.UnixMilli()+calendar.Day <= r.Start
-}
-
-func (r *restoreRun) choose(ctx context.Context) (catalog.Backup, error) {
-	head, err := r.From.Backups(ctx)
-	if r.lacksHead = errors.Is(err, repository.ErrHeadLost); r.lacksHead {
-		r.Notify(fmt.Sprintf("warning: %v", err))
-	} else if err != nil {
-		return catalog.Backup{}, err
-	}
-	dated := slices.DeleteFunc(slices.Clone(head.Backups), func(b catalog.Backup) bool { return b.Finished.IsZero() })
-	var chosen catalog.Backup
-	for _, b := range dated {
-		if b.Finished.UnixMilli() <= r.AsOf {
-			chosen = b
-		}
-	}
-	for _, b := range head.Backups[:len(head.Backups)-len(dated)] {
-		if _, err := r.From.Manifest(ctx, b.Manifest); b.Run > chosen.Run {
-			r.asked.Fail(fmt.Errorf("run %d may have made the backup that was asked for: %w", b.Run, err))
-		} else {
-			r.Notify(fmt.Sprintf("warning: an earlier backup is damaged: %v", err))
-		}
-	}
-	switch {
-	case len(dated) == 0:
-		return chosen, r.asked.Err()
-	case chosen.Run == 0:
-		return chosen, fault.New(fault.BadRequest, "no backup in %v had finished by %s; the oldest did at %s",
-			r.From, result.FormatTime(r.AsOf), result.FormatTime(dated[0].Finished.UnixMilli()))
-	}
-	return chosen, nil
 }
 
 func (r *restoreRun) meetCluster(ctx context.Context) (err error) {

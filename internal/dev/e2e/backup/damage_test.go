@@ -50,7 +50,7 @@ func openBackups(t *testing.T, dir string) *repository.Repository {
 // latestFiles returns the paths of the slices and then the patches of a backup with one day of one shard.
 func latestFiles(t *testing.T, dir string) (paths []string) {
 	backups := openBackups(t, dir)
-	head, err := backups.Backups(t.Context())
+	head, err := backups.Inventory(t.Context())
 	must(t, err)
 	latest, _ := head.Latest()
 	manifest, err := backups.Manifest(t.Context(), latest.Manifest)
@@ -186,7 +186,7 @@ func TestATakeOverNeedsAllThatIsLeftOfTheLatestBackup(t *testing.T) {
 	takeOver := func() e2e.Outcome { return heir.Sluice("backup", "--to", dir, "--take-over") }
 	backUp(lettered("a"))
 	heir.Sluice("restore", "--from", dir).Succeeded()
-	early, err := openBackups(t, dir).Backups(t.Context())
+	early, err := openBackups(t, dir).Inventory(t.Context())
 	must(t, err)
 	between := time.Now().Format(time.RFC3339Nano)
 	backUp(sample("a", midnight+day).With(sample("a", midnight+2*day)))
