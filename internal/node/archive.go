@@ -13,10 +13,10 @@ import (
 
 // openArchive begins to answer for the disks that the node has set aside. It returns the zero Bucket in a cluster without an archive.
 func (n *node) openArchive() archive.Bucket {
-	if !n.Topology.Archive.IsOn() {
-		return archive.Bucket{}
+	var bucket archive.Bucket
+	if n.Topology.Archive.IsOn() {
+		bucket = archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
 	}
-	bucket := archive.Open(n.Topology.Archive.Location(), n.ledger, n.Self.Memory)
 	bucket.ServeOverridden(n.network, n.dataDir().OverriddenSources, n.dataDir().Probe)
 	return bucket
 }

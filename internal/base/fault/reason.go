@@ -50,12 +50,16 @@ const (
 	Unwithdrawn Reason = "unwithdrawn"
 	// ArchiveUnreadable means that a replica is sound, but cannot get chunks that lie in the archive.
 	ArchiveUnreadable Reason = "archive_unreadable"
+	// ReplicaAway means that an answer needs every replica, and that one is down, not ready, or behind its peers.
+	ReplicaAway Reason = "replica_away"
 	// Uncompared means that a shard cannot read the saved samples that a write must be compared with. It takes other writes.
 	Uncompared Reason = "uncompared"
 	// ObjectLost means that a stored object is missing, or is not what was written. Others may be sound.
 	ObjectLost Reason = "object_lost"
 	// ObjectUnreadable means that a stored object may be sound, but cannot be read as it is, as when it must be thawed.
 	ObjectUnreadable Reason = "object_unreadable"
+	// KeyUnusable is ObjectUnreadable for an object whose encryption key is disabled, deleted or denied, perhaps for good.
+	KeyUnusable Reason = "key_unusable"
 	// TooLarge means that a stored object is larger than its reader takes.
 	TooLarge Reason = "too_large"
 	// CallerPaused means that a sound node has ended a stream or a task, since the node that had asked for it fell silent.

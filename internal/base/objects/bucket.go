@@ -40,25 +40,31 @@ func (b bucketFolder) Create(ctx context.Context, name string, fill func(io.Writ
 }
 
 func (b bucketFolder) Replace(ctx context.Context, name string, fill func(io.Writer) error) error {
-	return b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) { return b.writeParts(ctx, u, 1, fill) })
+	return b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) { return b.writeParts(ctx, u, 1, s3.PartBytes, fill) })
 }
 
+// Extend uploads two parts, of which the second is no larger than the first. Cloudflare R2 takes no others,
+// since all its parts but the last must have one size, and the last no more.
 func (b bucketFolder) Extend(ctx context.Context, name string, from Folder, file string, size int64, tail []byte) (bool, error) {
 	source, inStore := from.(bucketFolder)
-	if !inStore || size < s3.MinPartBytes || size > s3.MaxCopyBytes {
+	if !inStore || size < max(s3.MinPartBytes, int64(len(tail))) || size > s3.MaxCopyBytes {
 		return false, nil
 	}
-	return true, b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) {
+	err := b.upload(ctx, name, func(u s3.Upload) ([]s3.Part, error) {
 		first, err := b.bucket.CopyPart(ctx, u, 1, s3.Location{Bucket: source.at.Bucket, Key: source.at.Child(file)}, size)
 		if err != nil {
 			return nil, err
 		}
-		rest, err := b.writeParts(ctx, u, 2, func(w io.Writer) error {
+		rest, err := b.writeParts(ctx, u, 2, max(s3.PartBytes, len(tail)), func(w io.Writer) error {
 			_, err := w.Write(tail)
 			return err
 		})
 		return append([]s3.Part{first}, rest...), err
 	})
+	if s3.IsUnsupported(err) {
+		return false, nil
+	}
+	return true, err
 }
 
 // upload makes an object of the parts that send stores.
@@ -78,8 +84,8 @@ func (b bucketFolder) upload(ctx context.Context, name string, send func(s3.Uplo
 	return err
 }
 
-func (b bucketFolder) writeParts(ctx context.Context, u s3.Upload, first int32, fill func(io.Writer) error) ([]s3.Part, error) {
-	parts := s3.NewWriter(ctx, b.bucket.Link(), b.bucket.Signer(u), s3.NewBuffers(partsInFlight, s3.PartBytes), first)
+func (b bucketFolder) writeParts(ctx context.Context, u s3.Upload, first int32, partBytes int, fill func(io.Writer) error) ([]s3.Part, error) {
+	parts := s3.NewWriter(ctx, b.bucket.Link(), b.bucket.Signer(u), s3.NewBuffers(partsInFlight, partBytes), first)
 	defer parts.Discard()
 	if err := fill(parts); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"strings"
 
 	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 
@@ -18,7 +19,8 @@ const (
 	Unknown Class = iota
 	// Lost means that the object is missing, cut short or damaged. Others may be sound.
 	Lost
-	// Unreadable means that the object may be sound, but cannot be read as it is, as when it must be thawed. Others may be readable.
+	// Unreadable means that the object may be sound, but cannot be read as it is, as when it must be thawed, or its key is disabled.
+	// Others may be readable.
 	Unreadable
 	// Denied means that the reader lacks a right. Amazon also gives that for a missing object, if the reader may not list.
 	Denied
@@ -32,7 +34,7 @@ func ClassOf(err error) Class {
 	switch r, answered := errors.AsType[*refusal](err); {
 	case errors.Is(err, fs.ErrNotExist), fault.ReasonOf(err) == fault.ObjectLost:
 		return Lost
-	case fault.ReasonOf(err) == fault.ObjectUnreadable:
+	case fault.ReasonOf(err) == fault.ObjectUnreadable, fault.ReasonOf(err) == fault.KeyUnusable:
 		return Unreadable
 	case answered && r.code == accessDenied:
 		return Denied
@@ -49,11 +51,28 @@ func (r *refusal) reason() fault.Reason {
 		return fault.ObjectLost
 	case r.code == "InvalidObjectState":
 		return fault.ObjectUnreadable
+	case r.isAboutKey():
+		return fault.KeyUnusable
 	}
 	return ""
 }
 
+// isAboutKey reports whether the key service has refused an object's key. An object keeps the key that it was written with,
+// so after a change of keys that concerns only some.
+func (r *refusal) isAboutKey() bool {
+	switch r.code {
+	case "KMS.DisabledException", "KMS.KMSInvalidStateException", "KMS.NotFoundException", "KMS.AccessDeniedException", // Amazon
+		"kms:KeyNotFound", "kms:NotAuthorized", "kms:InvalidCiphertextException": // MinIO
+		return true
+	case accessDenied: // only Amazon's message tells a key's policy from the bucket's
+		return strings.Contains(r.message, "kms:Decrypt")
+	}
+	return false
+}
+
+// isThrottling takes any 503, which is how nginx's limit_req and limit_conn refuse, and MinIO with codes of its own.
+// An outage gives that too. But a throttled read gets more patience only while other reads are served.
 func (r *refusal) isThrottling() bool {
-	_, is := awsretry.DefaultThrottleErrorCodes[r.code]
-	return is || r.status == http.StatusTooManyRequests
+	_, is := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.code, "KMS.")]
+	return is || r.status == http.StatusTooManyRequests || r.status == http.StatusServiceUnavailable
 }

@@ -49,7 +49,7 @@ func redact(text string) string { return secrets.ReplaceAllString(text, "[redact
 // kind is fault.Unavailable if the cause may pass. The code counts first, since any error can come inside a 200.
 func (r *refusal) kind() fault.Code {
 	switch r.code {
-	case "IncompleteBody", "RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "KMS.ThrottlingException":
+	case "IncompleteBody", "RequestTimeout", "ConditionalRequestConflict", "OperationAborted":
 		return fault.Unavailable
 	case accessDenied:
 		return fault.Unauthorized
@@ -57,7 +57,7 @@ func (r *refusal) kind() fault.Code {
 	switch {
 	case r.Is(ErrUploadLost), r.status == http.StatusNotImplemented:
 		return fault.BadRequest
-	case r.isThrottling(), r.isDamage(), r.status/100 != 4, r.status == http.StatusRequestTimeout, r.status == http.StatusTooManyRequests:
+	case r.isThrottling(), r.isDamage(), r.status/100 != 4, r.status == http.StatusRequestTimeout:
 		return fault.Unavailable
 	case r.isExpiry(), r.status == http.StatusUnauthorized, r.status == http.StatusForbidden:
 		return fault.Unauthorized
@@ -105,6 +105,9 @@ func IsRefusal(err error) bool {
 	_, ok := errors.AsType[*refusal](err)
 	return ok
 }
+
+// IsUnsupported reports whether err says that the store lacks an operation.
+func IsUnsupported(err error) bool { return hasStatus(err, http.StatusNotImplemented) }
 
 // hasStatus reports whether err is a refusal with that status.
 func hasStatus(err error, status int) bool {

@@ -68,7 +68,7 @@ func (b *Bucket) Get(ctx context.Context, key string) (content []byte, etag stri
 
 // GetUpTo is Get, but fails with the reason fault.TooLarge for an object of more than maxBytes.
 func (b *Bucket) GetUpTo(ctx context.Context, key string, maxBytes int64) (content []byte, etag string, err error) {
-	err = b.call(ctx, "reading", key, func(link Link) (err error) {
+	err = b.callWith(ctx, patience{throttle: b.reads}, "reading", key, func(link Link) (err error) {
 		if content, etag, err = b.get(ctx, link, key, maxBytes); err != nil || isMD5(etag, md5.Sum(content)) {
 			return err
 		}

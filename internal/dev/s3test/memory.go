@@ -70,6 +70,8 @@ type Quirks struct {
 	IgnoresTrailers bool
 	// EqualParts completes only an upload whose parts but the last have one size, as R2 does.
 	EqualParts bool
+	// CopiesNoParts answers 501 to UploadPartCopy.
+	CopiesNoParts bool
 	// WantsAllParts completes an upload only from a list of all its parts, as Ceph does.
 	WantsAllParts bool
 	// TakesSmallParts completes an upload whose parts are below S3's least size.

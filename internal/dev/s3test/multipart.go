@@ -59,6 +59,8 @@ func (m *Memory) serveUpload(w http.ResponseWriter, r *http.Request, key string,
 	switch {
 	case u == nil || u.key != key:
 		return &refusal{http.StatusNotFound, "NoSuchUpload"}
+	case r.Method == http.MethodPut && r.Header.Get(copySourceHeader) != "":
+		return m.copyPart(w, r, u)
 	case r.Method == http.MethodPut:
 		return u.put(w, r, body)
 	case r.Method == http.MethodGet:
@@ -77,6 +79,23 @@ func (m *Memory) serveUpload(w http.ResponseWriter, r *http.Request, key string,
 		fmt.Fprintf(w, "<CompleteMultipartUploadResult><ETag>%s</ETag></CompleteMultipartUploadResult>", object.ETag)
 	}
 	delete(m.uploads, id)
+	return nil
+}
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+// copyPart copies a whole object, which is all that Sluice asks for.
+func (m *Memory) copyPart(w io.Writer, r *http.Request, u *upload) *refusal {
+	source, found := m.objects[strings.TrimPrefix(r.Header.Get(copySourceHeader), Bucket+"/")]
+	switch {
+	case m.CopiesNoParts:
+		return &refusal{http.StatusNotImplemented, "NotImplemented"}
+	case !found:
+		return &refusal{http.StatusNotFound, "NoSuchKey"}
+	}
+	number, _ := strconv.Atoi(r.URL.Query().Get("partNumber"))
+	u.parts[number] = source
+	fmt.Fprintf(w, "<CopyPartResult><ETag>%s</ETag></CopyPartResult>", source.ETag)
 	return nil
 }
 

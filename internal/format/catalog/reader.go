@@ -44,7 +44,7 @@ func MarkLost(err error) error {
 	case IsLost(err):
 		return Lost("%v", err)
 	case IsUnusable(err):
-		return fault.New(fault.Internal, "%v", err).Because(fault.ObjectUnreadable)
+		return fault.New(fault.Internal, "%v", err).Because(fault.ReasonOf(err))
 	}
 	return err
 }

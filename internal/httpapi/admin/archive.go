@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"net/http"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -24,22 +23,20 @@ func (cfg Config) registerArchive(mux *http.ServeMux) {
 		}
 		answer(w, described, nil)
 	})
-	mux.HandleFunc("GET "+catalog.HeldPath, func(w http.ResponseWriter, r *http.Request) {
-		lists, err := cfg.held(r.Context())
-		answer(w, lists, err)
-	})
+	mux.Handle("GET "+catalog.HeldPath, respond.OrError(cfg.held))
 	mux.HandleFunc("GET "+catalog.MarksPath, func(w http.ResponseWriter, r *http.Request) {
 		answer(w, archive.Marks(r.Context(), cfg.Topology.Snapshot(), cfg.Network), nil)
 	})
 	mux.Handle("POST "+catalog.AttachPath, respond.OrError(cfg.attach))
 }
 
-func (cfg Config) held(ctx context.Context) ([]string, error) {
+// held sends heartbeats, since its time grows with the cluster.
+func (cfg Config) held(w http.ResponseWriter, r *http.Request) error {
 	t := cfg.Topology.Snapshot()
 	if !t.Archive.IsOn() {
-		return nil, errNoArchive
+		return errNoArchive
 	}
-	return archive.Held(ctx, t, cfg.Network)
+	return export.AnswerJSON(w, r, func() (any, error) { return archive.Held(r.Context(), t, cfg.Network) })
 }
 
 // attach sends heartbeats, since a day may take minutes.

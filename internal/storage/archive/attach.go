@@ -69,7 +69,7 @@ func (*WithdrawnError) Error() string {
 }
 
 // errUnserved says that a shard's leader may be a replica that takes no attachments.
-var errUnserved = errors.New("its leader has no archive, or has yet to be upgraded")
+var errUnserved = errors.New("its leader has no archive")
 
 // Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index.
 // It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
@@ -139,7 +139,7 @@ func askLeader(ctx context.Context, replicas []*topology.Node, network wire.Netw
 		for i, node := range replicas {
 			switch reply, err := askReplica(ctx, network, node, request); {
 			case fault.ReasonOf(err) == fault.Unserved:
-				hasUnserved, failure = true, fault.New(fault.Unavailable, "%s has no archive, or has yet to be upgraded", node.Name)
+				hasUnserved, failure = true, fault.New(fault.Unavailable, "%s has no archive", node.Name)
 			case err != nil:
 				failure = fmt.Errorf("%s: %w", node.Name, err)
 			case reply != nil:

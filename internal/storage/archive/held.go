@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -22,8 +21,11 @@ import (
 const (
 	heldCall    = "archive.held"    // heldRequest → the names of lists
 	appliedCall = "archive.applied" // nothing → the last index that the store has applied
-	// Each answer has 60 bytes for a day.
-	heldCallsAtOnce, heldTimeout = 8, 10 * time.Second
+	heldTimeout = 10 * time.Second
+	// heldShardsAtOnce bounds memory, since each replica's answer has 60 bytes for a day. The first silent replica ends all calls.
+	heldShardsAtOnce = 8
+	// overriddenCallsAtOnce hides the wait for spares that are switched off. The answers are nearly always empty.
+	overriddenCallsAtOnce = 256
 )
 
 // underWay has the days whose stubs are being written, which the store cannot name yet.
@@ -75,35 +77,43 @@ func (a *Archiver) lists(s *store.Store) (lists []string) {
 	return slices.AppendSeq(lists, maps.Keys(s.Archived().Sources))
 }
 
-// Held returns the lists whose files the cluster reads, or may be about to. It fails unless every replica is
-// ready and answers: one that is away, or that is copying a peer, may have stubs which no other has any more.
+// Held returns the lists whose files the cluster reads, or may be about to. It fails with the reason fault.ReplicaAway unless
+// every replica is ready and answers: one that is away, or that is copying a peer, may have stubs which no other has any more.
 func Held(ctx context.Context, t *topology.Topology, network wire.Network) ([]string, error) {
 	var mu sync.Mutex
 	held := make(map[string]bool)
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(heldCallsAtOnce)
-	gather := func(ask func(context.Context) ([]string, error)) {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, heldTimeout)
-			defer cancel()
-			lists, err := ask(ctx)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, list := range lists {
-				held[list] = true
-			}
-			return err
-		})
+	gather := func(atOnce int, asks []func(context.Context) ([]string, error)) error {
+		calls, ctx := errgroup.WithContext(ctx)
+		calls.SetLimit(atOnce)
+		for _, ask := range asks {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, heldTimeout)
+				defer cancel()
+				lists, err := ask(ctx)
+				mu.Lock()
+				defer mu.Unlock()
+				for _, list := range lists {
+					held[list] = true
+				}
+				return err
+			})
+		}
+		return calls.Wait()
 	}
+	var shards, nodes []func(context.Context) ([]string, error)
 	for shard := range t.Shards {
-		gather(func(ctx context.Context) ([]string, error) { return heldByShard(ctx, network, t.Replicas(shard)) })
+		shards = append(shards, func(ctx context.Context) ([]string, error) { return heldByShard(ctx, network, t.Replicas(shard)) })
 	}
 	for _, node := range t.Nodes {
 		if node.Role == topology.Storage {
-			gather(func(ctx context.Context) ([]string, error) { return heldByOverridden(ctx, network, node) })
+			nodes = append(nodes, func(ctx context.Context) ([]string, error) { return heldByOverridden(ctx, network, node) })
 		}
 	}
-	err := calls.Wait()
+	// The replicas come first, since a store may be set aside meanwhile.
+	err := gather(heldShardsAtOnce, shards)
+	if err == nil {
+		err = gather(overriddenCallsAtOnce, nodes)
+	}
 	delete(held, "") // of a day that is fetched back
 	return slices.Sorted(maps.Keys(held)), err
 }
@@ -114,21 +124,21 @@ func heldByShard(ctx context.Context, network wire.Network, replicas [topology.R
 	var request heldRequest
 	for _, node := range replicas {
 		applied, err := wire.CallJSON[uint64](ctx, network, node, appliedCall, struct{}{})
-		if err != nil && fault.ReasonOf(err) != fault.Unserved { // release cbf88cf3 knows only the next call
-			return nil, untold(node, err)
+		if err != nil {
+			return nil, errAway(node, err)
 		}
 		request.Applied = max(request.Applied, applied)
 	}
 	for _, node := range replicas {
 		lists, err := wire.CallJSON[[]string](ctx, network, node, heldCall, request)
 		if err != nil {
-			return nil, untold(node, err)
+			return nil, errAway(node, err)
 		}
 		held = append(held, lists...)
 	}
 	return held, nil
 }
 
-func untold(node *topology.Node, err error) error {
-	return fmt.Errorf("%s does not say what it reads of the archive: %w", node.Name, err)
+func errAway(node *topology.Node, err error) error {
+	return fault.New(fault.Unavailable, "%s does not say what it reads of the archive: %v", node.Name, err).Because(fault.ReplicaAway)
 }

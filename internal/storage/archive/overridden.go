@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 
@@ -42,6 +43,9 @@ func (b Bucket) ServeOverridden(network wire.Network, readSources func() (map[st
 
 // remaining leaves out the lists that were removed before their disk came back. Nothing mends those, so they would fail every backup.
 func (b Bucket) remaining(ctx context.Context, sources map[string]int64) (lists []string, _ error) {
+	if b.Catalog.Objects == nil { // the node's topology file is stale, and has no archive
+		return slices.Collect(maps.Keys(sources)), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var latest latestLists
@@ -72,9 +76,9 @@ func (b Bucket) remaining(ctx context.Context, sources map[string]int64) (lists 
 func heldByOverridden(ctx context.Context, network wire.Network, node *topology.Node) ([]string, error) {
 	switch reply, err := wire.CallJSON[overriddenReply](ctx, network, node, overriddenCall, struct{}{}); {
 	case reply.Failure != "":
-		return nil, untold(node, fault.New(fault.Unavailable, "%s", reply.Failure))
-	case err != nil && !node.IsSpare() && fault.ReasonOf(err) != fault.Unserved: // release cbf88cf3 cannot tell
-		return nil, untold(node, err)
+		return nil, fault.New(fault.Unavailable, "%s cannot tell what the stores that it has set aside read of the archive: %s", node.Name, reply.Failure)
+	case err != nil && !node.IsSpare():
+		return nil, errAway(node, err)
 	default:
 		return reply.Lists, nil
 	}

@@ -2,6 +2,7 @@ package placer
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,8 +24,10 @@ const tokensCall = "map.tokens"
 const (
 	// shareTimeout is how long ShareTokens waits for a node.
 	shareTimeout = 3 * time.Second
-	// It makes one call at a time for each bytesPerShare of the node's memory, since each may need a new link.
+	// It makes one call at a time for each bytesPerShare of the node's memory, since each may need a new link, and bring all tokens.
 	bytesPerShare = 8 << 20
+	// bytesPerProbe does the same for calls that carry nothing.
+	bytesPerProbe = 1 << 20
 )
 
 // A TokenExchange is one step towards two nodes having the union of their tokens.
@@ -71,17 +74,33 @@ func (p *Placer) ShareTokens(ctx context.Context, nodes []*topology.Node) map[st
 	if p.Tokens == nil {
 		return nil
 	}
-	return p.callEach(slices.DeleteFunc(slices.Clone(nodes), p.cfg.Self.Is), func(node *topology.Node) error { return p.shareWith(ctx, node) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), p.cfg.Self.Is)
+	failures := map[string]error{}
+	if len(nodes) > p.callsAtOnce(bytesPerShare) { // silent nodes would take turns to wait for their timeout
+		failures = callInTurns(nodes, p.callsAtOnce(bytesPerProbe), func(node *topology.Node) error {
+			_, err := p.askChanges(ctx, node, nil)
+			return err
+		})
+		nodes = slices.DeleteFunc(nodes, func(node *topology.Node) bool { return failures[node.Name] != nil })
+	}
+	maps.Copy(failures, p.callEach(nodes, func(node *topology.Node) error { return p.shareWith(ctx, node) }))
+	return failures
 }
+
+func (p *Placer) callsAtOnce(bytesEach int64) int { return int(max(1, p.cfg.Self.Memory/bytesEach)) }
 
 // callEach returns the failures by name.
 func (p *Placer) callEach(nodes []*topology.Node, call func(*topology.Node) error) map[string]error {
+	return callInTurns(nodes, p.callsAtOnce(bytesPerShare), call)
+}
+
+func callInTurns(nodes []*topology.Node, atOnce int, call func(*topology.Node) error) map[string]error {
 	var (
 		calls    errgroup.Group
 		mu       sync.Mutex
 		failures = map[string]error{}
 	)
-	calls.SetLimit(int(max(1, p.cfg.Self.Memory/bytesPerShare)))
+	calls.SetLimit(atOnce)
 	for _, node := range nodes {
 		calls.Go(func() error {
 			if err := call(node); err != nil {

@@ -1,11 +1,14 @@
 package placer
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/token"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
@@ -46,6 +49,27 @@ func TestARevocationWaitsForTheChangesOfItsToken(t *testing.T) {
 			if busy := root.AwaitChanges(t.Context(), cluster.Nodes, revoked); len(busy) > 0 {
 				t.Errorf("the change has ended in time, and these are named: %v", busy)
 			}
+		}
+	})
+}
+
+func TestSilentNodesDoNotHoldUpTheSharingOfTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := onThreeMachines(2)
+		cluster.Tier(1)[0].Memory = topology.MinMemory
+		site, placers := startPlacers(t, cluster)
+		root, nodes := placers["root-0"], slices.Clone(cluster.Nodes)
+		site.dead.Store("off", true)
+		for i := range 220 {
+			nodes = append(nodes, &topology.Node{Name: fmt.Sprint("spare-", i), Address: fmt.Sprint("off:", 9400+i)})
+		}
+		root.Tokens.Unite(token.Set{{Hash: "a"}})
+		began := time.Now()
+		if failures := root.ShareTokens(t.Context(), nodes); len(failures) != 220 || time.Since(began) > 5*shareTimeout {
+			t.Errorf("%d nodes have failed after %v", len(failures), time.Since(began))
+		}
+		if known, _ := placers["storage-1-a"].Tokens.Known(); len(known) != 1 {
+			t.Errorf("a node that answers has the tokens %v", known)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 )
 
@@ -30,6 +31,8 @@ type sweep struct {
 	spared  []runs
 	gaps    []catalog.Gap
 	removed atomic.Int64
+	// replicaAway is set if a replica could not say which files it reads. The sweep then removes none that it might.
+	replicaAway atomic.Pointer[error]
 }
 
 // runs is a range of their numbers.
@@ -108,7 +111,13 @@ func (s *sweep) all(ctx context.Context, kept []catalog.Backup) error {
 	for _, start := range starts {
 		days.Go(func() error { return s.day(ctx, start) })
 	}
-	return days.Wait()
+	if err := days.Wait(); err != nil {
+		return err
+	}
+	if away := s.replicaAway.Load(); away != nil {
+		s.Notify(fmt.Sprintf("warning: --keep leaves the day files for a later backup to remove, since %v", *away))
+	}
+	return nil
 }
 
 func (s *sweep) day(ctx context.Context, start int64) error {
@@ -140,7 +149,10 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	}
 	if s.archive.holder != "" && len(unneeded) > 0 {
 		held, err := s.archive.heldFiles(ctx, start)
-		if catalog.IsUnusable(err) {
+		if fault.ReasonOf(err) == fault.ReplicaAway {
+			s.replicaAway.Store(&err)
+			return nil
+		} else if catalog.IsUnusable(err) {
 			s.Notify(fmt.Sprintf("warning: all files of %s stay, since it is unknown which a replica reads, as while an old disk is mended: %v", catalog.Date(start), err))
 			return nil
 		} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/outcome"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/transfer/repository"
@@ -186,12 +187,14 @@ func (r *retirement) compareDay(ctx context.Context, old, successor catalog.Day)
 }
 
 // check reads a day back, but for some files. A file that a bucket has put in cold storage counts as sound.
+// One whose key cannot be used does not, since that may be for good.
 func (r *retirement) check(ctx context.Context, day catalog.Day, skipped []catalog.File) (damage, _ error) {
+	isFrozen := func(err error) bool { return r.To.IsInBucket() && fault.ReasonOf(err) == fault.ObjectUnreadable }
 	var files outcome.List
 	checker := r.To.Checker(r.runner, func(int64) {})
 	checker.Skip(skipped)
 	err := checker.Check(ctx, &files, day)
-	if err != nil || files.IsDoneExcept(func(err error) bool { return r.To.IsInBucket() && !catalog.IsLost(err) }) {
+	if err != nil || files.IsDoneExcept(isFrozen) {
 		return nil, err
 	}
 	return files.Err(), nil

@@ -63,7 +63,7 @@ func (c *Client) Archive(ctx context.Context) (archive catalog.Archive, _ error)
 
 // HeldLists returns the names of the lists in the archive whose files the cluster reads.
 func (c *Client) HeldLists(ctx context.Context) (lists []string, _ error) {
-	err := c.ReadJSON(ctx, Request{Method: http.MethodGet, Path: catalog.HeldPath}, &lists)
+	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: catalog.HeldPath, Header: http.Header{}}, &lists)
 	return lists, err
 }
 

@@ -133,7 +133,7 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 		a.overdue = 0
 	} else if a.overdue >= len(config.Servers) {
 		last := fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
-		if failure.Reason == fault.Uncompared { // which is about the request, and not about one server
+		if failure.Reason == fault.Uncompared || failure.Reason == fault.ReplicaAway { // which are not about one server
 			return last.Because(failure.Reason)
 		}
 		return last
