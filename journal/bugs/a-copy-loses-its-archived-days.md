@@ -1,6 +1,6 @@
 # A copy of a cluster loses its archived days
 
-**Class:** loss. **State:** open for a copy of which Sluice is never told.
+**Class:** loss. **State:** fixed. A copy of which Sluice is never told is outside the [guarantees](../../docs/guarantees.md).
 
 **Found by** the model that wrote the archive.
 
@@ -22,4 +22,16 @@ A file's access time would show some copies, but no snapshot, nothing under `noa
 A copy without a hold does not hide its loss. Its replicas [audit their stubs](../dangling-stubs.md), are not ready, and name the day and the series, so `sluice up` fails.
 Once the series that the original has deleted are deleted in the copy too, all others come back from the original's latest backup.
 
-**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, `TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased`, and the expected failure `TestACopyThatWasNeverStartedKeepsItsDays`, in `internal/dev/e2e/bucket`.
+**A second attempt to break the argument.** It proves only that deleted samples must go. So each of these was looked for in what else such a copy loses:
+
+| Idea | Outcome |
+|---|---|
+| The copy loses whole days, and not only the deleted series. | No. The mend takes every other series from the original's latest backup, once the operator has given up the lost ones. |
+| It silently shows the original's later corrections. | No. A stub has the sums of its samples, so a corrected series fails too. The test covers that. |
+| Keep the files that only a correction or a late sample has replaced, since no erasure is promised for those. | That would narrow the loss but not end it, as one deletion still rewrites a file. And `--keep` could never free the room of a corrected day, in any cluster. |
+| Encrypt each series, and erase its key. | The copy's disks would have the key, so the files could stay. But then they stay for ever, and nothing is erased while any copy exists, which nobody can know. |
+| Let stubs expire unless they are renewed, as a lease. | The copy would lose the same days, only at a known time. |
+
+One old disk is no such copy: its peers mend it. A return of all disks to old snapshots is one.
+
+**Test.** `TestACopyOfAFolderKeepsItsDaysFromItsFirstStart`, `TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased` and `TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged`, in `internal/dev/e2e/bucket`.

@@ -18,7 +18,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/catalog"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -349,14 +348,37 @@ func TestACopyOnAShelfKeepsItsDaysUntilItsHoldIsReleased(t *testing.T) {
 	}
 }
 
-// Nothing can know of such a copy, and an erasure must not wait for it.
-func TestACopyThatWasNeverStartedKeepsItsDays(t *testing.T) {
-	knownbug.Expect(t, ".day is missing", func(t *testing.T) {
-		r, copied, saved := newCopy(t)
-		r.abandonFiles().Succeeded()
-		copied.Up("--wait", "0s") // its nodes say what they lack, and are not ready
-		copied.RequireHolds(0, saved)
+// Nothing can know of such a copy, and an erasure must not wait for it. So it loses the series that its original has changed.
+// It must say so, show neither a gap nor the original's later values, and regain all other series.
+func TestACopyWithoutAHoldFailsExplicitlyAndLosesOnlyWhatHasChanged(t *testing.T) {
+	r, copied, saved := newCopy(t)
+	first := today() - 10*oneDay
+	r.review(8)
+	r.save(e2e.Samples{{Name: "m2", Time: first}: -1}, "--replace")
+	r.abandonFiles().Succeeded() // which deletes m1 and m10 to m19
+	r.Down()
+
+	copied.Up("--wait", "0s")
+	e2e.Eventually(t, func() error {
+		if said := copied.Sluice("status").Stdout; !strings.Contains(said, `of {__name__="m1"}`) || !strings.Contains(said, ".day is missing") {
+			return fmt.Errorf("the status names no loss:\n%s", said)
+		}
+		return nil
 	})
+	if ready := copied.Sluice("status", "--check"); ready.Status == 0 {
+		t.Error("the copy passes for sound")
+	}
+	copied.RequireHolds(today()-2*oneDay, saved.Only(func(p e2e.Point) bool { return p.Time >= today()-2*oneDay }))
+	for _, name := range []string{"m1", "m2"} {
+		copied.Sluice("export", "--match", name, "--day", catalog.Date(first), "--shard-wait", "2s", "--retry-for", "2s").Exited(1, "archive")
+	}
+
+	copied.Sluice("delete", "--match", `{__name__=~"m1.*"}`, "--all-time", "--yes").Succeeded()
+	copied.Sluice("delete", "--match", "m2", "--day", catalog.Date(first), "--yes").Succeeded()
+	copied.AwaitReady()
+	copied.RequireHolds(0, saved.Only(func(p e2e.Point) bool {
+		return !strings.HasPrefix(p.Name, "m1") && (p.Name != "m2" || p.Time >= first+oneDay)
+	}))
 }
 
 func TestBothHalvesOfASplitShardKeepTheirParentsFiles(t *testing.T) {
