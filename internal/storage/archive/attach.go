@@ -73,7 +73,7 @@ var errUnserved = errors.New("its leader has no archive")
 
 // Attach gives a cluster a day of its archive. Each shard's leader reads its own part of the index.
 // It fails if a deletion comes meanwhile, since only a client that still waits may decide to repeat it then.
-// The samples of a shard that takes no attachments count as left, which clients of every release then write.
+// The samples of a shard that takes no attachments count as left, which the client then writes.
 func Attach(
 	ctx context.Context, t *topology.Topology, network wire.Network, floors *confirmed.Keeper, attempt withdrawal.Attempt, day catalog.Attachment,
 ) (total catalog.Attached, _ error) {

@@ -31,7 +31,7 @@ func (c *Client) ArchiveHolder(ctx context.Context, place Place) (string, error)
 }
 
 // ReadsElsewhere reports whether a place is known not to be the cluster's archive: two storage nodes have just read
-// another head than it has, and none the same. Nodes that are silent, or of release cbf88cf3, prove nothing.
+// another head than it has, and none the same. Nodes that are silent prove nothing.
 func (c *Client) ReadsElsewhere(ctx context.Context, place Place) (bool, error) {
 	before, _, err := place.Head(ctx)
 	if err != nil {
@@ -39,9 +39,6 @@ func (c *Client) ReadsElsewhere(ctx context.Context, place Place) (bool, error) 
 	}
 	lacks := func(marks []catalog.Mark) int { return max(2-len(marks), 0) }
 	marks, err := Fullest(ctx, c, Request{Method: http.MethodGet, Path: catalog.MarksPath}, lacks)
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
-		return false, nil
-	}
 	if err != nil || len(marks) < 2 || slices.ContainsFunc(marks, before.Mark().Equal) {
 		return false, err
 	}

@@ -24,7 +24,7 @@ func TestAPlaceIsTheArchiveUnlessItsNameOrTheNodesSayOtherwise(t *testing.T) {
 	mirror := catalog.Mark{RunID: "own", Holders: []catalog.Holder{{ID: "new"}}}
 	for name, c := range map[string]struct {
 		place place
-		marks []catalog.Mark // nil for a server without that route
+		marks []catalog.Mark
 		want  string
 	}{
 		"a whole bucket":          {"s3://lake", []catalog.Mark{own, own, own}, "grid"},
@@ -34,13 +34,10 @@ func TestAPlaceIsTheArchiveUnlessItsNameOrTheNodesSayOtherwise(t *testing.T) {
 		"a mirror in another":     {"s3://lake", []catalog.Mark{mirror, mirror}, ""},
 		"two nodes are set wrong": {"s3://lake", []catalog.Mark{other, other, own}, "grid"},
 		"one node answers":        {"s3://lake", []catalog.Mark{other}, "grid"},
-		"an earlier release":      {"s3://lake", nil, "grid"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			answers := map[string]any{catalog.ArchivePath: catalog.Archive{URL: "s3://lake/", Holder: "grid"}}
-			if c.marks != nil {
-				answers[catalog.MarksPath] = c.marks
-			}
+			answers[catalog.MarksPath] = c.marks
 			mux := http.NewServeMux()
 			for path, answer := range answers {
 				mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })

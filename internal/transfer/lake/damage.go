@@ -32,7 +32,7 @@ func isDamage(err error) bool {
 	return is
 }
 
-// encode returns v's file, with a checksum. That names its version, since release cbf88cf3 would carry it on to the next.
+// encode returns v's file, with a checksum. That names its version, since a table of release cbf88cf3 may have carried it on to the next.
 func (v *version) encode(now time.Time) ([]byte, error) {
 	blank := v.checksumText(0)
 	v.Properties[checksumProperty] = blank
@@ -124,7 +124,7 @@ func (v *version) sumsUp(list []iceberg.Listed) bool {
 	return rows == v.Current().Summary[rowsSummary] && files == v.Current().Summary[filesSummary]
 }
 
-// withoutExisting returns what a commit of release cbf88cf3 counts.
+// withoutExisting returns what a snapshot that release cbf88cf3 has committed counts.
 func withoutExisting(list []iceberg.Listed) []iceberg.Listed {
 	list = slices.Clone(list)
 	for i := range list {

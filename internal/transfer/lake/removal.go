@@ -12,9 +12,7 @@ import (
 
 // A removal is a manifest of the files that a refresh takes out of the table. Only that snapshot lists it.
 //
-// Release cbf88cf3 takes each listed manifest for the night in its name, and would delete the table's versions after any
-// other name. So a removal is named like its night's manifest, which comes later in the list and takes its place.
-// The folder is hidden, so that this release passes over it.
+// It comes first in that list, and lies in a hidden folder, so that it is not taken for the manifest of the night in its name.
 const removalsDir = metadataDir + "/.removed"
 
 // removalName has the version and the id of its snapshot's list.

@@ -53,8 +53,8 @@ func (r *restoreRun) takeAttachable(ctx context.Context, days []catalog.Day) (at
 
 // attach has the cluster read days from its archive, the newest first. It returns the days that must
 // be written as well, because the cluster has other samples for some series, a file is lost, or the token is not the admin's.
-// Once the client's retries have run out, it returns all further days too: writes get past a stream of deletions,
-// a leader without the bucket, and nodes of two releases, and they fail soon if the cluster is down.
+// Once the client's retries have run out, it returns all further days too: writes get past a stream of deletions
+// and a leader without the bucket, and they fail soon if the cluster is down.
 func (r *restoreRun) attach(ctx context.Context, days []catalog.Day) (left []catalog.Day, _ error) {
 	var hasGivenUp atomic.Bool
 	leave := func(day catalog.Day) {

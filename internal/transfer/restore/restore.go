@@ -258,7 +258,7 @@ func (r *restoreRun) restorePart(ctx context.Context, order driver.Order, item *
 		order.Day.Action = task.Restore
 		done, err = r.runner.Do(ctx, order)
 	}
-	if catalog.IsUnusable(err) { // a patch that may be read later, or a server that cannot pass over a file
+	if catalog.IsUnusable(err) { // a patch that may be read later
 		item.End(fault.New(fault.Internal, "%s has stopped, and may lack sound files too: %v", order.Name, err))
 		return task.Restored{}, nil
 	}
