@@ -149,13 +149,14 @@ func (s *sweep) day(ctx context.Context, start int64) error {
 	}
 	if s.archive.holder != "" && len(unneeded) > 0 {
 		held, err := s.archive.heldFiles(ctx, start)
-		if fault.ReasonOf(err) == fault.ReplicaAway {
+		switch {
+		case fault.ReasonOf(err) == fault.ReplicaAway:
 			s.replicaAway.Store(&err)
 			return nil
-		} else if catalog.IsUnusable(err) {
+		case catalog.IsUnusable(err):
 			s.Notify(fmt.Sprintf("warning: all files of %s stay, since it is unknown which a replica reads, as while an old disk is mended: %v", catalog.Date(start), err))
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		unneeded = slices.DeleteFunc(unneeded, func(name string) bool { return held[name] })

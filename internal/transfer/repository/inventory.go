@@ -73,7 +73,7 @@ func (r *Repository) Inventory(ctx context.Context) (Inventory, error) {
 	case len(in.All()) == 0:
 		return in, fault.New(fault.BadRequest, "%v holds no finished backup; exports go in with `sluice import`", r)
 	case headErr != nil:
-		return in, fmt.Errorf("%w (%v)", ErrHeadLost, headErr)
+		return in, fmt.Errorf("%w (%w)", ErrHeadLost, headErr)
 	case tag == "":
 		return in, ErrHeadLost
 	}
