@@ -14,7 +14,7 @@ import (
 func newOverrideCommand() *cobra.Command {
 	var (
 		servers             serverFlags
-		request             = admin.OverrideRequest{RollCall: true}
+		request             admin.OverrideRequest
 		accept, acknowledge bool
 	)
 	cmd := &cobra.Command{

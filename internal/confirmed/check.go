@@ -3,7 +3,6 @@ package confirmed
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
@@ -41,32 +40,21 @@ func (k *Keeper) Show(ctx context.Context, replica *topology.Node, shard int) er
 
 // ShowAll shows some shards their floors, so that a shard which lacks its floor knows that.
 func (k *Keeper) ShowAll(ctx context.Context, shards []int) {
-	t := k.cfg.Topology.Snapshot()
-	AreHeld(ctx, k.cfg.Network, t, k.For(t.Placement(), shards), shards)
-}
-
-// AreHeld reports whether, for each of some shards and those split off from them, a replica says in time that it holds the floor.
-func AreHeld(ctx context.Context, network wire.Network, t *topology.Topology, floors stream.Floors, shards []int) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	var (
-		calls     sync.WaitGroup
-		isInDoubt atomic.Bool
-	)
+	t := k.cfg.Topology.Snapshot()
+	floors := k.For(t.Placement(), shards)
+	var calls sync.WaitGroup
 	for _, parent := range shards {
 		for _, shard := range t.Successors(parent) {
-			calls.Go(func() {
-				if !isHeld(ctx, network, t, shard, floors.Of(shard)) {
-					isInDoubt.Store(true)
-				}
-			})
+			calls.Go(func() { showToAnyReplica(ctx, k.cfg.Network, t, shard, floors.Of(shard)) })
 		}
 	}
 	calls.Wait()
-	return !isInDoubt.Load()
 }
 
-func isHeld(ctx context.Context, network wire.Network, t *topology.Topology, shard int, floor stream.Entry) bool {
+// showToAnyReplica asks a shard's replicas in turn, until one says that it holds the floor.
+func showToAnyReplica(ctx context.Context, network wire.Network, t *topology.Topology, shard int, floor stream.Entry) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, topology.Replicas)
@@ -81,10 +69,9 @@ func isHeld(ctx context.Context, network wire.Network, t *topology.Topology, sha
 	}
 	for range topology.Replicas {
 		if <-answers == nil {
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // inTurn counts through a shard's replicas, beginning with the one that usually leads.

@@ -1,12 +1,10 @@
 package confirmed
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -29,12 +27,8 @@ type inquiries struct {
 
 // answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
-func (k *Keeper) answerLastSaved(from *topology.Node, req wire.LastSavedRequest) (wire.Remembered, error) {
-	shard := *cmp.Or(req.Shard, &from.Shard)
-	if shard < 0 {
-		return wire.Remembered{}, fault.New(fault.BadRequest, "%s is no replica", from.Name)
-	}
-	return latest(k.confirmedBelow()[shard], k.remembered(shard)), nil
+func (k *Keeper) answerLastSaved(_ *topology.Node, req wire.LastSavedRequest) (wire.Remembered, error) {
+	return latest(k.confirmedBelow()[req.Shard], k.remembered(req.Shard)), nil
 }
 
 func (k *Keeper) remembered(shard int) wire.Remembered {

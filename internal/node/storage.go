@@ -80,7 +80,6 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
 	cfg.Shard, cfg.Overridden = n.Self.Shard, s.namedLoss
-	cfg.HasRoster = r.HasRoster
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.FirstShards(), n.Self.Shard, n.Self.Replica)
 	}

@@ -55,7 +55,6 @@ func openTenancy(n *node, placers *placer.Client, r *replica.Replica) (*tenancy,
 	ctx, stop := context.WithCancel(context.Background())
 	spreader.Disk = heal.WatchDisk(ctx, n.dataDir().Probe, spreader.Replica)
 	cfg := placer.Config{Client: placers, Self: n.Self, Log: n.Log, IsUnused: func() bool { return false }}
-	cfg.LinkedRoots = n.network.LinkedRoots
 	t := &tenancy{tenant: &heal.Tenant{Spreader: spreader, Dir: n.dataDir()}, stop: stop}
 	if r != nil {
 		// Shard 0's unused disks found the map. Retired ones that were formatted again would found a second,

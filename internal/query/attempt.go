@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/confirmed"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -32,10 +30,6 @@ type attempt struct {
 	formerEnd time.Time
 	// standing is its replica's when it opened, or nil while that is the one which the request expects.
 	standing *stream.Standing
-	// isToOldNode says that the node runs release fd531f7c, which refuses a request with Streams or Place.
-	isToOldNode bool
-	// statesConfirmed says that its request has Confirmed, and cannotConfirm that the node runs release cbf88cf3, which refuses that.
-	statesConfirmed, cannotConfirm bool
 }
 
 // open asks node for the rest of the input.
@@ -66,8 +60,7 @@ func (a *attempt) send(grant flow.Grant) {
 		req.ShardCount = r.req.topology.GrownTo()
 	}
 	req.Confirmed = a.confirmed()
-	a.statesConfirmed = req.Confirmed != nil
-	if a.statesAdmission() {
+	if a.tier > 0 {
 		req.Streams = max(r.req.Streams, streamsOf(r.req.plan))
 		if !r.pump.Started() && !in.late { // a query that runs stands in no queue
 			req.Place = r.req.Place
@@ -83,27 +76,12 @@ func (a *attempt) send(grant flow.Grant) {
 
 // confirmed returns the part of the query's Confirmed that is about the attempt's shards, or nil.
 func (a *attempt) confirmed() stream.Floors {
-	switch job := &a.run.req; {
-	case a.cannotConfirm:
-		return nil
-	case a.tier == 0: // the shard may be one that was split off since the query began
+	job := &a.run.req
+	if a.tier == 0 { // the shard may be one that was split off since the query began
 		return job.Confirmed.For(a.run.cfg.Topology.Snapshot().Placement(), []int{a.input.hedge.Route.Shard})
-	default:
-		return job.Confirmed.For(job.topology.Placement(), a.shards)
 	}
+	return job.Confirmed.For(job.topology.Placement(), a.shards)
 }
-
-// mayAskForLess reports whether an older node may be asked again, without the fields that it refuses.
-// An older server cannot pass Confirmed on, so this one first asks the replicas itself.
-func (a *attempt) mayAskForLess() bool {
-	if !a.statesConfirmed {
-		return a.statesAdmission()
-	}
-	r := a.run
-	return a.tier == 0 || confirmed.AreHeld(r.ctx, r.cfg.Network, r.cfg.Topology.Snapshot().AsOf(r.req.topology.Shards), r.req.Confirmed, a.shards)
-}
-
-func (a *attempt) statesAdmission() bool { return a.tier > 0 && !a.isToOldNode }
 
 func (a *attempt) server() *topology.Node {
 	if a == nil {
@@ -141,12 +119,6 @@ func (a *attempt) poll() (transport.Frame, error) {
 	frame, ok, err := a.stream.Poll()
 	if ok && a.takeLoneEdit(frame) {
 		frame, ok, err = a.stream.Poll()
-	}
-	if err != nil && fault.ReasonOf(err) == fault.TooNew && a.mayAskForLess() {
-		a.cannotConfirm, a.isToOldNode = true, !a.statesConfirmed
-		a.stream.Close()
-		a.send(a.window.Restart(a.input.heldBytes()))
-		return transport.Frame{}, nil
 	}
 	if ok || err != nil {
 		return frame, err

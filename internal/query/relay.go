@@ -14,7 +14,7 @@ import (
 // but not from another root, it has that one read the shard, as a leaf would.
 
 const (
-	// relayMethod is reachMethod for a root that seeks such a stand-in. Release cbf88cf3 does not know it.
+	// relayMethod is reachMethod for a root that seeks such a stand-in.
 	relayMethod = "query.relay"
 	// relayFor is how long new runs begin with that stand-in. A run keeps it, or it would wait for each of its shards in turn.
 	relayFor = time.Minute

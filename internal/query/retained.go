@@ -66,7 +66,7 @@ func (r *retention) probe(first func(stream.Query) (series.Key, error)) error {
 		probe := r.probes[0]
 		probe.Start = max(probe.Start, r.cutoff)
 		_, err := first(probe)
-		if err == nil || probe.NeverExpired && fault.ReasonOf(err) == fault.TooNew { // release cbf88cf3 keeps no former cutoff
+		if err == nil {
 			r.probes = r.probes[1:]
 		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused {
 			return err
@@ -189,7 +189,7 @@ func (s *retainedRead) open() error {
 		return err
 	}
 	// A read that lies wholly before a given cutoff would ask no shard, and so not name those that the client's check lacked.
-	// Later clients than fd531f7c name them themselves.
+	// Sluice's own clients name them themselves, but a plain HTTP client may not.
 	if !kept.isGiven || s.req.AllowPartial && s.req.End < kept.cutoff {
 		selected := s.req
 		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones

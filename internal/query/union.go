@@ -55,8 +55,7 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	samples := u.samples.Slice(0, min(u.samples.Len(), chunk.MaxSamples))
 	if i := slices.IndexFunc(samples.Values, series.IsContested); i >= 0 {
 		return nil, fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
-			"a replica lost it and the others disagreed; choose one with `sluice import --replace`, "+
-			"which has taken the place of `sluice settle`", key, samples.Times[i]). // fd531f7c's delete looks for that name
+			"a replica lost it and the others disagreed; choose one with `sluice import --replace`", key, samples.Times[i]).
 			Because(fault.Contested)
 	}
 	if found, differ := firstDifference(data, second); differ {

@@ -129,9 +129,6 @@ func (in *input) poll(a *attempt) error {
 	if err == nil {
 		return nil
 	}
-	if (in.rest.Version || in.rest.NeverExpired) && fault.ReasonOf(err) == fault.TooNew {
-		return err // the node is sound, and the query that waits for this answer can do without it
-	}
 	if fault.ReasonOf(err) == fault.CallerPaused { // the node is sound, so it keeps its turn
 		in.reopen(a)
 		return nil

@@ -41,8 +41,6 @@ type Config struct {
 	ScanBytes int64
 	// MoreScanBytes, if set, returns what it may hold beyond that at present.
 	MoreScanBytes func() int64
-	// HasRoster, if set, reports whether a reader must ask who votes, which release fd531f7c does not.
-	HasRoster func() bool
 	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it,
 	// or 0 if there is none, or it has been acknowledged.
 	Overridden func() int64
@@ -76,9 +74,6 @@ func (s *Server) Samples() int64 { return s.samples.Load() }
 func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
 	if req.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
-	}
-	if req.HasOldParent && s.cfg.HasRoster != nil && s.cfg.HasRoster() {
-		return fault.New(fault.Unavailable, "the storage nodes have been upgraded, and need this query server to be too")
 	}
 	account, err := s.admit(req.Selectors)
 	if err != nil {

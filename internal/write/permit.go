@@ -100,7 +100,7 @@ func (p *permit) checkAll(ctx context.Context) error {
 	return p.refusal()
 }
 
-// check fails unless the edit may follow c.lastEdit. Replicas that cannot tell, as those of release cbf88cf3, permit nothing.
+// check fails unless the edit may follow c.lastEdit. Replicas that cannot tell permit nothing.
 func (p *permit) check(ctx context.Context, c *call, to route) error {
 	shard := c.shard.number
 	origin := p.table.topology.Placement().ShardOfHash(uint64(shard)) // another, if it has been split off since the redemption

@@ -41,8 +41,6 @@ type shard struct {
 	needsAttempts atomic.Bool
 	// isContacted says that some call has looked for its leader.
 	isContacted atomic.Bool
-	// isOld is for wire.CallWrite.
-	isOld [topology.Replicas]atomic.Bool
 
 	charges chargeBook
 
@@ -304,9 +302,7 @@ type answer struct {
 
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
-	encoded, err := wire.CallWrite(request, &c.shard.isOld[replica], func(method string, request []byte) ([]byte, error) {
-		return c.server.cfg.Network.Call(ctx, c.replicas()[replica], method, request)
-	})
+	encoded, err := c.server.cfg.Network.Call(ctx, c.replicas()[replica], wire.Write, request)
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
 		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown

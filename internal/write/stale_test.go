@@ -67,7 +67,7 @@ func TestAnAttemptIsNeverStale(t *testing.T) {
 }
 
 // deleteWith deletes everything with a ticket, after a disturbance. It returns the new ticket, if it gets one.
-// The fake replicas cannot tell what their edits were of, like those of release cbf88cf3.
+// The fake replicas cannot tell what their edits were of.
 func (f *fakeCluster) deleteWith(ticket string, disturb func()) (string, error) {
 	all := []selector.Selector{{}}
 	err := f.WithTicket(f.t.Context(), ticket, Edit{Scope: wire.Scope{Selectors: all}, Run: func(ctx context.Context) error {

@@ -3,7 +3,7 @@ package fault
 import "errors"
 
 // A Reason says which failure an Error is, where some caller acts on that. It travels with the Error, so nothing
-// need read a Message. A process passes on the reasons that it does not know, except that fd531f7c drops all.
+// need read a Message. A process passes on the reasons that it does not know.
 type Reason string
 
 // The reasons. One that has been released keeps its spelling.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -25,7 +24,7 @@ const adminPath = "/api/v1/admin/"
 type description struct {
 	File   string `json:"file"`
 	SHA256 string `json:"sha256"`
-	// Challenge goes into a signature. Release cbf88cf3 has none, and takes only the token itself.
+	// Challenge goes into a signature.
 	Challenge string `json:"challenge"`
 }
 
@@ -59,25 +58,19 @@ func Prove(r *http.Request, transport http.RoundTripper) error {
 	if !isAdmin || r.URL.Scheme != "http" || !isLocal(r.URL.Hostname()) {
 		return nil
 	}
-	var server netip.AddrPort
-	ctx := httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		server, _ = netip.ParseAddrPort(got.Conn.RemoteAddr().String()) // no node has the zero address
-	}})
-	wanted, err := ask(ctx, url.URL{Scheme: r.URL.Scheme, Host: r.URL.Host, Path: prefix + Path}, transport)
+	wanted, err := ask(r.Context(), url.URL{Scheme: r.URL.Scheme, Host: r.URL.Host, Path: prefix + Path}, transport)
 	if err != nil {
 		return err
 	}
-	switch t := wanted.find(); {
-	case t == nil:
-	case wanted.Challenge != "":
-		bodySum, err := sumBody(r)
-		if err != nil {
-			return err
-		}
-		r.Header.Set(SignatureHeader, t.signature(r, wanted.Challenge, bodySum))
-	case t.IsOwnNode(server, netip.AddrPort{}):
-		r.Header.Set(Header, t.secret)
+	t := wanted.find()
+	if t == nil || wanted.Challenge == "" {
+		return nil
 	}
+	bodySum, err := sumBody(r)
+	if err != nil {
+		return err
+	}
+	r.Header.Set(SignatureHeader, t.signature(r, wanted.Challenge, bodySum))
 	return nil
 }
 

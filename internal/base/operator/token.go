@@ -89,8 +89,8 @@ func (t *Token) mac(text string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// CreateUserToken gives this user a token for all the user's clusters, unless there is one. Scripts that follow the manual of
-// fd531f7c send it, and so do that release's clients. Today's never do, and it opens no link.
+// CreateUserToken gives this user a token for all the user's clusters, unless there is one. It is for scripts.
+// Sluice's own commands never send it, and it opens no link.
 func CreateUserToken() error {
 	file, err := cacheFile(FileName)
 	if err != nil {

@@ -140,7 +140,7 @@ func Lacks(t testing.TB, format string, args ...any) {
 }
 
 // LastRelease is the only earlier commit whose programs may run beside today's.
-const LastRelease = "fd531f7c"
+const LastRelease = "94bc2de8"
 
 // releases keeps the binaries that Release has built, for all tests of the package.
 var releases struct {

@@ -44,8 +44,6 @@ const (
 	ResendHeader = "Sluice-Resend"
 	// ClusterHeader, on a response, names the cluster.
 	ClusterHeader = "Sluice-Cluster"
-	// StepsHeader, on a response, says that the server follows tz and lookback_delta. Clients of fd531f7c demand it.
-	StepsHeader = "Sluice-Steps"
 	// ZoneHeader, on a response, has the digest of the rules that its zone follows.
 	ZoneHeader = "Sluice-Tz-Digest"
 )

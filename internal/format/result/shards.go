@@ -5,7 +5,7 @@ import "kestrelgrid.example/sluice/internal/base/fault"
 const (
 	// ShardsPath is where a GET is answered with a ShardCount.
 	ShardsPath = "/api/v1/export/shards"
-	// ShardCountHeader stands in for an export's parameter shard_count, which a server of fd531f7c would refuse.
+	// ShardCountHeader stands in for an export's parameter shard_count. Sluice's own clients send it.
 	ShardCountHeader = "Sluice-Shard-Count"
 )
 

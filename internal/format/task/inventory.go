@@ -19,7 +19,7 @@ type Shape struct {
 	Shards      int    `json:"shards"`
 	FirstShards int    `json:"first_shards"`
 	ShardBy     string `json:"shard_by,omitempty"`
-	// Hosts has that of each storage node, by its name. Release cbf88cf3 leaves it out.
+	// Hosts has that of each storage node, by its name.
 	Hosts map[string]string `json:"hosts,omitempty"`
 }
 

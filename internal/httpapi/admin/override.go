@@ -21,7 +21,7 @@ type OverrideRequest struct {
 	KeepFounding override.Choice `json:"keep_founding,omitempty"`
 	// KeepMap names the node whose line of the map goes on, if that has forked.
 	KeepMap string `json:"keep_map,omitempty"`
-	// RollCall changes nothing. The client of release fd531f7c sends it.
+	// RollCall changes nothing. The client of release 94bc2de8 sends it.
 	RollCall bool `json:"roll_call,omitempty"`
 }
 

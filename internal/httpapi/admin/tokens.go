@@ -86,7 +86,7 @@ func byRole(t *topology.Topology) (servers, storage []*topology.Node) {
 func (cfg Config) addToken(ctx context.Context, t token.Token) (none struct{}, err error) {
 	t.Revision, t.Added, t.Revoked = 0, time.Now().UTC().Truncate(time.Second), time.Time{}
 	t.Rights = slices.Compact(slices.Sorted(slices.Values(t.Rights)))
-	if err := cmp.Or(t.Validate(), cfg.checkUpgraded(ctx)); err != nil {
+	if err := t.Validate(); err != nil {
 		return none, err
 	}
 	if _, err = cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
@@ -94,22 +94,6 @@ func (cfg Config) addToken(ctx context.Context, t token.Token) (none struct{}, e
 			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
 	}
 	return none, err
-}
-
-// checkUpgraded fails while a query server may be of release fd531f7c, whose 401 would make a sender drop its samples.
-// A silent one may be that as long as there is a way back.
-func (cfg Config) checkUpgraded(ctx context.Context) error {
-	if view, err := cfg.Placer.Look(ctx); err == nil && view.IsOpen {
-		return nil
-	}
-	var silence error
-	for name, err := range cfg.Placer.Holdouts() {
-		if fault.ReasonOf(err) == fault.Unserved {
-			return fault.New(fault.BadRequest, "%s runs an earlier release, and would refuse the token; upgrade it first", name)
-		}
-		silence = fault.New(fault.Unavailable, "%s does not answer, and may run an earlier release that would refuse the token: %v", name, err)
-	}
-	return silence
 }
 
 func (cfg Config) limitToken(ctx context.Context, req TokenLimits) (none struct{}, err error) {
@@ -151,8 +135,6 @@ func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirme
 	if slices.ContainsFunc(named, func(t token.Token) bool { return t.Rights.Allow(token.Admin) }) { // it can profile them
 		takers = append(takers, storage...)
 	}
-	// One of release fd531f7c takes no named token.
-	takers = slices.DeleteFunc(takers, func(n *topology.Node) bool { return fault.ReasonOf(untold[n.Name]) == fault.Unserved })
 	timing.Sleep(ctx, keyring.Fresh) // for a root that has been added since this server started
 	told := slices.DeleteFunc(slices.Clone(takers), func(n *topology.Node) bool { return untold[n.Name] != nil })
 	busy, isAnyPortClosed := cfg.Placer.AwaitChanges(ctx, told, named), false

@@ -9,7 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/query"
 )
 
-// tallyShardWait is short, since every caller can do without a tally. Nodes of fd531f7c never give one.
+// tallyShardWait is short, since every caller can do without a tally.
 const tallyShardWait = time.Second
 
 // TallyOf returns the query for the tally of the written samples that a request reads.

@@ -234,7 +234,6 @@ func (s *server) setHeaders(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds heartbeats back, and spools results to its disk
 	w.Header().Set(native.ClusterHeader, s.Topology.Snapshot().Cluster)
-	w.Header().Set(native.StepsHeader, "tz, lookback_delta")
 }
 
 // write sends parts to one of the export's connections.

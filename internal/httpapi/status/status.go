@@ -113,7 +113,7 @@ type Report struct {
 	Queries  []Query       `json:"queries,omitempty"`
 	Suspects []Suspect     `json:"suspects,omitempty"`
 	Tokens   []token.Usage `json:"tokens,omitempty"`
-	// Settings are those with which the node runs. Release cbf88cf3 reports none.
+	// Settings are those with which the node runs.
 	Settings map[string]string `json:"settings,omitempty"`
 	// MoreQueries counts the queries beyond maxQueries.
 	MoreQueries int `json:"more_queries,omitempty"`

@@ -33,8 +33,6 @@ type OpenRequest struct {
 	Place int64 `cbor:"-5,keyasint,omitzero"`
 	// Parent is the node that sent the request, as its link says.
 	Parent *topology.Node `cbor:"-"`
-	// HasOldParent says that this runs release fd531f7c. It does not travel either.
-	HasOldParent bool `cbor:"-"`
 }
 
 // Label values need not be UTF-8. Constant options cannot be invalid.

@@ -49,7 +49,7 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 	if err != nil {
 		return err
 	}
-	req.Parent, req.HasOldParent = out.Receiver(), out.Version() < transport.Version4
+	req.Parent = out.Receiver()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	entry := &served{req.Ancestors, cancel}

@@ -18,12 +18,6 @@ const exchangeBytes = 8 << 10
 // caller gives up or the link breaks.
 type CallHandler func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error)
 
-// IsOldCaller reports whether a handler's context is that of a call from release fd531f7c.
-func IsOldCaller(ctx context.Context) bool {
-	l, isRemote := ctx.Value(linkKey{}).(*link)
-	return isRemote && l.version < Version4
-}
-
 // Handle registers the handler of a method. Each call runs on its own goroutine.
 func (n *Network) Handle(method string, h CallHandler) {
 	n.mu.Lock()

@@ -36,16 +36,14 @@ type versionRange struct{ Oldest, Newest uint32 }
 
 // The versions that this release speaks.
 const (
-	// Version3 is the newest that fd531f7c speaks.
-	Version3 = 3
-	// Version4 gives errors their fault.Reason.
+	// Version4 is the newest that 94bc2de8 speaks.
 	Version4 = 4
 	// Version5 changes no message. It tells the releases after 94bc2de8 from that one and cbf88cf3, which both speak
 	// Version4, so that a later release can refuse those two.
 	Version5 = 5
 )
 
-var supported = versionRange{Oldest: Version3, Newest: Version5}
+var supported = versionRange{Oldest: Version4, Newest: Version5}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
@@ -57,7 +55,7 @@ func (r versionRange) agree(other versionRange) uint32 {
 
 func incompatible(peer, self string) error {
 	return fault.New(fault.Unavailable, "the release on %s cannot run beside that on %s, which upgrades node by node "+
-		"only from fd531f7c; from an earlier one, stop every node, install the new binary, and start them all",
+		"only from 94bc2de8; from an earlier one, stop every node, install the new binary, and start them all",
 		peer, self).Because(fault.Incompatible)
 }
 

@@ -26,7 +26,7 @@ func TestOnlyAPeerOnAnotherMachineGetsPackedFrames(t *testing.T) {
 		host    string
 		version uint32
 		kind    kind
-	}{{"there", Version3, kindPacked}, {"here", Version3, kindData}} {
+	}{{"there", Version4, kindPacked}, {"here", Version4, kindData}} {
 		topo := small()
 		topo.Node("root-0").Address, topo.Node("storage-0-a").Address = c.host+":1", "here:2"
 		storage := newTestNetwork(t, topo, "storage-0-a")

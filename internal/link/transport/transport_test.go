@@ -128,7 +128,8 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		supported:                newest,
 		{newest, newest + 1}:     newest, // the next release
 		{newest + 1, newest + 2}: 0,
-		{2, Version3}:            Version3, // fd531f7c
+		{3, Version4}:            Version4, // 94bc2de8
+		{2, 3}:                   0,        // fd531f7c
 		{2, 2}:                   0,        // the two releases before it
 		{}:                       0,        // the first release sends no range
 	} {

@@ -16,7 +16,7 @@ const (
 	watchTicks = 6
 )
 
-// watchedBit, in a stream's id, says that its receiver lets silence end it. Release cbf88cf3 neither sets nor reads it.
+// watchedBit, in a stream's id, says that its receiver lets silence end it.
 const watchedBit = 1 << 63
 
 // A watch ends the work that a link's peer has asked for, if that peer falls silent.

@@ -4,8 +4,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// A LastSavedRequest names the asker's shard. A replica of release fd531f7c has the one that the file gives it.
-type LastSavedRequest struct{ Shard *int }
+// A LastSavedRequest names the asker's shard.
+type LastSavedRequest struct{ Shard int }
 
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {

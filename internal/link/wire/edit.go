@@ -10,8 +10,8 @@ type Edit struct {
 // MayFollow reports whether e may have come after another edit. Those of two histories have no order.
 func (e Edit) MayFollow(other Edit) bool { return e.History != other.History || e.Index > other.Index }
 
-// Release fd531f7c names an edit by one number: its era, a hash and its index. Any edit that fits travels so.
-// The others come only after an override by a later release, which ends its part in the shard.
+// An edit travels as one number if its History fits the bits above its index, as 0 and every OldHistory do.
+// Any other History follows the header of the message.
 const (
 	indexBits, hashBits = 44, 12
 	historyBytes        = 8
@@ -25,7 +25,7 @@ func OldHistory(era, hash uint64) uint64 {
 	return era<<hashBits | hash
 }
 
-// IsLong reports whether the History travels apart, where fd531f7c cannot read it.
+// IsLong reports whether the History is too large to share one number with the Index.
 func (e Edit) IsLong() bool { return e.History>>(64-indexBits) != 0 }
 
 func (e Edit) number() uint64 {

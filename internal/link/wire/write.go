@@ -2,10 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -22,22 +19,6 @@ import (
 // after which nothing was appended.
 const Write = "shard.write.to"
 
-// OldWrite is Write to or from release fd531f7c. Its request lacks the shard.
-const OldWrite = "shard.write"
-
-// CallWrite makes a Write, or an OldWrite if the replica has that release. isOld remembers which, between calls.
-func CallWrite(request []byte, isOld *atomic.Bool, call func(method string, request []byte) ([]byte, error)) ([]byte, error) {
-	isLong := request[shardBytes+flagsAt]&flagLongEdit != 0
-	if isLong || !isOld.Load() {
-		if reply, err := call(Write, request); isLong || fault.ReasonOf(err) != fault.Unserved {
-			return reply, err
-		}
-	}
-	reply, err := call(OldWrite, request[shardBytes:])
-	isOld.Store(err == nil)
-	return reply, err
-}
-
 // ErrAttemptsNeeded refuses a request without NamesAttempts. Only a server that cannot set that passes it on.
 var ErrAttemptsNeeded = fault.New(fault.BadRequest,
 	"this query server is too old to say whether the request was withdrawn; upgrade it, or use another").
@@ -46,7 +27,7 @@ var ErrAttemptsNeeded = fault.New(fault.BadRequest,
 // RefuseItem refuses a batch for one item that the shard cannot take for now.
 // A server then sends the other requests without that item's.
 func RefuseItem(item int, why string) error {
-	err := fault.New(fault.ShardUnavailable, "%s%s", itemPrefix(item), why).Because(fault.ItemRefused)
+	err := fault.New(fault.ShardUnavailable, "%s", why).Because(fault.ItemRefused)
 	err.Item = item
 	return err
 }
@@ -57,11 +38,8 @@ func RefusedItem(err error) (item int, why string, ok bool) {
 		return 0, "", false
 	}
 	e := fault.From(err)
-	return e.Item, strings.TrimPrefix(e.Message, itemPrefix(e.Item)), e.Item >= 0
+	return e.Item, e.Message, e.Item >= 0
 }
-
-// itemPrefix is where fd531f7c reads the item. It means nothing to a client, who has not seen the batch.
-func itemPrefix(item int) string { return fmt.Sprintf("it cannot take item %d: ", item) }
 
 // A Kind says what a WriteRequest asks for.
 type Kind uint8
@@ -94,10 +72,8 @@ type Deletion struct {
 type Comparison uint8
 
 const (
-	// ToTheEnd defers nothing. It is for the servers of release fd531f7c.
-	ToTheEnd Comparison = iota
 	// InMemory reads no samples from a file.
-	InMemory
+	InMemory Comparison = iota + 1
 	// ForATurn reads them for TurnTime, but only from the disk.
 	ForATurn
 	// WithArchive is ForATurn, and also waits for the archive.
@@ -198,7 +174,7 @@ func ParseWriteRequest(src []byte) (WriteRequest, error) {
 	if len(src) < shardBytes || Comparison(src[shardBytes-1]) > WithArchive {
 		return WriteRequest{}, malformed("write")
 	}
-	r, err := ParseOldWriteRequest(int(le.Uint32(src)%(1<<shardBits)), src[shardBytes:])
+	r, err := parseAfterShard(int(le.Uint32(src)%(1<<shardBits)), src[shardBytes:])
 	r.Comparison = Comparison(src[shardBytes-1])
 	return r, err
 }
@@ -206,8 +182,8 @@ func ParseWriteRequest(src []byte) (WriteRequest, error) {
 // KindOf returns the kind of a request that WriteRequest.Append wrote.
 func KindOf(request []byte) Kind { return Kind(request[shardBytes]) }
 
-// ParseOldWriteRequest reads the request of an OldWrite, and takes it to be for a shard.
-func ParseOldWriteRequest(shard int, src []byte) (r WriteRequest, err error) {
+// parseAfterShard reads the part of a WriteRequest that follows its shard and its Comparison.
+func parseAfterShard(shard int, src []byte) (r WriteRequest, err error) {
 	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[flagsAt] > allFlags {
 		return WriteRequest{}, malformed("write")
 	}
@@ -297,7 +273,7 @@ const (
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
-	positionBytes    = 8 + 8 + 4 // release fd531f7c reads a load in the last four, and takes 0 for none
+	positionBytes    = 8 + 8 + 4
 	// mustRecord is the value of the last four bytes of a position. See Receipt.MustRecord.
 	mustRecord = 1
 	// longEdit is added to the outcome of a reply whose header is followed by the history of its edit.

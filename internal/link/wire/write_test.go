@@ -52,12 +52,12 @@ func FuzzWriteReply(f *testing.F) {
 		f.Add(want.Append(nil))
 	}
 	saved := WriteReply{Outcome: Saved, Position: Position{Term: 1, Index: 2}}
-	withLoad := saved.Append(nil)
-	withLoad[len(withLoad)-1] = 9
-	if got, err := ParseWriteReply(withLoad); err != nil || !reflect.DeepEqual(got, saved) {
-		f.Fatalf("a reply of release fd531f7c reads as %+v: %v", got, err)
+	altered := saved.Append(nil)
+	altered[len(altered)-1] = 9
+	if got, err := ParseWriteReply(altered); err != nil || !reflect.DeepEqual(got, saved) {
+		f.Fatalf("a reply with another last word reads as %+v: %v", got, err)
 	}
-	f.Add(withLoad)
+	f.Add(altered)
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reply, err := ParseWriteReply(encoded)

@@ -60,7 +60,7 @@ func (s Standing) hasMembership() bool {
 	return s.HasVoters() || s.Incarnations != [topology.Replicas]uint64{}
 }
 
-// membership returns the fields that release fd531f7c lacks, in their order in a record.
+// membership returns the optional fields that follow Applied, in their order in a record.
 func (s Standing) membership() (fields [2 + 2*topology.Replicas]uint64) {
 	fields[0], fields[1] = uint64(s.Shard), s.History
 	copy(fields[2:], s.Voters[:])
@@ -73,7 +73,7 @@ func (s Standing) IsReplaced(replica int, peer Standing) bool {
 	return 0 < s.Joined[replica] && s.Joined[replica] < peer.Joined[replica]
 }
 
-// AppendStanding appends an Edit record to dst. A reader of fd531f7c ignores what follows Applied.
+// AppendStanding appends an Edit record to dst.
 func AppendStanding(dst []byte, s Standing) Record {
 	body, _ := binary.Append(nil, le, s.Joined) // integers always encode
 	if body = le.AppendUint64(body, s.Applied); s.hasMembership() || s.IsBehind {

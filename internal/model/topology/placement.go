@@ -44,7 +44,7 @@ func (t *Topology) GrownTo() int {
 }
 
 // Modulus returns what a call or a stream to a shard states of the series that it expects there: the modulus of the
-// shard's residue, or 0 while that is the first count of shards. So release fd531f7c can serve until a cluster grows.
+// shard's residue, or 0 while that is the first count of shards.
 func (t *Topology) Modulus(shard int) int { return t.ModulusOf(t.Placement().Residue(shard)) }
 
 // ModulusOf is Modulus for a caller that expects this residue.

@@ -29,7 +29,7 @@ func Grow(silent []*topology.Node, shards int) Order {
 		case shards <= max(t.Shards, m.Layout.Goal):
 			return nil
 		case !m.IsOpen:
-			return fault.New(fault.BadRequest, "no shard has reached version 5; start all nodes, and upgrade any that runs an earlier release")
+			return fault.New(fault.BadRequest, "no shard has reached version 5; start all nodes, and wait until they are ready")
 		}
 		spares := slices.DeleteFunc(t.Spares(), func(n *topology.Node) bool {
 			return slices.Contains(m.Drained, n.Name) || slices.ContainsFunc(silent, n.Is)
@@ -106,7 +106,7 @@ func (s Scene) enlist(child int, heirs, spares []*topology.Node, free *stock) []
 			isTaken := slices.ContainsFunc(heirs, func(n *topology.Node) bool { return n.Seat() == seat })
 			if len(heirs) < topology.Replicas && !isTaken && mayJoin(s.Topology.Sites, s.Topology.IsLocal(), former, heirs) {
 				heirs = append(heirs, former.In(seat))
-			} else if !s.Seen[former.Name].DropsCopy {
+			} else {
 				unseated = append(unseated, former)
 			}
 		}

@@ -42,8 +42,6 @@ type Sighting struct {
 	FailedAt time.Time
 	// Holds is the seat whose data it has, if it has answered and has room.
 	Holds *topology.Seat
-	// DropsCopy says that as an heir it would give up that data for another seat, although a cut may count on it.
-	DropsCopy bool
 }
 
 // A Scene is all that a plan depends on.

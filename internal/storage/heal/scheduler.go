@@ -181,7 +181,7 @@ func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Ma
 		} else if began.Sub(s.full[n.Name]) < cmp.Or(t.HealAfter, DefaultAfter) {
 			holds = nil
 		}
-		if seen[n.Name] = (Sighting{Holds: holds, DropsCopy: holds != nil && !answer.GuardsCopy}); works {
+		if seen[n.Name] = (Sighting{Holds: holds}); works {
 			continue
 		}
 		since, wasSilent := s.silent[n.Name]

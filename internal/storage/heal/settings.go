@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -194,8 +193,8 @@ func recallSettings(dir datadir.Dir, file *topology.Topology, self *topology.Nod
 	return &amended
 }
 
-// askSettings asks the other replicas that have a shard's data. Those of release cbf88cf3 may answer without telling.
-func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source int) (told []peerSettings, hasAnswer bool) {
+// askSettings asks the other replicas that have a shard's data.
+func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source int) (told []peerSettings) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for source >= t.Shards {
@@ -204,18 +203,13 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source 
 	var (
 		calls   sync.WaitGroup
 		answers [topology.Replicas]*peerSettings
-		isOld   [topology.Replicas]bool
 		asked   int
 	)
 	for i, node := range t.Replicas(source) {
 		if !node.Is(s.Self) {
 			asked++
 			calls.Go(func() {
-				var err error
-				answers[i], err = wire.CallJSON[*peerSettings](ctx, s.Placers.Network, node, settingsCall, struct{}{})
-				if isOld[i] = fault.ReasonOf(err) == fault.Unserved; isOld[i] {
-					answers[i] = s.askOld(ctx, node, settingsOf(t))
-				}
+				answers[i], _ = wire.CallJSON[*peerSettings](ctx, s.Placers.Network, node, settingsCall, struct{}{}) // nil on failure
 			})
 		}
 	}
@@ -226,9 +220,9 @@ func (s Spreader) askSettings(ctx context.Context, t *topology.Topology, source 
 		}
 	}
 	for i, r := range told {
-		told[i].isGuess = r.isGuess || r.Abstains && len(told) < asked || awaitParent(t, source, told)
+		told[i].isGuess = r.Abstains && len(told) < asked || awaitParent(t, source, told)
 	}
-	return told, len(told) > 0 || slices.Contains(isOld[:], true)
+	return told
 }
 
 // awaitParent reports whether a shard has been split off, and none of the replicas that have told knows its retention yet.
@@ -239,12 +233,13 @@ func awaitParent(t *topology.Topology, shard int, told []peerSettings) bool {
 
 // takeOverSettings is for a spare. It fails if no replica answers, and so none could supply the seat's data either.
 func (t *Tenant) takeOverSettings(ctx context.Context, now *topology.Topology, seat topology.Seat) bool {
-	told, hasAnswer := t.askSettings(ctx, now, seat.Shard)
-	if hasAnswer {
-		t.takeover.AsksParent = seat.Shard >= now.Shards
-		t.takeover = t.takeover.hearing(told)
+	told := t.askSettings(ctx, now, seat.Shard)
+	if len(told) == 0 {
+		return false
 	}
-	return hasAnswer
+	t.takeover.AsksParent = seat.Shard >= now.Shards
+	t.takeover = t.takeover.hearing(told)
+	return true
 }
 
 // hearing returns the takeover once some replicas have told their settings. One alone may have the same stale file.
@@ -283,7 +278,7 @@ func (t *Tenant) hearsNews(ctx context.Context, now *topology.Topology) bool {
 	if t.takeover.AsksParent {
 		source = now.Parent(source)
 	}
-	told, _ := t.askSettings(ctx, now, source)
+	told := t.askSettings(ctx, now, source)
 	heard := t.takeover.hearing(told)
 	heard.AsksParent = heard.AsksParent || awaitParent(now, source, told)
 	if heard == t.takeover || heard.save(t.Dir) != nil { // a full disk tries again

@@ -59,7 +59,8 @@ type Standing struct {
 	// HasCutOffLearner and Unreached are as in a Replica.
 	HasCutOffLearner bool   `json:",omitzero"`
 	Unreached        string `json:",omitzero"`
-	// GuardsCopy says that as an heir it takes another seat only on its parent's word. Release cbf88cf3 does not ask.
+	// GuardsCopy is set with Holds. Only a scheduler of release 94bc2de8 reads it, and would otherwise never move the node
+	// out of a seat in a shard that has yet to be split off.
 	GuardsCopy bool `json:",omitzero"`
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
@@ -115,8 +114,7 @@ func (p *Placer) questionAll(ctx context.Context, names []string) testimonies {
 	calls.SetLimit(canvassedAtOnce)
 	for _, name := range names {
 		calls.Go(func() error {
-			t, err := p.question(ctx, name, false)
-			if p.unservedBy(name).Note(fault.ReasonOf(err) == fault.Unserved); err == nil {
+			if t, err := p.question(ctx, name, false); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				heard[name] = t
@@ -126,11 +124,6 @@ func (p *Placer) questionAll(ctx context.Context, names []string) testimonies {
 	}
 	_ = calls.Wait() // none fails
 	return heard
-}
-
-func (p *Placer) unservedBy(name string) *Unserved {
-	u, _ := p.unserved.LoadOrStore(name, new(Unserved))
-	return u.(*Unserved)
 }
 
 // learnOfAddedNodes fetches the latest layout, if that has other nodes. All of today's placers may be among those.
@@ -177,7 +170,7 @@ func (p *Placer) unheard(found copies, v register.Value) (silent []string) {
 	for _, name := range namesOf(t, topology.Storage) {
 		n := t.Node(name)
 		mayBeOff := slices.Contains(m.Drained, name) || n.IsSpare() && (slices.Contains(m.Unstarted, name) || slices.Contains(m.Lost, n.Host()))
-		if _, ok := found[name]; ok || p.unservedBy(name).HasLasted() {
+		if _, ok := found[name]; ok {
 			heard++
 		} else if !mayBeOff {
 			silent, hasSpare = append(silent, name), hasSpare || n.IsSpare()

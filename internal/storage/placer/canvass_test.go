@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
@@ -76,12 +75,12 @@ func TestWhichSilentNodesStopAColdStart(t *testing.T) {
 }
 
 // requestOfTwoFounders starts all replicas but the third founder, and returns how a request fails.
-func requestOfTwoFounders(t *testing.T, cluster *topology.Topology, isThirdOld bool) (err error) {
+func requestOfTwoFounders(t *testing.T, cluster *topology.Topology, isThirdStarting bool) (err error) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{disks: map[string]*vfs.MemFS{}}
-		if isThirdOld {
-			s.old.Store("storage-0-c", true)
+		if isThirdStarting {
+			s.starting.Store("storage-0-c", true)
 		}
 		var started []*Placer
 		for _, n := range cluster.Nodes {
@@ -104,27 +103,16 @@ func TestTwoFoundersTellThatThereIsNoMapOnlyAmongMostNodes(t *testing.T) {
 	}
 }
 
-func TestOneOldProgramDoesNotShowThatThereIsNoMap(t *testing.T) {
+func TestAFounderThatKnowsNoCallOfTheMapDoesNotShowThatThereIsNone(t *testing.T) {
 	if err := requestOfTwoFounders(t, onOwnMachines(1, 3), true); err == nil || errors.Is(err, ErrUnfounded) {
 		t.Errorf("beside silent spares, old disks would go on: %v", err)
 	}
-	for _, spares := range []int{0, 1} {
-		if err := requestOfTwoFounders(t, onOwnMachines(1, spares), true); !errors.Is(err, ErrUnfounded) {
-			t.Errorf("an upgrade would wait for %d spares: %v", spares, err)
-		}
-	}
-}
-
-func TestOneOldProgramShowsNothingWhileMostShardsAreSilent(t *testing.T) {
-	var err error
 	synctest.Test(t, func(t *testing.T) {
 		cluster, s := onOwnMachines(3, 0), &site{disks: map[string]*vfs.MemFS{}}
-		s.old.Store("storage-0-c", true)
+		s.starting.Store("storage-0-c", true)
 		s.start(t, cluster, cluster.Node("storage-0-b"), vfs.NewCrashableMem())
-		_, err = s.start(t, cluster, cluster.Node("storage-0-a"), vfs.NewCrashableMem()).Do(t.Context(), Request{})
-	})
-	knownbug.Expect(t, "old disks would go on", func(t *testing.T) {
-		if errors.Is(err, ErrUnfounded) {
+		_, err := s.start(t, cluster, cluster.Node("storage-0-a"), vfs.NewCrashableMem()).Do(t.Context(), Request{})
+		if err == nil || errors.Is(err, ErrUnfounded) {
 			t.Errorf("beside silent shards, old disks would go on: %v", err)
 		}
 	})

@@ -111,8 +111,8 @@ func (c *Client) Known() (nodes []*topology.Node) {
 	return nodes
 }
 
-// ErrUnfounded is part of a request's failure if a founder has found no map, or if an upgrade from release fd531f7c
-// seems to be under way. A node that passes for that release may only be starting, so it counts only if it lasts.
+// ErrUnfounded is part of a request's failure if a founder of the map has no copy of it, and has heard from most
+// storage nodes that they have none either.
 var ErrUnfounded = errors.New("there may be no map yet")
 
 // Do makes a request. After an error it may have had its effect, or have it later.
@@ -137,7 +137,7 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 	}
 	answers, silent := make(chan answer, len(names)), make(chan struct{}, len(names))
 	var failure error = fault.New(fault.Unavailable, "no placer answers")
-	isUnfounded, meetsOld := false, req.HasOldPeer
+	isUnfounded := false
 	for pending := 0; (len(names) > 0 || pending > 0) && ctx.Err() == nil; {
 		if len(names) > 0 {
 			go c.watch(ctx, names[0], req, answers, silent)
@@ -155,36 +155,20 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 				c.learn(a.from, a.from != first, a.Placers)
 				return a.Reply, nil
 			}
-			switch reason := fault.ReasonOf(a.err); {
-			case reason == fault.MapWaits:
+			switch fault.ReasonOf(a.err) {
+			case fault.MapWaits:
 				failure = a.err
-			case reason == fault.NoMap:
+			case fault.NoMap:
 				failure, isUnfounded = fault.New(fault.Unavailable, "%v", a.err).Because(fault.MapWaits), true
-			case reason == fault.Unserved && slices.Contains(founders(c.Topology.Snapshot()), a.from):
-				meetsOld = true
 			}
 		case <-silent:
 		case <-ctx.Done():
 		}
 	}
-	if c.miss(); isUnfounded || meetsOld && c.mayBeUpgrading(ctx) {
+	if c.miss(); isUnfounded {
 		failure = fmt.Errorf("%w; %w", failure, ErrUnfounded)
 	}
 	return Reply{}, failure
-}
-
-// mayBeUpgrading reports whether a node of release fd531f7c may be one that has yet to be upgraded. That release has no
-// spares. Beside some it may be a retired node on an old image, so the other nodes must show that there is no map.
-func (c *Client) mayBeUpgrading(ctx context.Context) bool {
-	c.mu.Lock()
-	local := c.local
-	c.mu.Unlock()
-	return !ListsSpares(c.Topology.Snapshot()) || local != nil && local.mostKnowNoMap(ctx)
-}
-
-// ListsSpares reports whether a topology's file has spares, as none of release fd531f7c does.
-func ListsSpares(t *topology.Topology) bool {
-	return slices.ContainsFunc(t.File().Nodes, (*topology.Node).IsSpare)
 }
 
 // nearness is 2 for a replica of the shard, 1 for another node on the machine of one, and otherwise 0.

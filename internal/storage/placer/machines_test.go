@@ -128,7 +128,7 @@ func TestAPlacerThatWasCutOffDropsNobodyWhoAnswersLate(t *testing.T) {
 	})
 }
 
-func TestFoundersWaitForNodesThatAreOffButNotForOldOnes(t *testing.T) {
+func TestFoundersWaitForNodesThatAreOffOrStarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, s := onThreeMachines(3), &site{disks: map[string]*vfs.MemFS{}}
 		var started []*Placer
@@ -143,13 +143,11 @@ func TestFoundersWaitForNodesThatAreOffButNotForOldOnes(t *testing.T) {
 			t.Error("the first founder takes the map to have a quorum")
 		}
 		for _, n := range cluster.Nodes {
-			s.old.Store(n.Name, true)
+			s.starting.Store(n.Name, true)
 		}
+		time.Sleep(moveAfter)
 		if _, err := started[0].Change(t.Context(), nil); err == nil {
-			t.Fatal("nodes that may be starting count as old ones")
-		}
-		if time.Sleep(moveAfter); !started[0].IsSettled() {
-			t.Error("an upgrade would wait for a founder")
+			t.Error("nodes that answer no call of the map count as having none")
 		}
 	})
 }
@@ -164,8 +162,8 @@ type site struct {
 	onWrite sync.Map
 	// refusing holds the nodes whose processes have ended.
 	refusing sync.Map
-	// old holds those that run a release without a map.
-	old sync.Map
+	// starting holds those that do not answer the map's calls yet.
+	starting sync.Map
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
 	apart  atomic.Pointer[[]string]
@@ -237,7 +235,7 @@ func (o outlet) Call(ctx context.Context, to *topology.Node, method string, requ
 	if handler, ok := h.(transport.CallHandler); ok && !refuses {
 		return await(ctx, func() ([]byte, error) { return handler(ctx, o.self, request) })
 	}
-	if _, isOld := o.old.Load(to.Name); isOld {
+	if _, isStarting := o.starting.Load(to.Name); isStarting {
 		return nil, fault.New(fault.Unavailable, "nothing serves that here").Because(fault.Unserved)
 	}
 	return nil, fault.New(fault.Unavailable, "%s does not listen", to.Name)

@@ -23,7 +23,7 @@ type Map struct {
 	Version int
 	// Origin is drawn when the map is founded.
 	Origin uint64
-	// IsOpen says that a shard has reached version 5, so that there is no way back to release fd531f7c.
+	// IsOpen says that a shard has reached version 5, which a growth needs.
 	IsOpen bool            `json:",omitzero"`
 	Rows   map[int]Row     `json:",omitempty"`
 	Layout topology.Layout `json:",omitzero"`
@@ -74,7 +74,7 @@ type Request struct {
 	Report *Report `json:",omitzero"`
 	Record *Record `json:",omitzero"`
 	Cut    *Cut    `json:",omitzero"`
-	// Upgrades asks whether the shard may go on to version 5 now.
+	// Upgrades asks whether the shard may go on to version 5. It may as soon as the map exists.
 	Upgrades bool `json:",omitzero"`
 	// Spare is one that may be new to the cluster.
 	Spare *topology.Node `json:",omitzero"`
@@ -86,8 +86,6 @@ type Request struct {
 	Tokens TokenExchange `json:",omitzero"`
 	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
 	Detours bool `json:"-"`
-	// HasOldPeer says that another replica of the shard runs release fd531f7c.
-	HasOldPeer bool `json:"-"`
 	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
 	InCrowd bool `json:"-"`
 }
@@ -114,7 +112,7 @@ type Reply struct {
 	Origin  uint64
 	Row     Row
 	Placers []string
-	// MayUpgrade answers Upgrades. It holds only for the moment.
+	// MayUpgrade answers Upgrades. Only placers of release 94bc2de8 ever refuse, while a query server is silent.
 	MayUpgrade bool `json:",omitzero"`
 	// Layout is set if it is later than the asker's.
 	Layout *topology.Layout `json:",omitzero"`

@@ -44,8 +44,6 @@ type Config struct {
 	// IsUnused reports whether a storage node's disk is sound, and from before its shard had a map.
 	// Any other disk without a map has lost it.
 	IsUnused func() bool
-	// LinkedRoots, if set, returns the roots that have a link to the node. Its topology may lack them.
-	LinkedRoots func() []*topology.Node
 
 	// A simulation sets these. By default they are the real disk and randomness, and tendEvery.
 	TendEvery time.Duration
@@ -62,8 +60,6 @@ type Placer struct {
 	coder  coder
 	// ownedOrigin is that of the member's copy, once a layout has been found to own it.
 	ownedOrigin atomic.Uint64
-	// unserved has an Unserved for each node that was canvassed.
-	unserved sync.Map
 	// gathering is the batch for the next round, if any request waits.
 	gathering   *batch
 	gatheringMu sync.Mutex
@@ -73,7 +69,6 @@ type Placer struct {
 	// endAttempt ends the latest attempt at a round.
 	endAttempt atomic.Pointer[context.CancelCauseFunc]
 	tender     tender
-	consent    consent
 	// missed wakes searchWhenMissed.
 	missed chan struct{}
 
@@ -93,7 +88,7 @@ func Open(cfg Config) (*Placer, error) {
 		return nil, err
 	}
 	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random, FindRivals: p.findRivals}
-	p.tender, p.consent.turn = newTender(p), make(chan struct{}, 1)
+	p.tender = newTender(p)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
 		return members{p}.prepareHere(req.Ballot, req.Have)
@@ -301,7 +296,7 @@ func (p *Placer) serve(req Request) (Reply, error) {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
 	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], Placers: b.outcome.placers}
-	reply.MayUpgrade = req.Upgrades && p.areServersUpgraded(time.Now())
+	reply.MayUpgrade = req.Upgrades
 	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
 	if b.outcome.Layout.Revision > req.Layout {
 		reply.Layout = b.outcome.Layout.Abridged(req.AddedSum)

@@ -385,7 +385,7 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 }
 
 // DismissRoots moves the map off the roots that an operator is removing, and returns those that still keep it.
-// Any node may call it, since a first placer of release cbf88cf3 would keep them for ever.
+// Any node may call it.
 func (p *Placer) DismissRoots(ctx context.Context, view View) []string {
 	t := p.Topology.Snapshot()
 	isDismissed := func(name string) bool {

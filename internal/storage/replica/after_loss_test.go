@@ -99,11 +99,9 @@ func TestACallForAnotherShardIsSentAgain(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		leader, _, _ := s.leader()
 		request := wire.WriteRequest{Shard: 1, Kind: wire.Samples}.Append(nil)
-		for method, request := range map[string][]byte{wire.Write: request, wire.OldWrite: request[4:]} {
-			_, err := s.process(s.topology.Tier(1)[0]).Call(s.t.Context(), s.machines[leader].node, method, request)
-			if !fault.Is(err, fault.ShardUnavailable) {
-				s.t.Errorf("%s gives %v", method, err)
-			}
+		_, err := s.process(s.topology.Tier(1)[0]).Call(s.t.Context(), s.machines[leader].node, wire.Write, request)
+		if !fault.Is(err, fault.ShardUnavailable) {
+			s.t.Errorf("the call gives %v", err)
 		}
 	})
 }

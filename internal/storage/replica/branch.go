@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -38,7 +37,7 @@ func (s *session) nameCopy(ctx context.Context, dir string, source int) error {
 	if err == nil {
 		err = json.Unmarshal(reply, &branch)
 	}
-	if err != nil && fault.ReasonOf(err) != fault.Unserved { // release cbf88cf3 names none
+	if err != nil {
 		return err
 	}
 	if err := datadir.NameBranch(s.cfg.fs, dir, branch); err != nil {

@@ -16,13 +16,15 @@ type envelope struct {
 	notes
 	// to is the receiver. Only the sender knows it.
 	to int
-	// shard is the sender's. Version 4 sends neither that nor its seat.
+	// shard is the sender's.
 	shard int
 }
 
-// extendedKind is added to the kind of an envelope that has an extension. Release fd531f7c leaves that out
-// while its disk is blank.
+// extendedKind is added to the kind of every envelope. It says that an extension follows.
 const extendedKind = 64
+
+// unusedNumbers is the length of a run of numbers in the extension that nobody reads. They keep the later fields in place.
+const unusedNumbers = 12
 
 // notes are what a replica tells its peers beside Raft.
 type notes struct {
@@ -47,12 +49,8 @@ func (e *envelope) code(c *codec) {
 	kind := e.Kind + extendedKind
 	codeNumber(c, &kind, uint64(extendedKind+raft.TakeOver))
 	e.Kind = kind % extendedKind
-	c.bad = c.bad || e.Kind > raft.TakeOver
-	if kind >= extendedKind {
-		e.extension(c)
-	} else {
-		e.Knows, e.room = version4, math.MaxInt
-	}
+	c.bad = c.bad || kind < extendedKind
+	e.extension(c)
 	codeNumber(c, &e.Role, uint64(raft.Leader))
 	c.numbers(&e.Incarnation, &e.Term, &e.Joined[0], &e.Joined[1], &e.Joined[2], &e.Override.Term)
 	c.numbers(&e.Last.Term, &e.Last.Index, &e.Commit.Term, &e.Commit.Index, &e.Prev.Term, &e.Prev.Index)
@@ -95,30 +93,24 @@ func (e *envelope) extension(outer *codec) {
 	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
 	c.flags(&e.Stuck)
 	c.numbers(&e.Stored, &e.Ahead, &e.EraBegan)
-	c.flags(new(false), &e.Damaged) // the first is set in an override of version 4
-	few := e.Leaps.Few()
-	for i := range few {
-		c.numbers(&few[i].Index, &few[i].From, &few[i].To)
+	c.flags(new(false), &e.Damaged) // the first is unused
+	for range unusedNumbers {
+		c.numbers(new(uint64))
 	}
-	if e.Knows >= raft.NamesNodes {
-		codeNumber(&c, &e.shard, math.MaxInt32)
-		codeNumber(&c, &e.From, raft.Size-1)
-		codeNumber(&c, &e.History.ID, math.MaxUint64)
-		codeNumber(&c, &e.History.LostAt, math.MaxInt64)
-		codeNumber(&c, &e.History.LostBy, math.MaxUint64)
-		codeNumber(&c, &e.History.Founding, math.MaxUint64)
-		c.flags(&e.Refills, &e.Frozen, &e.Guest)
-		c.roster(&e.Roster)
-		c.rosterUnless(&e.LastRoster, e.Roster)
-		c.rosterUnless(&e.Base.Roster, raft.Roster{})
-		c.flags(&e.LacksLink)
-	}
-	switch {
-	case c.decoding && len(c.buf) > 0, !c.decoding && e.Leaps != raft.UnknownLeaps:
+	codeNumber(&c, &e.shard, math.MaxInt32)
+	codeNumber(&c, &e.From, raft.Size-1)
+	codeNumber(&c, &e.History.ID, math.MaxUint64)
+	codeNumber(&c, &e.History.LostAt, math.MaxInt64)
+	codeNumber(&c, &e.History.LostBy, math.MaxUint64)
+	codeNumber(&c, &e.History.Founding, math.MaxUint64)
+	c.flags(&e.Refills, &e.Frozen, &e.Guest)
+	c.roster(&e.Roster)
+	c.rosterUnless(&e.LastRoster, e.Roster)
+	c.rosterUnless(&e.Base.Roster, raft.Roster{})
+	c.flags(&e.LacksLink)
+	if c.decoding && len(c.buf) > 0 || !c.decoding && e.Leaps != raft.UnknownLeaps {
 		c.leaps(&e.Leaps)
-	case c.decoding && (e.Trimmed || few != raft.FewLeaps{}): // from release cbf88cf3
-		e.Leaps = few.Leaps()
-	default:
+	} else {
 		e.Leaps = raft.UnknownLeaps
 	}
 	if !c.decoding {
@@ -146,9 +138,6 @@ func parseEnvelope(src []byte) (envelope, error) {
 	e.code(&c)
 	if c.bad {
 		return envelope{}, errMalformed
-	}
-	if e.Knows < raft.NamesNodes {
-		e.History.ID = raft.FoundingHistory(raft.Era(e.Override.Term))
 	}
 	return e, nil
 }

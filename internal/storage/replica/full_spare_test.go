@@ -21,7 +21,7 @@ func (s *shard) fillAt(machine int, note string) {
 	})
 }
 
-// A scheduler of release cbf88cf3 reads nothing but Holds. The sound spare takes the seat long before heal_after.
+// The sound spare takes the seat long before heal_after.
 func TestASpareWithoutRoomForANoteSaysThatItCanFillNoSeat(t *testing.T) {
 	t.Parallel()
 	for _, note := range []string{"layout", "seat"} {

@@ -269,7 +269,7 @@ func (r *Replica) obtainRelease(ctx context.Context, next topology.Seat) (datadi
 	case servesApart: // it may save more at any moment
 		return datadir.Unproven, nil
 	default:
-		return prove(ctx, s, consented[:]...)
+		return prove(ctx, s)
 	}
 }
 

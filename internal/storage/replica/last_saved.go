@@ -30,7 +30,7 @@ func (s *session) askWriters() {
 	var calls sync.WaitGroup
 	for i, root := range roots {
 		calls.Go(func() {
-			saved[i], _ = wire.CallJSON[wire.Remembered](ctx, s.cfg.Network, root, wire.LastSaved, wire.LastSavedRequest{Shard: &s.cfg.Self.Shard})
+			saved[i], _ = wire.CallJSON[wire.Remembered](ctx, s.cfg.Network, root, wire.LastSaved, wire.LastSavedRequest{Shard: s.cfg.Self.Shard})
 		})
 	}
 	calls.Wait()

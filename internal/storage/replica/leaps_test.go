@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -125,15 +124,14 @@ func TestAnOldDiskIsRefilledAfterManyRestarts(t *testing.T) {
 	})
 }
 
-func TestAnOldDiskIsNotKeptForForgottenLeaps(t *testing.T) {
+// A disk with lost writes from between two remembered leaps would look just the same.
+func TestAnOldDiskIsKeptIfItsPeersHaveForgottenTheLeapsSince(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "C has set its store aside: true", func(t *testing.T) {
-		inStory(t, options{limits: tinyLimits}, func(s *story) {
-			s.restartAll(len(raft.FewLeaps{}))
-			s.forgetLeaps()
-			s.restore(C, s.first[C])
-			s.finish(raft.None)
-		})
+	inStory(t, options{limits: tinyLimits}, func(s *story) {
+		s.restartAll(len(raft.FewLeaps{}))
+		s.forgetLeaps()
+		s.restore(C, s.first[C])
+		s.finish(C)
 	})
 }
 

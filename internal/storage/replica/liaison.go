@@ -19,8 +19,6 @@ const (
 	pollEvery, frozenPollEvery = 2 * time.Second, 200 * time.Millisecond
 	// freezeTimeout is how long a replica stays frozen for a reseed that is not recorded.
 	freezeTimeout = 10 * time.Second
-	// consentLasts bounds the age of a consent to version 5, since a query server may go back while the replica is paused.
-	consentLasts = 10 * time.Second
 )
 
 // A liaison asks the map what the Raft node needs to know, and reports the shard's rosters. It belongs to the loop.
@@ -29,10 +27,9 @@ type liaison struct {
 	node        *raft.Node
 	placers     Placers
 	shard, seat int
-	listsSpares bool
 	// wantsNews reports whether to ask, though the node has no question.
 	wantsNews func() bool
-	// wantsUpgrade reports whether only the query servers' consent keeps the shard from version 5.
+	// wantsUpgrade reports whether only the map's answer keeps the shard from version 5.
 	wantsUpgrade func() bool
 	// stopBorrowing is called before the node hears of another history.
 	stopBorrowing func()
@@ -42,11 +39,8 @@ type liaison struct {
 	// cleared is closed, by clear, once a disk from before version 5 need not wait for the map.
 	cleared chan struct{}
 	clear   func()
-	// unserved follows the founders of the map.
-	unserved placer.Unserved
 
 	isAsking bool
-	asked    time.Time
 	// answered is when the last request ended, and failure why it has failed, if it has.
 	answered time.Time
 	failure  error
@@ -78,7 +72,7 @@ func (l *liaison) step() {
 	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark && !l.awaitsNewVoter(status) {
 		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
 	}
-	req.Upgrades, req.HasOldPeer = l.wantsUpgrade(), l.hasOldPeer()
+	req.Upgrades = l.wantsUpgrade()
 	wait := l.pause
 	switch {
 	case req.Voids, req.Report != nil:
@@ -94,7 +88,7 @@ func (l *liaison) step() {
 	if !l.loop.due(l.answered.Add(wait)) {
 		return
 	}
-	l.isAsking, l.asked = true, time.Now()
+	l.isAsking = true
 	l.loop.workers.Go(func() {
 		reply, err := l.placers.Do(l.loop.ctx, req)
 		l.loop.tell(func() { l.hear(q, req, reply, err) })
@@ -116,7 +110,6 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 		close(l.tried)
 	}
 	l.isAsking, l.answered, l.failure = false, l.loop.now, err
-	l.unserved.Note(errors.Is(err, placer.ErrUnfounded))
 	if err != nil {
 		l.pause = min(max(2*l.pause, minJobPause), pollEvery)
 		return
@@ -131,28 +124,19 @@ func (l *liaison) hear(q raft.Question, req placer.Request, reply placer.Reply, 
 	} else {
 		l.stopBorrowing()
 	}
-	if reply.MayUpgrade && time.Since(l.asked) < consentLasts {
+	if reply.MayUpgrade {
 		l.node.MayUpgrade()
 	}
 	l.node.Placed(q, reply.Row.Row)
 }
 
-// mayBeRetired reports whether the disk is from before version 5, and nothing shows that its shard still is.
-// A peer that runs release fd531f7c does, unless spares may have replaced it. So does a lasting placer.ErrUnfounded.
+// mayBeRetired reports whether a replica has started on a disk from before version 5. Such a disk names no voters, so
+// its shard may have moved to other nodes since. The replica waits until the map answers, or is known not to exist.
 func (l *liaison) mayBeRetired(own raft.Status) bool {
 	if own.Version >= raft.NamesNodes || own.Knows < raft.NamesNodes || own.Role != raft.Recovering || own.Lost {
 		return false
 	}
-	return (l.listsSpares || !l.hasOldPeer()) && !l.unserved.HasLasted()
-}
-
-func (l *liaison) hasOldPeer() bool {
-	for _, peer := range raft.Peers(l.seat) {
-		if status, isReachable := l.node.Peer(peer); isReachable && status.Knows < raft.NamesNodes {
-			return true
-		}
-	}
-	return false
+	return !errors.Is(l.failure, placer.ErrUnfounded)
 }
 
 // noteFreeze follows a freeze of the node.

@@ -79,7 +79,7 @@ func (w *linkWatch) call(ctx context.Context, node *topology.Node, request []byt
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := w.network.Call(ctx, node, reachCall, request)
-	if fault.ReasonOf(err) == fault.Unserved { // it is still a spare, or runs release cbf88cf3
+	if fault.ReasonOf(err) == fault.Unserved { // it is still a spare
 		return nil
 	}
 	return err

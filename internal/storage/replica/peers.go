@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -90,7 +89,6 @@ func (r *Replica) Suspect(node *topology.Node) {
 type messenger struct {
 	loop       *loop
 	self       int
-	founders   [raft.Size]raft.NodeID
 	node       *raft.Node
 	peers      *peerSet
 	identities *identities
@@ -198,10 +196,7 @@ func (m *messenger) decode(from raft.NodeID, encoded []byte) (envelope, error) {
 	if err != nil {
 		return envelope{}, err
 	}
-	if e.Node = from; e.Knows < raft.NamesNodes { // it has the seat that the file gives it
-		e.From, e.shard = slices.Index(m.founders[:], from), m.peers.shard
-	}
-	if e.From == raft.None || e.shard != m.peers.shard {
+	if e.Node = from; e.shard != m.peers.shard {
 		return envelope{}, fault.New(fault.Unavailable, "%s holds shard %d, and %s another", m.peers.Name(m.self), m.peers.shard, nameOf(m.peers.nodes, from))
 	}
 	return e, m.checkVersion(e)

@@ -108,9 +108,8 @@ func vouchFor(s *session, disk inventory) (datadir.Proof, error) {
 }
 
 // prove returns how much of a session's disk other replicas hold. A store that is to be kept is then durable.
-// ready names the voters that have just said that they are.
-func prove(ctx context.Context, s *session, ready ...raft.NodeID) (datadir.Proof, error) {
-	p := prover{session: s, disk: inventoryOf(s), shard: s.cfg.Self.Shard, ready: ready}
+func prove(ctx context.Context, s *session) (datadir.Proof, error) {
+	p := prover{session: s, disk: inventoryOf(s), shard: s.cfg.Self.Shard}
 	if s.heir.Load() != nil {
 		p.shard = s.cfg.Nodes.Snapshot().Parent(p.shard)
 	}
@@ -137,7 +136,6 @@ type prover struct {
 	disk inventory
 	// shard is the one whose entries the disk has.
 	shard int
-	ready []raft.NodeID
 }
 
 func (p prover) run(ctx context.Context) datadir.Proof {
@@ -190,11 +188,7 @@ func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) 
 			continue
 		}
 		calls.Go(func() {
-			proof, err := wire.CallJSON[datadir.Proof](ctx, p.cfg.Network, node, holdsCall, req)
-			if fault.ReasonOf(err) == fault.Unserved && p.wasShownBy(ctx, node) {
-				proof, err = datadir.EntriesHeld, nil
-			}
-			if err == nil {
+			if proof, err := wire.CallJSON[datadir.Proof](ctx, p.cfg.Network, node, holdsCall, req); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, proof)
@@ -203,15 +197,4 @@ func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) 
 	}
 	calls.Wait()
 	return answers
-}
-
-// wasShownBy answers for a voter of release cbf88cf3, which knows no holdsCall. Its greeting shows its log, but not
-// the losses of its store. So that counts only in a shard that has never had an override.
-func (p prover) wasShownBy(ctx context.Context, voter *topology.Node) bool {
-	log, err := p.messenger.askStatus(ctx, voter.Replica)
-	if err != nil || log.Node != raft.NodeID(voter.ID()) || !slices.Contains(p.ready, log.Node) {
-		return false
-	}
-	hidesLeaps := log.Leaps == raft.UnknownLeaps && log.Commit.Term >= p.disk.Last.Term+continuity.MinLeap
-	return !hidesLeaps && raft.Era(log.Term) == 0 && p.disk.heldBy(&log, 0) == continuity.Held
 }

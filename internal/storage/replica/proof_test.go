@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/continuity"
@@ -227,7 +226,7 @@ func TestADiskFromBeforeASplitIsKeptOnlyIfTheNewShardHasLostItsHalf(t *testing.T
 	}
 }
 
-// withholdLeaps has the parent tell its heirs none, as release cbf88cf3 does.
+// withholdLeaps has the parent tell its heirs none. The heirs of release cbf88cf3 have stored none.
 func (f *family) withholdLeaps() {
 	for i := range raft.Size {
 		parent := f.process(f.machines[i].node)
@@ -318,31 +317,6 @@ func TestADiskIsKeptIfOnlyOneVoterCanTell(t *testing.T) {
 		c.replace(C)
 		c.expectKept(C, datadir.StoreDir)
 	})
-}
-
-func TestVotersOfAnOlderReleaseShowThatTheyHoldADisk(t *testing.T) {
-	for name, hasLost := range map[string]bool{"after a rollback": true, "without one": false} {
-		t.Run(name, func(t *testing.T) {
-			inCluster(t, func(c *cluster) {
-				var late *vfs.MemFS
-				if hasLost {
-					late = c.rollBackWhatAHolds()
-				}
-				for _, i := range []int{B, C} {
-					c.process(c.machines[i].node).Handle(holdsCall, func(context.Context, *topology.Node, []byte) ([]byte, error) {
-						return nil, fault.New(fault.Unavailable, "nothing serves that").Because(fault.Unserved)
-					})
-				}
-				c.impose(false, func(r route) bool { return r.method == holdsCall && r.to == c.machines[G].node })
-				if c.replace(A); hasLost {
-					c.bringBack(A, late)
-				}
-				if c.hasSetAside(A) != hasLost {
-					c.t.Errorf("A has kept its store: %t", !hasLost)
-				}
-			})
-		})
-	}
 }
 
 // overrideBesideAPartition has the operator take G, H and I for dead, which are only cut off.

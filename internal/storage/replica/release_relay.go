@@ -12,7 +12,6 @@ import (
 
 // relayReleaseCall takes a relayedRelease, and returns that voter's answer to a releaseCall. A retired node needs
 // the word of each voter, but no link to its successor, which the move never had to use.
-// A voter of release cbf88cf3 takes the relay for the leaver, and refuses.
 const relayReleaseCall = "shard.release.relay"
 
 // relayReleaseAfter is how long a node only asks directly. A new voter refuses at first in any case.

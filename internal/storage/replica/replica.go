@@ -199,7 +199,6 @@ func Open(cfg Config) (*Replica, error) {
 	wire.HandleJSON(cfg.Network, heir.HoldCall, r.answerHold)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
-	cfg.Network.Handle(wire.OldWrite, r.oldWrite)
 	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	cfg.Network.Handle(reachCall, r.links.answer)

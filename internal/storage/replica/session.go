@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
@@ -96,7 +95,6 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.liaison = &liaison{
 		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
 		wantsNews:     func() bool { return s.guests.isUnseated(s.self) },
-		listsSpares:   placer.ListsSpares(s.cfg.Nodes.Snapshot()),
 		wantsUpgrade:  s.mayUpgrade,
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
 		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
@@ -130,7 +128,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		ledger: s.cfg.Ledger, source: s.mendSource,
 	}
 	s.messenger = &messenger{
-		loop: s.loop, self: s.self, founders: s.founders(), node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,
+		loop: s.loop, self: s.self, node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,
 		entries: s.entries, room: s.room, notes: s.notes, fetchedBytes: &s.fetchedBytes,
 	}
 	s.pinger = &pinger{

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -75,9 +74,7 @@ func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) 
 		})
 	}()
 	req.Relay = false
-	return wire.CallWrite(req.Append(nil), new(atomic.Bool), func(method string, request []byte) ([]byte, error) {
-		return s.peers.Call(ctx, leader, method, request)
-	})
+	return s.peers.Call(ctx, leader, wire.Write, req.Append(nil))
 }
 
 // refusal returns err with the code which tells a writer that nothing was appended.
@@ -248,19 +245,13 @@ func (s *session) attempt(ctx context.Context, p *proposal) (_ wire.WriteReply, 
 			return wire.WriteReply{}, false, err
 		}
 	}
-	isShort := v.Deferred > 0 && p.request.Comparison == wire.ToTheEnd
 	saved := result{outcome: wire.Saved}
 	if v.Deferred < v.Items || v.Items == 0 {
 		saved, err = s.propose(ctx, p)
-	} else if isShort {
-		saved.outcome = wire.Busy
 	}
 	reply := saved.reply()
 	if err != nil || saved.isStale || saved.outcome != wire.Saved {
 		return reply, saved.isStale, err
-	}
-	if isShort {
-		return wire.WriteReply{}, false, fault.New(fault.Unavailable, "only a part of the write could be compared and saved")
 	}
 	if reply.Refusals, reply.Cutoff = v.Refusals, v.Cutoff; len(reading.Unfetched) > 0 {
 		reply.Refusals = slices.Concat(v.Refusals, reading.Unfetched)
@@ -276,12 +267,9 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 	source, req := s.store.Load(), p.request
 	switch {
 	case req.Kind == wire.Delete:
-		var deletion wire.DeletePayload
+		var deletion wire.Deletion
 		if err := json.Unmarshal(req.Payload, &deletion); err != nil {
 			return nil, reading, fault.New(fault.BadRequest, "a deletion: %v", err)
-		}
-		if deletion.MixedCase != nil {
-			deletion.Selectors = deletion.MixedCase
 		}
 		p.command, err = source.PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
 	case req.Kind == wire.Withdraw:
@@ -296,7 +284,7 @@ func (s *session) prepare(ctx context.Context, p *proposal) (unknown []int, read
 				done()
 				done, watched = s.watchStore(stuckAfter), took
 			}
-			return (took < wire.TurnTime || req.Comparison == wire.ToTheEnd) && ctx.Err() == nil
+			return took < wire.TurnTime && ctx.Err() == nil
 		}
 		reading.Archive = s.cfg.Archive.WriteBatch()
 		defer reading.Archive.Close()

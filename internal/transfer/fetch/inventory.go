@@ -19,9 +19,6 @@ func AllWritten() Query {
 // Shape asks how the cluster's series are placed.
 func (c *Client) Shape(ctx context.Context) (shape task.Shape, _ error) {
 	err := c.ask(ctx, 0, Form(task.ShapePath, AllWritten().values()), &shape)
-	if isOldServer(err) {
-		err = fault.New(fault.BadRequest, "the server knows no backups; is it a query server of this release? (%v)", err)
-	}
 	return shape, err
 }
 

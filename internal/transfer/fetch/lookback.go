@@ -21,9 +21,6 @@ func (c *Client) Lookback(ctx context.Context, query Query) (int64, error) {
 	}
 	var answer struct{ Data result.Flags }
 	err := c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.FlagsPath, Header: http.Header{}}, &answer)
-	if isOldServer(err) {
-		return 0, nil // it has no such setting
-	}
 	if lookback := time.Duration(answer.Data.Lookback); lookback != usualLookback {
 		return lookback.Milliseconds(), err
 	}

@@ -3,7 +3,6 @@ package fetch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,20 +20,11 @@ func (c *Client) CountShards(ctx context.Context, query Query) (count result.Sha
 	if query.namesShards() {
 		err = c.ask(ctx, 0, Request{Method: http.MethodGet, Path: result.ShardsPath, Header: http.Header{}}, &count)
 	}
-	if isOldServer(err) {
-		return result.ShardCount{}, nil
-	}
 	if err == nil && len(query.Shards) > 0 && query.ShardCount == 0 {
 		err = count.CheckUncounted("--shard-count, or ShardCount in Go")
 	}
 	count.Now = cmp.Or(query.ShardCount, count.Now)
 	return count, err
-}
-
-// isOldServer reports whether a server lacks an endpoint, as one of fd531f7c does.
-func isOldServer(err error) bool {
-	refusal, ok := errors.AsType[*StatusError](err)
-	return ok && refusal.Status == http.StatusNotFound
 }
 
 // statedCount returns the result.ShardCountHeader of a request for q with these values. Without any shard in it

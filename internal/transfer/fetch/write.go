@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
-// ErrNoChunks says that a server, or a proxy before it, does not take writeproto.Chunks. Release fd531f7c does not.
+// ErrNoChunks says that a server, or a proxy before it, does not take writeproto.Chunks.
 var ErrNoChunks = errors.New("the server takes no chunks")
 
 // Write sends the body of a remote write request, as Change does.

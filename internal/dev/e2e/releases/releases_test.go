@@ -31,9 +31,10 @@ const (
 	third  release = "3d8839f"  // adds buckets
 	fourth release = "fd531f7c" // adds withdrawals in the log
 	fifth  release = "cbf88cf3" // adds the map
+	sixth  release = "94bc2de8" // adds every leap, and a store's branch
 )
 
-var releases = []release{first, second, third, fourth, fifth}
+var releases = []release{first, second, third, fourth, fifth, sixth}
 
 // since returns r and the releases after it.
 func since(r release) []release { return releases[slices.Index(releases, r):] }

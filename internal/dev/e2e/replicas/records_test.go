@@ -80,7 +80,7 @@ func TestAServerThatCannotWriteItsRecordConfirmsAndSaysSo(t *testing.T) {
 // Either side may be of the last release. A root of that release records a write at once only if the leader tells it to.
 func TestAMixedClusterNoticesALossAfterItsRootsCrash(t *testing.T) {
 	t.Parallel()
-	const last = "94bc2de8"
+	const last = e2e.LastRelease
 	for name, upgraded := range map[string][]string{"a new root": {"root-0"}, "new replicas": replicas} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -229,18 +229,17 @@ func TestARebuiltMapKeepsTokensAndRevocations(t *testing.T) {
 	r.await(added, r.URL+constant, http.StatusServiceUnavailable, http.StatusOK)
 }
 
-func TestTokensBeginOnceTheLastReleaseIsUpgraded(t *testing.T) {
+func TestTokensHoldThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
 	r := &rig{Cluster: e2e.UpRelease(t, e2e.LastRelease, "--secure", "--shards", "1", "--leaves", "1", "--mids", "0", "--roots", "2"), t: t}
 	r.admin = r.read(auth.TokenFile(auth.Admin))
 	for _, name := range []string{"root-0", "storage-0-a", "storage-0-b", "leaf-0", "storage-0-c", "root-1"} {
-		if name != "root-0" {
-			r.as(r.admin, "token", "add", "early", "--can", "write").Exited(1, "runs an earlier release")
-		}
+		added := r.add("before-"+name, "read")
 		r.Stop(name)
 		r.Start(name)
 		r.AwaitReady(name)
 		r.expect(http.StatusOK, r.read(auth.TokenFile(auth.Reader)), "root-0", "root-1")
+		r.expect(http.StatusOK, added, "root-0", "root-1")
 		r.expect(http.StatusUnauthorized, "wrong", "root-0", "root-1")
 	}
 	r.expect(http.StatusOK, r.add("planning", "read"), "root-0", "root-1", "leaf-0")

@@ -49,7 +49,8 @@ func TestANightOfAnEarlierEngineIsStaleOnlyIfItsValuesMayDiffer(t *testing.T) {
 		e2e.Finish(t, exec.Command(e2e.Release(t, "cbf88cf3"), "export", "--server", c.URL, "--query", query,
 			"--step", "1h", "--day", "1500-01-03", "--if-changed", "--format", "parquet", "--out", filepath.Join(dir, out))).Succeeded()
 	}
-	c.RestartWith("root-0", e2e.Program(t))
+	c.Down()
+	c.Up()
 	e2e.Run(t, "verify", "--server", c.URL, filepath.Join(dir, "plain")).Succeeded()
 	e2e.Run(t, "verify", "--server", c.URL, filepath.Join(dir, "pinned")).Exited(4, "stale")
 }

@@ -2,18 +2,14 @@ package upgrade_test
 
 import (
 	"os/exec"
-	"runtime"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
 func TestOperatorsOfEitherReleaseAreKnown(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux vouches for an old root")
-	}
 	t.Parallel()
-	old, current := e2e.Release(t, "cbf88cf3"), e2e.Program(t)
+	old, current := e2e.Release(t, e2e.LastRelease), e2e.Program(t)
 	for nodes, client := range map[string]string{old: current, current: old} {
 		c := e2e.New(t)
 		e2e.Finish(t, exec.Command(nodes, "up", "--dir", c.Dir, "--shards", "1", "--leaves", "0", "--mids", "0")).Succeeded()

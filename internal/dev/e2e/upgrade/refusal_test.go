@@ -12,7 +12,14 @@ import (
 // a9136c6 greets as 3d8839f does. The links' own tests have the greeting of dc8c9cd.
 func TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded(t *testing.T) {
 	t.Parallel()
-	const older, advice = "3d8839f", "only from fd531f7c; from an earlier one, stop every node"
+	for _, older := range []string{"3d8839f", "fd531f7c"} {
+		t.Run(older, func(t *testing.T) { requireRefusalUntilOneStop(t, older) })
+	}
+}
+
+func requireRefusalUntilOneStop(t *testing.T, older string) {
+	t.Parallel()
+	const advice = "only from 94bc2de8; from an earlier one, stop every node"
 	c := e2e.UpRelease(t, older, "--shards", "1", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB")
 	c.Save(batch(0))
 	awaitAdvice := func(tell func() string) {
@@ -43,5 +50,6 @@ func TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded(t *testing.T) {
 
 	c.Down()
 	c.Up()
+	awaitVersion5(t, c, replicaA, replicaB, replicaC)
 	c.RequireEveryPairHolds(allTime, batches(2))
 }

@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
-// A long query first asks for its days' versions, which the last release cannot give.
+// A long query first asks for its days' versions. Nodes of the last release must understand that.
 func TestALongQueryWaitsForNoOldNode(t *testing.T) {
 	t.Parallel()
 	c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "1", "--leaves", "1", "--mids", "0")

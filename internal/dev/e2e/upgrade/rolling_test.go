@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 // A fleet is a cluster of two shards and two of each query server, under traffic. Each node runs either release.
@@ -26,19 +25,49 @@ type fleet struct {
 	history  e2e.Samples
 }
 
-// upOld starts a fleet that an earlier release has made, and that runs it. An override has given up the nodes named.
-func upOld(t *testing.T, release string, givenUp ...string) *fleet {
+// newFleet starts a fleet that a release has made, and saves some history in it. It has no traffic yet.
+func newFleet(t *testing.T, madeBy string) *fleet {
 	t.Parallel()
-	c := e2e.UpRelease(t, release,
+	c := e2e.UpRelease(t, madeBy,
 		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")
-	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, release), new: e2e.Program(t), history: batches(2)}
+	f := &fleet{Cluster: c, t: t, old: e2e.Release(t, e2e.LastRelease), new: e2e.Program(t), history: batches(2)}
 	f.Save(f.history)
+	return f
+}
+
+// upOld starts a fleet that the last release has made, and that runs it. An override has given up the nodes named.
+func upOld(t *testing.T, givenUp ...string) *fleet {
+	f := newFleet(t, e2e.LastRelease)
 	if len(givenUp) > 0 {
 		f.giveUp(givenUp)
 	}
-	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new}, len(givenUp) > 0)
-	f.traffic.awaitRounds()
+	f.startTraffic(len(givenUp) > 0)
 	return f
+}
+
+// upAtVersion4 starts a fleet that runs the last release on the disks of fd531f7c. One leaf stays stopped,
+// for which that release keeps every shard at version 4.
+func upAtVersion4(t *testing.T, stoppedLeaf string) *fleet {
+	f := newFleet(t, "fd531f7c")
+	f.Stop(stoppedLeaf)
+	running := slices.DeleteFunc(slices.Concat(servers, storage), func(name string) bool { return name == stoppedLeaf })
+	for _, name := range running {
+		f.Stop(name)
+		e2e.Finish(t, exec.Command(f.old, "start", "--dir", f.Dir, name)).Succeeded()
+		f.AwaitReady(name)
+	}
+	f.startTraffic(false)
+	for _, name := range storage {
+		if version := f.Metric(name, "sluice_replica_version"); version != 4 {
+			t.Fatalf("%s is at version %v", name, version)
+		}
+	}
+	return f
+}
+
+func (f *fleet) startTraffic(hasHadLoss bool) {
+	f.traffic = startTraffic(f.t, f.URL, [2]string{f.old, f.new}, hasHadLoss)
+	f.traffic.awaitRounds()
 }
 
 // giveUp cuts the power, overrides the wait for some nodes, and then lets them return.
@@ -143,41 +172,16 @@ func (f *fleet) damage(name string) {
 	must(f.t, os.WriteFile(path, largest, 0o644))
 }
 
-// lastVersion is that of the last release's disks, and of its replicas' messages.
-const lastVersion = 4
-
-// awaitNewVersion waits until all shards have left the last release's version, under traffic.
-func (f *fleet) awaitNewVersion() {
-	f.t.Helper()
-	for _, name := range storage {
-		e2e.Eventually(f.t, func() error {
-			if f.Metric(name, "sluice_replica_version") == lastVersion {
-				return fmt.Errorf("%s is still at version %d", name, lastVersion)
+// awaitVersion5 waits until some replicas have converted their disks of version 4.
+func awaitVersion5(t *testing.T, c *e2e.Cluster, replicas ...string) {
+	t.Helper()
+	for _, name := range replicas {
+		e2e.Eventually(t, func() error {
+			if version := c.Metric(name, "sluice_replica_version"); version != 5 {
+				return fmt.Errorf("%s is at version %v", name, version)
 			}
 			return nil
 		})
-	}
-	f.traffic.awaitRounds()
-}
-
-// requireRefused requires that the last release refuses a stopped node's disk, and loses nothing of it.
-func (f *fleet) requireRefused(name string) {
-	f.t.Helper()
-	files := func() []string {
-		paths, err := filepath.Glob(filepath.Join(f.Node(name).DataDir, "*", "*"))
-		must(f.t, err)
-		return paths
-	}
-	before := files()
-	e2e.Finish(f.t, exec.Command(f.old, "start", "--dir", f.Dir, name)) // it may listen before it opens the disk
-	e2e.Eventually(f.t, func() error {
-		if !strings.Contains(f.Log(name), "written by a newer version") || cluster.Running(f.Dir, name) {
-			return fmt.Errorf("the last release has not refused the disk of %s", name)
-		}
-		return nil
-	})
-	if after := files(); !slices.Equal(before, after) {
-		f.t.Fatalf("the last release has changed %v to %v", before, after)
 	}
 }
 
@@ -211,7 +215,7 @@ func (f *fleet) requireWithdrawal(through, other string) {
 	}
 }
 
-// requireExactDeletion deletes by a pattern that ignores case in only a part, which the last release sends in a form of its own.
+// requireExactDeletion deletes by a pattern that ignores case in only a part.
 func (f *fleet) requireExactDeletion(server string) {
 	f.t.Helper()
 	kept := e2e.Samples{{Name: "B", Time: newYear}: 1}
@@ -223,32 +227,29 @@ func (f *fleet) requireExactDeletion(server string) {
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	t.Run("query servers first, and back once", func(t *testing.T) {
-		f := upOld(t, e2e.LastRelease)
+		f := upOld(t)
 		f.move(f.new, servers...)
 		f.requireExactDeletion("root-0")
 		f.requireWithdrawal("root-0", "root-1")
-		f.move(f.new, storage[:4]...)
+		f.move(f.new, storage...)
 		f.move(f.old, replicaA, "root-1")
-		f.move(f.new, replicaA, storage[4], storage[5], "root-1")
-		f.awaitNewVersion()
-		f.restart(replicaB, f.new, f.requireRefused)
+		f.refill(replicaB, f.new)
+		f.move(f.new, replicaA, "root-1")
 		f.finish()
 	})
 	t.Run("storage first", func(t *testing.T) {
-		f := upOld(t, e2e.LastRelease)
+		f := upOld(t)
 		f.move(f.new, storage...)
 		f.requireExactDeletion("root-0")
 		f.move(f.new, "root-1")
 		f.requireWithdrawal("root-1", "root-0") // from now on the shards refuse writes that list no attempts
 		f.move(f.new, servers[:5]...)
-		f.awaitNewVersion()
 		f.requireWithdrawal("root-0", "root-1")
 		f.finish()
 	})
 	t.Run("after an override, and then a spare takes a dead node's place", func(t *testing.T) {
-		f := upOld(t, e2e.LastRelease, replicaC)
+		f := upOld(t, replicaC)
 		f.move(f.new, slices.Concat(storage, servers)...)
-		f.awaitNewVersion()
 		e2e.Run(t, "up", "--dir", f.Dir, "--add-spares", "1").Succeeded()
 		f.traffic.stop() // a death beside an edit may fail that
 		f.Kill(replicaA)
@@ -260,8 +261,11 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		t.Parallel()
 		c := e2e.UpRelease(t, e2e.LastRelease, "--shards", "1", "--leaves", "0", "--mids", "0", "--roots", "2")
 		c.Save(batch(0))
+		for _, name := range []string{replicaA, replicaB, replicaC} {
+			c.Pause(name) // so that nobody is fenced
+		}
 		for _, name := range []string{"root-0", replicaA, replicaB, replicaC} {
-			c.Stop(name)
+			c.Kill(name)
 		}
 		for _, name := range []string{"root-0", replicaA, replicaB} {
 			e2e.Run(t, "start", "--dir", c.Dir, name).Succeeded()
@@ -274,15 +278,14 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		})
 		c.AwaitReady(replicaA, replicaB)
 		header, body := batch(1).RemoteWrite()
-		reply := e2e.Post(t, c.Node("root-1").URL+"/api/v1/write", header, body)
-		if reply.Status != http.StatusServiceUnavailable || !strings.Contains(reply.Text, "needs this query server to be upgraded") {
+		if reply := e2e.Post(t, c.Node("root-1").URL+"/api/v1/write", header, body); reply.Status != http.StatusNoContent {
 			t.Errorf("a write through the old root gets %d %s", reply.Status, reply.Text)
 		}
 		c.Save(batch(2))
-		c.RequireHolds(allTime, batch(0).With(batch(2)))
+		c.RequireHolds(allTime, batches(3))
 	})
 	t.Run("repair between releases", func(t *testing.T) {
-		f := upOld(t, e2e.LastRelease)
+		f := upOld(t)
 		f.move(f.new, "leaf-0", "root-1")
 		f.refill(replicaA, f.new) // both of its peers are old
 		f.mend(replicaA, f.new)
@@ -296,17 +299,21 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	})
 }
 
-func TestRollingUpgradeFromTheFifthRelease(t *testing.T) {
+// The shards go to version 5 once the first placer is upgraded, while their replicas run either release.
+func TestRollingUpgradeOfShardsThatTheLastReleaseKeptAtVersion4(t *testing.T) {
 	t.Parallel()
+	const stoppedLeaf = "leaf-1"
+	running := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return name == stoppedLeaf })
+	firstPlacerLast := slices.Concat(storage[1:], storage[:1])
 	for name, order := range map[string][]string{
-		"query servers first": slices.Concat(servers, storage), "storage first": slices.Concat(storage, servers),
+		"query servers first": slices.Concat(running, firstPlacerLast), "storage first": slices.Concat(storage, running),
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := upOld(t, "cbf88cf3")
+			f := upAtVersion4(t, stoppedLeaf)
 			f.move(f.new, order...)
-			f.move(f.old, replicaA, "root-1")
-			f.refill(replicaB, f.new)
-			f.move(f.new, replicaA, "root-1")
+			awaitVersion5(t, f.Cluster, storage...)
+			f.traffic.awaitRounds()
+			f.Start(stoppedLeaf)
 			f.finish()
 		})
 	}

@@ -22,7 +22,7 @@ var ErrForked = errors.New("the map has gone on in two lines, as when several no
 type ColdRound struct {
 	Ballot
 	After Ballot `json:",omitzero"`
-	// At is its time in milliseconds, or 0 if release cbf88cf3 has written or stored it.
+	// At is its time in milliseconds, or 0 if release cbf88cf3 has stored it.
 	At int64 `json:",omitzero"`
 }
 

@@ -141,7 +141,7 @@ func (l *Leaps) UnmarshalBinary(data []byte) error {
 }
 
 // FewLeaps holds the first leap and the latest three, and then zeros. That much fits the log's state, which can be
-// written on a full disk. Release cbf88cf3 keeps and sends no more.
+// written on a full disk. Release cbf88cf3 stored no more.
 type FewLeaps [4]Leap
 
 // Few returns as many as fit.

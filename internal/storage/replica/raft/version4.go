@@ -4,12 +4,14 @@ package raft
 // a replica has heard all three say that they know it. That replica saves the fact in its State, and every message
 // spreads it. So it never goes back, whatever is trimmed or lost, and it arrives no later than any entry that needs it.
 //
-// The rest of this file lets a shard run beside release fd531f7c, and take over its disks.
+// The rest of this file converts the disks of version 4, as release fd531f7c and those before it have left them. Their
+// replicas recover and elect a leader by the rules of that version, which needs no map. The leader calls MayUpgrade
+// once it reaches both peers and the map exists. Until then, as while one replica is down, the shard serves at version 4.
 
 // NamesNodes is the version that has histories, and rosters that name their nodes. Before it a shard asks no map.
 const NamesNodes = 5
 
-// An OldOverride is the last that a shard had before version 5. Peers of version 4 must be told of it.
+// An OldOverride is the last that a shard had before version 5. A replica that has lost its log learns it from a peer.
 type OldOverride struct {
 	// Term is the first of its era, or 0 if there has been none.
 	Term   uint64
@@ -72,8 +74,7 @@ func (n *Node) sharesFounding(m Message) bool {
 	return false
 }
 
-// MayUpgrade raises the shard's version to what all three replicas know. No query server may need version 4 now.
-// The node does not remember that, since one may go back to it.
+// MayUpgrade raises the shard's version to what all three replicas know. The cluster's map must exist.
 func (n *Node) MayUpgrade() {
 	common := n.knows
 	if !n.state.History.ID.isVetted() {

@@ -21,7 +21,6 @@ import (
 const day = 24 * time.Hour
 
 // NoVote stands for the cutoff of a replica that does not know its shard's retention yet.
-// Release cbf88cf3 takes it for a vote to keep everything.
 const NoVote = series.MinTime - 1
 
 // Due returns the cutoff by one replica's clock and setting: a midnight in UTC.
