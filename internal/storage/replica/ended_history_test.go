@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/override"
 )
 
@@ -37,21 +36,5 @@ func TestRetiredFoundersFromBeforeVersion5WaitForASilentMap(t *testing.T) {
 	requireOldFoundersIdle(t, func(c *cluster) {
 		c.cutMap()
 		c.forgetLastSaved()
-	})
-}
-
-// Peers whose own files list no spares recover from what it tells them.
-func TestAFounderThatWaitsForTheMapTellsItsPeersNothing(t *testing.T) {
-	var err error
-	requireOldFoundersIdle(t, func(c *cluster) {
-		c.cutMap()
-		c.forgetLastSaved()
-	}, func(c *cluster) {
-		_, err = c.machines[E].replica.session.Load().messenger.askStatus(c.t.Context(), A)
-	})
-	knownbug.Expect(t, "a peer could recover", func(t *testing.T) {
-		if err == nil {
-			t.Error("a peer could recover from a disk that may be retired")
-		}
 	})
 }

@@ -313,7 +313,7 @@ func TestRetiredFoundersOnDisksFromBeforeVersion5DoNotServe(t *testing.T) {
 const foundersServe = "retired founders answer for the shard"
 
 // requireOldFoundersIdle drains a shard's founders, and starts them on disks of version 4.
-func requireOldFoundersIdle(t *testing.T, hinder func(*cluster), afterwards ...func(*cluster)) {
+func requireOldFoundersIdle(t *testing.T, hinder func(*cluster)) {
 	inCluster(t, func(c *cluster) {
 		c.machines[H].isGone, c.machines[I].isGone = false, false
 		c.start(H, I)
@@ -334,9 +334,6 @@ func requireOldFoundersIdle(t *testing.T, hinder func(*cluster), afterwards ...f
 			if a, b := c.read(D, 0), c.read(E, 0); a != nil && b != nil && mayUnite(A, B, a.standing, b.standing) {
 				c.t.Fatalf("%s, with %v", foundersServe, a.values)
 			}
-		}
-		for _, step := range afterwards {
-			step(c)
 		}
 	})
 }

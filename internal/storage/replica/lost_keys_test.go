@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
-	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
-	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -24,22 +21,6 @@ func TestAnOverrideOfLostKeysKeepsALogOfReplacements(t *testing.T) {
 		for _, sample := range []write.Series{y.with(666), last.with(3), y.with(2)} {
 			_, err := s.writers[0].Replace(s.t.Context(), []write.Series{sample})
 			s.must(err)
-		}
-	})
-}
-
-func TestOnlyALogThatWasLeftAtVersion4CountsAsHavingItsRefusals(t *testing.T) {
-	t.Parallel()
-	inShard(t, options{}, func(s *shard) {
-		for i, found := range []wal.Contents{
-			A: {State: raft.State{Version: version4}, IsMarked: true},
-			B: {State: raft.State{Version: version4}},
-			C: {State: raft.State{Version: version4 - 1}, IsMarked: true},
-		} {
-			s.live(i).session.Load().noteUpgrade(found)
-			if got := datadir.ReadNote[bool](s.live(i).dir, refusalsNote); got != (i == A) {
-				s.t.Errorf("the note of replica %d says %v", i, got)
-			}
 		}
 	})
 }

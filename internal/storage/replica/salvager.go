@@ -60,7 +60,6 @@ func (s *salvager) try(v *view) error {
 	cfg := salvage.Config{
 		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
 		Ledger: s.ledger, Log: s.loop.logger, PageBytes: s.entries.batchBytes,
-		LogsRefusals: datadir.ReadNote[bool](s.dir, refusalsNote),
 	}
 	state, err := ask(s.loop.ctx, s.loop, func() func() raft.State { return s.node.State })
 	if err != nil {

@@ -16,20 +16,12 @@ const (
 	newestVersion = wal.NewestVersion
 )
 
-// refusalsNote says that release fd531f7c left the log at version 4, whose leaders logged what they refused.
-// The version alone does not tell: later releases give it to any older log.
-const refusalsNote = "logs-refusals"
-
 // noteUpgrade follows the opening of a log.
 func (s *session) noteUpgrade(found wal.Contents) {
-	var err error
-	switch version := found.State.Version; {
-	case version == version4 && found.IsMarked:
-		err = s.dir.SaveNote(refusalsNote, true)
-	case version < version4 && found.Log.Last().Index > 0 && s.cfg.OnUpgrade != nil:
-		err = s.cfg.OnUpgrade()
+	if found.State.Version >= version4 || found.Log.Last().Index == 0 || s.cfg.OnUpgrade == nil {
+		return
 	}
-	if err != nil {
+	if err := s.cfg.OnUpgrade(); err != nil {
 		s.cfg.Log.Error("the upgrade is not recorded for backups and overrides", "error", err)
 	}
 }

@@ -12,9 +12,6 @@ import (
 
 // Hindsight is what the rest of a log tells about one of its commands.
 type Hindsight struct {
-	// Refused has samples that were refused for a conflict, and IsComplete says that no others were.
-	Refused    *command.Refusals
-	IsComplete bool
 	// HasNewKeys says that none of the command's keys had a number.
 	HasNewKeys bool
 	// ReplacedBelow is above every number that a later Replace names.
@@ -32,9 +29,9 @@ func (s *Store) ApplyAlone(ctx context.Context, index uint64, cmd []byte, h Hind
 }
 
 // ApplyPastDamage is ApplyAlone where damage keeps the store from comparing some samples with those that it has saved.
-// It drops them if they may have been refused. It compares each time by itself, and so drops every value for a time or none.
+// It drops those, since they may have been refused. It compares each time by itself, and so drops every value for a time or none.
 func (s *Store) ApplyPastDamage(ctx context.Context, index uint64, cmd []byte, h Hindsight) error {
-	dropped := incomparable{areKept: h.IsComplete, times: noTimes}
+	dropped := incomparable{times: noTimes}
 	err := s.applyAlone(ctx, index, cmd, h, &dropped)
 	if err == nil && dropped.samples > 0 {
 		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat cannot be read",
@@ -45,7 +42,6 @@ func (s *Store) ApplyPastDamage(ctx context.Context, index uint64, cmd []byte, h
 
 // incomparable sums up the samples that ApplyPastDamage has dropped.
 type incomparable struct {
-	areKept bool
 	samples int
 	times   piece.Range
 }
@@ -67,7 +63,10 @@ func (s *Store) applyAlone(ctx context.Context, index uint64, cmd []byte, h Hind
 	return err
 }
 
-// adapt returns a command for this store's generation, without what was refused or might go to the wrong series.
+// adapt returns a command for this store's generation, without what may have been refused or might go to the wrong series.
+//
+// A Write is from before version 5, and each store compared it by itself. Once keys are lost, so are samples for which
+// that comparison may have refused it. So only its keys are applied.
 //
 // A key that is lost here seems new. It takes a number that the leader gave to the next new series, and so on.
 // That only ever uses more numbers than the leader did. So a command that names the last one ends the doubt.
@@ -100,13 +99,14 @@ func (s *Store) adapt(ctx context.Context, index uint64, cmd []byte, h Hindsight
 	if state.HasSkipped && write.Kind == command.Accepted { // a lost deletion may have freed its times
 		write.Kind = command.Replace
 	}
-	if err := write.LeaveOutRefused(h.Refused, index); err != nil {
-		return nil, err
+	hasLostKeys := write.Generation != v.generation()
+	if hasLostKeys && write.Kind == command.Write && write.LeaveOutAll() {
+		s.opts.Log.Warn("samples of a write are given up for good, since those that they may repeat have lost their keys", "index", index)
 	}
 	if first := state.FirstDoubted; first > 0 && write.LeaveOutNumbersFrom(first) {
 		s.warnOfDoubt(index)
 	}
-	mayBeLostKey := write.Generation != v.generation() && len(write.Keys) > 0 && !h.HasNewKeys
+	mayBeLostKey := hasLostKeys && len(write.Keys) > 0 && !h.HasNewKeys
 	if mayBeLostKey {
 		state.doubtNextNumbers()
 	}

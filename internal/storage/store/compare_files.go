@@ -132,9 +132,6 @@ func (c *fileComparison) settle(d *doubt, segments []*segmentFile) error {
 			span := open.Span()
 			failure := c.store.notice(c.compareCase(open, d.isSealed, segments))
 			if errors.Is(failure, ErrCorrupt) {
-				if givenUp.areKept && !c.mayBeTaken(open.Number, span.Start, segments) {
-					return true
-				}
 				givenUp.samples, givenUp.times = givenUp.samples+1, givenUp.times.Hull(span)
 			} else if failure != nil {
 				err = failure

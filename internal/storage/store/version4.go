@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"math"
-	"slices"
 
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/verdict"
@@ -48,25 +46,4 @@ func (w *writer) judge(kind command.Kind) error {
 	}
 	w.result.Refusals = v.Refusals
 	return w.commands.Reset(v.Command(false))
-}
-
-// mayBeTaken is false only if t lies outside a series' fragments, or between the samples of evenly spaced ones. It reads no chunk.
-// A leader of fd531f7c that was deposed at the wrong moment left no record of a refusal, and this is the only other sign.
-func (c *fileComparison) mayBeTaken(number uint64, t int64, segments []*segmentFile) bool {
-	return slices.ContainsFunc(segments, func(f *segmentFile) bool {
-		var known chunk.Summary
-		cursor, err := c.focusCursor(f, number)
-		if cursor != nil {
-			known, err = cursor.At(t)
-		}
-		first, last, count := known.MinTime, known.MaxTime, int64(known.Count)
-		if err != nil {
-			first, last, count = f.Times.Start, f.Times.End, f.Samples
-		}
-		if count == 0 || t < first || t > last {
-			return false
-		}
-		isUnknown := err != nil && f.FirstNumber != f.LastNumber
-		return isUnknown || count == 1 || t == first || (last-first)%(count-1) != 0 || (t-first)%((last-first)/(count-1)) == 0
-	})
 }

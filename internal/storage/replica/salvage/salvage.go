@@ -31,8 +31,6 @@ type Config struct {
 	// Committed is the last entry that was known to be committed, or 0 if all before Through were. The later ones are
 	// applied too. But the shard may have saved others at their indexes, of which a mend must not bring anything.
 	Committed uint64
-	// LogsRefusals says that no entry is from before version 4, when leaders refused samples without logging that.
-	LogsRefusals bool
 	// JudgedFrom is a term of version 5 among the entries that were trimmed, or 0.
 	JudgedFrom uint64
 
@@ -51,9 +49,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer memory.Release()
 	s := &seed{Config: cfg, last: cfg.Through - 1, tail: tail{judgedFrom: cfg.JudgedFrom}}
-	if !cfg.LogsRefusals {
-		s.tail.silentThrough = s.last
-	}
 	s.Committed = cmp.Or(s.Committed, s.last)
 	if s.Store.Applied() < s.Through {
 		if err := s.finishLog(ctx); err != nil {
@@ -81,7 +76,7 @@ type seed struct {
 
 // finishLog makes the store durable through the last entry before the loss.
 func (s *seed) finishLog(ctx context.Context) error {
-	if err := s.visitTail(ctx, s.tail.note); err != nil {
+	if err := s.visitTail(ctx, func(e raft.Entry, _ bool) error { return s.tail.note(e) }); err != nil {
 		return err
 	}
 	undo := func() error { return s.Store.UndoMendsAhead(ctx, s.Committed) }
@@ -162,9 +157,10 @@ func (s *seed) giveUpSamples(ctx context.Context) error {
 	return s.mend(ctx, store.MendOptions{AcceptLoss: true, GiveUpKeys: true})
 }
 
-// giveUpUncertainWrites comes before a loss of samples. It ends the log's writes if some may have been refused in silence.
+// giveUpUncertainWrites comes before a loss of samples. It ends the log's writes if some are from before version 5,
+// and so may have been refused for a sample that is lost.
 func (s *seed) giveUpUncertainWrites(ctx context.Context) error {
-	if s.hasGivenUpWrites || s.tail.lastUncertain <= s.Store.Applied() {
+	if s.hasGivenUpWrites || s.tail.lastWrite <= s.Store.Applied() {
 		return nil
 	}
 	s.hasGivenUpWrites = true

@@ -124,8 +124,6 @@ type shard struct {
 	t      *testing.T
 	leader *replica
 	log    []raft.Entry
-	// logsRefusals says that the test logs them.
-	logsRefusals bool
 }
 
 func inShard(t *testing.T, test func(*shard)) {
@@ -141,7 +139,7 @@ func (s *shard) append(cmd []byte) {
 
 func (s *shard) last() uint64 { return uint64(len(s.log)) }
 
-// write logs as a leader did before version 4.
+// write logs as a leader did before version 5.
 func (s *shard) write(samples values, replace bool) {
 	s.append(s.prepare(samples, replace))
 }
@@ -205,7 +203,7 @@ func (s *shard) withoutFirstChunk() *replica {
 
 func (s *shard) config(seed *replica, peers ...store.Peer) Config {
 	return Config{
-		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234, LogsRefusals: s.logsRefusals,
+		Store: seed.Store, Peers: peers, Through: s.last() + 1, At: 1234,
 		Ledger: flow.NewStorageLedger(1 << 30), Log: slog.New(slog.DiscardHandler), PageBytes: 2 << 10,
 		Read: func(_ context.Context, first, last uint64) ([]raft.Entry, error) {
 			return s.log[first-1 : min(last, first+2)], nil
@@ -230,6 +228,7 @@ func (s *shard) salvage(seed *replica, cfg Config) values {
 func (s *shard) expect(got values, isLost func(point) bool) {
 	s.t.Helper()
 	want := s.leader.shown()
+	s.expectNothingWrong(got, want) // which is worse than a sample too many or too few
 	maps.DeleteFunc(want, func(p point, _ float64) bool { return isLost(p) })
 	s.expectNothingWrong(got, want)
 	if len(got) != len(want) {
@@ -328,8 +327,8 @@ func TestASalvageGivesUpKeysThatNoReplicaHas(t *testing.T) {
 		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
 			inShard(t, func(s *shard) {
 				s.writeDay()
-				s.write(values{at(meters, 0): 1, at(meters, 1): 2}, false)
-				s.write(values{at(0, 1): 3, at(meters+1, 0): 4}, false)
+				s.accept(values{at(meters, 0): 1, at(meters, 1): 2})
+				s.accept(values{at(0, 1): 3, at(meters+1, 0): 4})
 				s.delete(at(meters, 1))
 				seed := s.replicaAt(2, 1)
 				if restarts {

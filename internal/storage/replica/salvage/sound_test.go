@@ -58,63 +58,78 @@ func TestASalvageOfLostKeysKeepsTheNewSeriesOfItsLog(t *testing.T) {
 	}, isOfTheFirstTable)
 }
 
-func TestASalvageOfLostKeysKeepsTheNewSeriesOfAnOlderLog(t *testing.T) {
+func TestASalvageOfLostKeysKeepsTheReplacementsOfAnOlderLog(t *testing.T) {
 	withAndWithoutCrashes(t, func(s *shard) {
 		s.writeDay()
 		s.write(values{at(0, minute): 3}, true)
-		s.write(values{at(meters, 0): 1}, false)
+		s.write(values{at(meters, 0): 1}, true)
 	}, isOfTheFirstTable)
 }
 
 func TestALostKeyThatSeemsNewPutsNoSampleInAnotherSeries(t *testing.T) {
-	raced, doubted := at(0, 1), at(meters, 2)
 	withAndWithoutCrashes(t, func(s *shard) {
-		early := s.prepare(values{raced: 1}, false)
+		early := s.prepare(values{at(0, 1): 1}, false)
 		s.writeDay()
 		s.append(early)
 		s.write(values{at(meters, 0): 2}, false)
 		s.delete(at(5, 0)) // which is sealed at once
-		s.write(values{doubted: 666}, false)
-	}, func(p point) bool { return isOfTheFirstTable(p) && p != raced || p == doubted })
+		s.write(values{at(meters, 2): 666}, true)
+	}, func(point) bool { return true })
 }
 
 func TestADoubtAboutNumbersEndsWhenTheLogNamesTheLast(t *testing.T) {
 	withAndWithoutCrashes(t, func(s *shard) {
 		s.writeDay()
 		s.write(values{at(meters, 0): 1, at(meters+1, 0): 2}, false)
-		s.write(values{at(meters, 1): 3, at(meters+1, 1): 4}, false)
-		s.write(values{at(meters, 2): 5}, false)
-	}, isOfTheFirstTable)
+		s.write(values{at(meters, 1): 3, at(meters+1, 1): 4}, true)
+		s.write(values{at(meters, 2): 5}, true)
+	}, func(p point) bool { return isOfTheFirstTable(p) || p.time == 0 })
 }
 
-func TestASalvageKeepsTheLateWritesOfVersion4ThatWereNotRefused(t *testing.T) {
-	inShard(t, func(s *shard) {
-		s.writeDay()
-		s.logsRefusals = true
-		s.append(s.prepare(values{at(0, 1): 7, at(0, 2): 1, at(0, minute+1): 8, at(1, 1): 9}, false))
-		s.append(s.prepare(values{at(0, 3): 1}, false))
-		s.append(must(command.WithNumbers(command.Refused, 0, roaring64.BitmapOf(2<<32+1, 3<<32))))
-		s.append(s.prepare(values{at(0, 1): 666, at(0, minute): 666}, false)) // whose leader was deposed at once
-		seed := s.withoutFirstChunk()
-		s.expect(s.salvage(seed, s.config(seed, s.withoutFirstChunk())), func(p point) bool {
-			return isInFirstChunk(p) && p.time%minute == 0 || p == at(0, 2) || p == at(0, 3) // which the record names
+// The leaders of release fd531f7c logged most of their refusals, but not if they were deposed just after the write.
+func TestASalvageSavesNoUnrecordedRefusalInALostChunk(t *testing.T) {
+	for name, timeOf := range map[string]func(i int64) int64{
+		"even":   func(i int64) int64 { return i * minute },
+		"uneven": func(i int64) int64 { return i*minute + i*i%7 },
+		// Its first time, its last time and its count are those of the even chunk.
+		"even but for one sample": func(i int64) int64 { return i*minute + max(0, 1-(i-1)*(i-1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, func(s *shard) {
+				saved := values{}
+				for i := range int64(100) {
+					saved[at(0, timeOf(i))] = math.Sqrt(float64(i))
+				}
+				s.write(saved, false)
+				s.write(values{at(0, timeOf(1)): 666, at(0, 2): 7}, false)
+				s.append(must(command.WithNumbers(command.Refused, 0, roaring64.New())))
+				seed := s.restart(s.replicaAt(1, 1))
+				seed.damage(seed.files(".samples")[0], 0.3, 1)
+				s.expect(s.salvage(seed, s.config(seed)), func(point) bool { return true })
+			})
 		})
-	})
+	}
 }
 
-func TestASalvageSavesNoUnrecordedRefusalInAnUnevenChunk(t *testing.T) {
-	inShard(t, func(s *shard) {
-		s.logsRefusals = true
-		uneven := values{}
-		for i := range int64(100) {
-			uneven[at(0, i*minute+i*i%7)] = math.Sqrt(float64(i))
-		}
-		s.write(uneven, false)
-		s.write(values{at(0, minute+1): 666}, false)
-		seed := s.restart(s.replicaAt(1, 1))
-		seed.damage(seed.files(".samples")[0], 0.3, 1)
-		s.expect(s.salvage(seed, s.config(seed)), func(point) bool { return true })
-	})
+// Each log ends with a write of version 4 that was refused for a sample which the loss of keys takes away.
+func TestASalvageOfLostKeysSavesNoValueThatWasRefused(t *testing.T) {
+	for name, log := range map[string]func(*shard){
+		"it names the series by its lost key": func(s *shard) {
+			raced := s.prepare(values{at(0, 0): 666}, false)
+			s.writeDay()
+			s.append(raced)
+		},
+		"it ends the doubt for which the saved value was dropped": func(s *shard) {
+			s.writeDay()
+			s.write(values{at(meters, 0): 1, at(meters+1, 0): 2}, false)
+			s.write(values{at(meters, 1): 3}, false)
+			s.write(values{at(meters, 1): 666, at(meters+1, 1): 4}, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutCrashes(t, log, func(point) bool { return true })
+		})
+	}
 }
 
 func TestADoubtedReplacementLeavesNoReplacedValue(t *testing.T) {
@@ -135,6 +150,27 @@ func TestAReplacementAfterALostEntryLeavesNoReplacedValue(t *testing.T) {
 		cfg := s.config(seed)
 		cfg.Read = s.readWithout(2)
 		s.expect(s.salvage(seed, cfg), func(p point) bool { return p == at(meters, 0) })
+	})
+}
+
+// This is what the fourth assumption of docs/guarantees.md allows. Nothing tells what a lost entry was.
+func TestAnOverrideOfDamageLosesTheWritesAndEditsOfLostEntries(t *testing.T) {
+	inShard(t, func(s *shard) {
+		s.writeDay()
+		want := s.leader.shown()
+		s.write(values{at(0, 0): 1}, true)              // lost, so the old value shows
+		s.delete(at(1, 0))                              // lost, so the sample is back
+		s.accept(values{at(2, 1): 2, at(meters, 0): 3}) // lost
+		s.accept(values{at(2, 2): 4, at(meters, 1): 5}) // it names the new series by a number that the lost entry gave
+		want[at(2, 2)] = 4
+
+		seed := s.replicaAt(1, 1)
+		cfg := s.config(seed)
+		cfg.Read = s.readWithout(2, 3, 4)
+		got := s.salvage(seed, cfg) // which requires that the store records the loss, so that reads warn of it
+		if s.expectNothingWrong(got, want); len(got) != len(want) {
+			s.t.Errorf("the seed shows %d samples, and not %d", len(got), len(want))
+		}
 	})
 }
 

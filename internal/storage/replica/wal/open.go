@@ -49,8 +49,6 @@ type Contents struct {
 	Commit uint64
 	// Damaged says that saved entries may be missing. State.Lost is then set.
 	Damaged bool
-	// IsMarked says that no release after fd531f7c has saved the state.
-	IsMarked bool
 }
 
 // Open opens the log that Create made.
@@ -70,13 +68,10 @@ func Open(opts Options) (*Log, Contents, error) {
 		return nil, Contents{}, errors.Join(err, l.Close())
 	}
 	_ = l.stateFile.Preallocate(0, maxStateBytes) // version 4's grows, perhaps on a full disk; one that is full now must open too
-	isMarked := l.state.Marked
-	l.state.Marked = false
 	contents, err := l.load()
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, l.Close())
 	}
-	contents.IsMarked = isMarked
 	return l, contents, nil
 }
 

@@ -41,8 +41,6 @@ type state struct {
 	Hold  Hold
 	// StoreEra is the raft.Era that the store had reached under an earlier release.
 	StoreEra uint64 `json:",omitzero"`
-	// Marked is only read. Release fd531f7c always set it, and no later one does.
-	Marked bool `json:",omitzero"`
 	// Stored is where the log could begin, if it did not keep entries for its peers.
 	Stored checkpoint `json:",omitzero"`
 	// Rosters shows which stretches of the log have none, even if their records are lost.

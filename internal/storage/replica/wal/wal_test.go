@@ -302,18 +302,3 @@ func TestTrimmingToTheEndOfAFileFreesIt(t *testing.T) {
 	}
 	must(t, l.Close())
 }
-
-func TestTheMarkOfAnOldReleaseEndsWithTheFirstSave(t *testing.T) {
-	opts := smallLog(vfs.NewMem())
-	l, _ := create(t, opts)
-	l.state.Marked = true
-	for _, want := range []bool{true, false} {
-		must(t, errors.Join(l.Probe(), l.Close()))
-		opened, contents, err := Open(opts)
-		must(t, err)
-		if l = opened; contents.IsMarked != want {
-			t.Errorf("IsMarked is not %v", want)
-		}
-	}
-	must(t, l.Close())
-}

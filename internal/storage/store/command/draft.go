@@ -52,6 +52,11 @@ func (d *Draft) NumbersEnd() (end uint64) {
 	return end
 }
 
+// LeaveOutAll removes every item, and reports whether there was any. The keys stay.
+func (d *Draft) LeaveOutAll() bool {
+	return d.leaveOut(func(Item) bool { return true })
+}
+
 // LeaveOutKeyed removes the items that name their series by a key, and reports whether any did. The keys stay.
 func (d *Draft) LeaveOutKeyed() bool {
 	return d.leaveOut(func(item Item) bool { return item.Number >= FirstKey })
