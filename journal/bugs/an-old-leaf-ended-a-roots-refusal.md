@@ -11,4 +11,4 @@
 **Fix.** Before it does so, the parent asks the replicas itself whether they hold its [floors](../keeping-a-servers-floors.md). Unless one of each shard says yes within a second, the old server's refusal stands, and another does its work, or the parent itself.
 That costs one call for each shard and query, while its leaf or mid has yet to be upgraded.
 
-**Test.** `TestAnOldLeafIsAskedOnlyForShardsThatHoldWhatWasConfirmed` in `internal/dev/treesim`, with a mutant.
+**Test.** None any more. The second request went [with the support for cbf88cf3](../only-the-last-release-runs-beside-us.md), so a parent never asks without its floors.

@@ -141,8 +141,6 @@ var mutations = map[string]mutation{
 		"query", "TestAMovedInputAsksForWhatFollowsItsFrame", "it asks for"},
 
 	// These make a query wait for ever.
-	"an old leaf ends a server's floor": {"query/attempt.go", "a.tier == 0 || confirmed.AreHeld", "true || confirmed.AreHeld",
-		here, "TestAnOldLeafIsAskedOnlyForShardsThatHoldWhatWasConfirmed", "without the floor: true"},
 	"an opening edit counts as a delivery": {"query/attempt.go", "ok && a.takeLoneEdit(frame)", "false",
 		here, "TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit", "does not fail with the cause"},
 	"the witness keeps meeting a frame from the data's old node": {"query/quorum.go",

@@ -1,7 +1,6 @@
 package treesim
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -10,10 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/long"
-	"kestrelgrid.example/sluice/internal/link/feed"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func allAlike(int, *stream.Standing) {}
@@ -128,31 +124,6 @@ func TestTwoReplicasThatLackAConfirmedWriteAreNoQuorum(t *testing.T) {
 	for name, s := range map[string]setup{"from the root": plain(20, 1, 1), "through mids and leaves": plain(20, 1, 1, 1, 1)} {
 		s.data.confirmed = stream.Floors{1: {0: {Entry: stream.Entry{Term: 1, Index: 9}}}}
 		scenario(t, name, s, func(_ *testing.T, c *cluster) { c.requireNoQuorum(nil) })
-	}
-}
-
-func TestAnOldLeafIsAskedOnlyForShardsThatHoldWhatWasConfirmed(t *testing.T) {
-	for name, answer := range map[string]error{"held": nil, "lost": fault.New(fault.ShardUnavailable, "it lacks that")} {
-		s := plain(20, 1, 1, 1)
-		s.data.confirmed = stream.Floors{1: {0: {Entry: stream.Entry{Term: 1, Index: 9}}}}
-		scenario(t, name, s, func(t *testing.T, c *cluster) {
-			for _, node := range c.topology.Replicas(0) {
-				wire.HandleJSON(c.process(node.Name).network, wire.HoldsSaved, func(*topology.Node, wire.HoldsRequest) (wire.HoldsReply, error) {
-					return wire.HoldsReply{}, answer
-				})
-			}
-			var wasAsked atomic.Bool
-			feed.NewServer(c.process(c.topology.Tier(1)[0].Name).network, func(_ context.Context, req feed.OpenRequest, _ feed.Outlet) error {
-				if req.Confirmed != nil {
-					return fault.New(fault.Unavailable, "the query needs a newer release").Because(fault.TooNew)
-				}
-				wasAsked.Store(true)
-				return feed.ErrDraining
-			})
-			if _, err := c.read(t.Context(), everything(), nil); err == nil || wasAsked.Load() != (answer == nil) {
-				t.Errorf("the read ends with %v; the leaf was asked without the floor: %v", err, wasAsked.Load())
-			}
-		})
 	}
 }
 

@@ -179,7 +179,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a release names no shard": {"TestANodeAnswersNoCallForAnotherSeatThanItsOwn", "guests.go",
 			"req.Seat.Shard != r.cfg.Self.Shard", "false"},
 		"a message names no shard": {"TestANodeAnswersNoCallForAnotherSeatThanItsOwn", "peers.go",
-			" || e.shard != m.peers.shard", ""},
+			"e.shard != m.peers.shard", "false"},
 		"a call to a store names no shard": {"TestANodeAnswersNoCallForAnotherSeatThanItsOwn", "peer_set.go",
 			"uint32(shard)", "0"},
 		"an override names no seat": {"TestANodeAnswersNoCallForAnotherSeatThanItsOwn", "override.go",

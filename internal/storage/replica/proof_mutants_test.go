@@ -32,7 +32,6 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"an ended history serves on": {"TestVotersHaltWhenTheyHearThatAnOverrideServesTheirShardElsewhere", "guests.go",
 			"req.ServesSince > v.History.LostAt", "false"},
 
-		"an old voter holds any term":   {"TestVotersOfAnOlderReleaseShowThatTheyHoldADisk", "proof.go", "hidesLeaps :=", "hidesLeaps := false &&"},
 		"any split is the same":         {"TestADiskOfASplitThatARollbackUndidIsKeptAfterAnother", "proof.go", "(ctx); !isSame {", "(ctx); !isSame && false {"},
 		"a stand-in is another split":   {"TestADiskOfANewShardIsNotKeptAfterAStandIn", "proof.go", "(isAncestor ||", "(isAncestor && false ||"},
 		"only the state has the commit": {"TestADiskWithLostWritesHaltsItsShardAfterAPowerCut", "wal/open.go", "h.mark == afterCommit", "false"},

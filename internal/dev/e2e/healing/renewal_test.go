@@ -23,14 +23,14 @@ type site struct {
 
 func loopback(i int) string { return fmt.Sprint("127.0.0.", i) }
 
-// newSite starts one shard on the machines 2 to 4, and a root on the first of them.
-func newSite(t *testing.T) *site {
+// newSite starts one shard on the machines 2 to 4, and a root on the first of them. The flags are for `sluice topology`.
+func newSite(t *testing.T, flags ...string) *site {
 	t.Helper()
 	e2e.RequireLoopbacks(t)
 	s := &site{t: t, dir: t.TempDir(), credentials: t.TempDir(), machines: map[string]*e2e.Cluster{}}
 	file, hosts := filepath.Join(s.dir, "fleet.json"), []string{loopback(2), loopback(3), loopback(4)}
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
-	e2e.Run(t, slices.Concat([]string{"topology", "--out", file, "--data-dir", s.dir, "--base-port", port}, oneShard("--no-racks"), hosts)...).Succeeded()
+	e2e.Run(t, slices.Concat([]string{"topology", "--out", file, "--data-dir", s.dir, "--base-port", port}, oneShard("--no-racks"), flags, hosts)...).Succeeded()
 	e2e.Run(t, "certs", "--topology", file, "--out", s.credentials).Succeeded()
 	actAsAdmin(t, s.credentials)
 	for _, host := range hosts {

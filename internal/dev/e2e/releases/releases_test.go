@@ -74,10 +74,20 @@ func (r release) pack(t *testing.T, name string, c *e2e.Cluster) {
 	for _, node := range c.State().Nodes {
 		if node.DataDir != "" {
 			members = append(members, node.Name)
+			blankReserves(t, node.DataDir)
 		}
 	}
 	r.packFiles(t, name, c.Dir, members...)
 	must(t, os.WriteFile(c.TopologyFile(), topology, 0o644))
+}
+
+// blankReserves zeroes the files that only hold room on a disk. Their random bytes would be most of an archive.
+func blankReserves(t *testing.T, dataDir string) {
+	reserves, err := filepath.Glob(filepath.Join(dataDir, "*", "RESERVE*"))
+	must(t, err)
+	for _, path := range reserves {
+		must(t, os.WriteFile(path, make([]byte, len(read(t, path))), 0o644))
+	}
 }
 
 func (r release) packFiles(t *testing.T, name, dir string, members ...string) {
