@@ -48,4 +48,7 @@ Storms are counted in each site, so one dead machine in each of two sites now he
 
 On real processes (nine machines in three network namespaces, 12 shards of almost no data, under writes, once), a site was switched off for good. A drain of its machines was refused, and named the site. Three machines were added under its name, and 38 s after the first command all 12 shards had three voters again. No write failed, and none of 98,700 saved samples was missing.
 
+In the same setting, site 2 lost power for 30 s just after a growth from 12 to 16 shards had chosen its heirs. The growth waited for it, and ended with one voter of each shard in each site.
+Then a machine with six replicas died in site 1, which had two spares left. Those took two seats. The four spares of the other sites stayed unused, and the status said that site 1 needed four more.
+
 With 800 shards and a lost site of 800 machines, the scheduler's planning takes 22 ms a tick, and 1.5 ms while all is well. A rebuild with real amounts of data has not been measured.

@@ -68,6 +68,9 @@ These ran once each on real processes: nine machines in three network namespaces
 | Blackout at one instant, or in turn with the last site dead | The map has a quorum. The shards wait, as before. |
 | Site 1 is off, and then a machine of site 2 | The map goes on, and shrinks to eight. That machine's shards resume about 6 s after site 1 returns. |
 | Site 1 is cut off three times for 12 s | No request fails in site 2, and no seat leaves its site. |
+| The link between sites 1 and 2 is cut for 50 s, and a machine of site 2 restarts | The map moves once, to reorder its placers. No request fails in site 3. |
+| Site 1 hears nobody for 28 s; or it loses 1% of its packets, with all links at 20 Mbit/s | No request fails in site 2. The loss moves nothing. |
+| Site 3 returns with all its disks empty | It refills, and has its three seats again. No request fails in site 1. |
 
 Choosing the placers among 2,400 machines takes 6.5 ms once a second, where it takes 1.9 ms without sites.
 

@@ -1,9 +1,3 @@
-// Package placer keeps the cluster's map: for each shard its current history, and the last roster that it has reported.
-// No read or write passes through it. A replica needs it only to start beside peers that are starting too or absent,
-// and for a reseed.
-//
-// The map is one value of package register, on up to six nodes that also do other work, the placers. With sites there are up to nine.
-// Every node runs a Placer, and can become one.
 package placer
 
 import (
