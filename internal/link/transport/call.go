@@ -157,7 +157,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 		quiet.WakeMonitor() // the handler may compute for long
 		var answer []byte
 		err := fault.Contain(func() (err error) {
-			answer, err = handler(ctx, l.peer, request)
+			answer, err = handler(ctx, l.caller(), request)
 			return err
 		})
 		l.remove(h.id)

@@ -290,10 +290,8 @@ func (n *Network) admit(h hello) (*link, error) {
 	case h.Join:
 		return l, nil
 	}
-	peer := n.cfg.Topology.Snapshot().Node(h.From)
-	if peer == nil { // a query server that was added after this node started
-		peer = &topology.Node{Name: h.From}
-	}
+	// The caller may have been added since this node last heard of the topology. See link.caller.
+	peer := cmp.Or(n.cfg.Topology.Snapshot().Node(h.From), &topology.Node{Name: h.From})
 	l = newLink(n, peer, h.Token, func() {
 		delete(n.accepted, h.Token)
 		delete(n.roots, h.Token)

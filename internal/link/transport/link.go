@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -67,6 +68,13 @@ type link struct {
 	stripes   stripes
 	begun     callTally
 	chains    [][]*x509.Certificate // what the peer has presented on each connection
+}
+
+// caller returns the node that has dialled an accepted link, as the topology has it now. A link lasts for as long as
+// it is used, and meanwhile this node may first hear of the caller, or of its new seat. Of a caller that the topology
+// lacks, only the name is known.
+func (l *link) caller() *topology.Node {
+	return cmp.Or(l.network.cfg.Topology.Snapshot().Node(l.peer.Name), l.peer)
 }
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {

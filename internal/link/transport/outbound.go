@@ -42,7 +42,7 @@ type Outbound struct {
 }
 
 // Receiver returns the node that has asked for the stream.
-func (out *Outbound) Receiver() *topology.Node { return out.link.peer }
+func (out *Outbound) Receiver() *topology.Node { return out.link.caller() }
 
 // Credit returns what may be sent.
 func (out *Outbound) Credit() *flow.Credit { return out.credit }
@@ -120,7 +120,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 	}
 	out := &Outbound{link: l, id: h.id, credit: flow.NewCredit(grant)}
 	// Heads are a tenth of a replica's data, and all of its digests. On one machine, bytes cost less than packing.
-	out.packs = n.cfg.Self.Role == topology.Storage && l.peer.Host() != n.cfg.Self.Host()
+	out.packs = n.cfg.Self.Role == topology.Storage && l.caller().Host() != n.cfg.Self.Host()
 	n.mu.Lock()
 	handler := n.streams
 	n.mu.Unlock()
