@@ -24,8 +24,7 @@ A crash before the end of step 3 finds the damage still in place, so the same sa
 | All samples that a write has for a series whose comparison failed | Wrong. Of two values for a free time, the first goes with its damaged neighbour, and the second, which came alone and was refused, is saved. A mutant shows it. |
 | **Each time by itself, reading only what that time needs** | Chosen. Whether a sample is dropped then depends on its series and time alone. Only an entry that has met damage is applied this way. |
 
-That loses confirmed samples between lost ones, so it is now only for entries that may be from before version 4, and those before an entry that the log has lost.
-Version 5 logs only accepted samples. Version 4 logged its refusals, so the seed reads the rest of its log for those first, and takes them out. That record has gaps, so it keeps only what falls between the times of an evenly spaced chunk.
+That loses confirmed samples between lost ones, but only in entries from before version 5. That version logs only accepted samples.
 
 ## When keys are lost
 
@@ -40,7 +39,7 @@ An item names its series by a key or by a number. A key is always safe, and so i
 
 An entry that the log has lost may have added series, so that doubt never ends. It may also have been a deletion, so later accepted samples replace what they meet.
 A doubted `Drop` may take the wrong series. The seed then gives up the writes that are left, durably. Deletions still apply. A replacement among those writes is lost like any other, so its old value stays.
-If thousands of deletions wait for a damaged segment, the damage has to go before the log's end. That, like a lost entry, costs the writes only if some may have been refused without a record.
+If thousands of deletions wait for a damaged segment, the damage has to go before the log's end. That, like a lost entry, costs the writes only if some are from before version 5.
 
 ## What it costs
 
@@ -53,3 +52,19 @@ Two ways to shorten it were not built: lending to one peer at a time, which halv
 `internal/storage/replica/salvage` has a test for each rule, and a mutant of each. Its random test has racing writes and edits, three stores at different places in the log with random damage, and power cuts at random syncs. In 6,000 runs the seed showed no value that a sound store does not.
 
 The shard's simulation loses a sample on all three replicas, against which a write in their logs was refused, overrides, and crashes any of them meanwhile. That happened in 383 of 1,200 schedules, and all passed. With the damage dropped first, 8 of 60 schedules showed the refused value.
+
+## The salvage stops guessing
+
+For one release, the seed tried to keep the late samples that fd531f7c had logged within a lost chunk. That release also logged its refusals, but not if the leader was deposed at the wrong moment. So the seed read those records, and beyond them kept only what fell between the times of a chunk that *seemed* evenly spaced by its ends and its count. It took a note on the disk, a mark in the log's state and a reader of the records. A chunk with one late reading seems even too, and then the refused value came back.
+
+| Option | Outcome |
+|---|---|
+| Keep the guess | A wrong value, rarely, and nothing says which. |
+| Trust only the records | More wrong values. The simulation had shown one. |
+| **Drop every write from before version 5 that falls within a lost chunk** | Chosen. It loses a little more, and only if the damage comes while such writes are still unsealed. About 150 lines go. |
+
+I then tried to break what was left of the promise: an override of damage may lose writes and edits, but shows nothing that was refused. [It broke twice](bugs/lost-keys-let-a-refused-value-in.md), both times through lost keys. Giving up the whole rest of the log would have mended that in one line, but also loses replacements, whose old values then show. So only the old writes are dropped.
+
+One suspicion was wrong. A shard reaches version 5 in the middle of a term, and the seed takes one accepted entry as proof that all of that term's keys were new. A test with both kinds of entry in one term did put a sample into another series. But one term has one leader, and a program that can log accepted entries logs only new keys at version 4 too, so no real log looks like that test's.
+
+A lost entry stays beyond help. It may have been a write, a replacement or a deletion, and guessing the last two would drop everything older.

@@ -28,3 +28,24 @@ Mapping only on links of version 3 was weighed. But the client needs it too, and
 **What stayed, though only old clients use it.** Version 1 of `native` as the default over HTTP, `keep=N` on a stripe, and heartbeats as `102 Processing` are all in fd531f7c's manual, so other people's programs may use them.
 Deleting them saves about 250 lines, and gives users nothing. The header `Sluice-Steps` stays because fd531f7c's client refuses a server without it.
 `sluice settle` went, though it was in the manual: `import --replace` does the same, and `settle` alone needed a call that reads one sample from each replica, and a replacement with a condition.
+
+## The second time
+
+Two releases later, the code still ran beside fd531f7c and cbf88cf3, though only 94bc2de8 had to. Three rows of the known issues came from those programs, and one of them lost data: a retired node on an old image looked just like an upgrade under way.
+
+**What went,** about 1,000 lines with their tests: link version 3, the old write call, the table of errors' words, the roll call of query servers before version 5, the timer that told an old node from one that was starting, the retention read from an old replica's status, and a dozen fallbacks for calls and fields that cbf88cf3 lacks. One of those retried a query without its floors.
+
+**Version 4 stays as a state of a shard.**
+
+| Option | Outcome |
+|---|---|
+| Rewrite each disk to version 5 as it opens, and delete the rules of version 4 | Not built. The step needs all three disks: two overrides of an old release can have begun the same era, and only a recovery with the shard tells their disks apart. And 94bc2de8 keeps shards at version 4 while any query server is silent, so its replicas would meet converted peers in a rolling upgrade. |
+| **Replicas recover at version 4, and go on once all three run and the map exists** | Chosen. It is the path that the recorded disks of four releases already take. Only the messages of fd531f7c went. |
+
+A test starts 94bc2de8 on the disks of fd531f7c, holds it at version 4 with a stopped leaf, and upgrades it node by node under checked traffic.
+
+**cbf88cf3 cannot be refused.** It greets exactly as 94bc2de8 does. Probing each new link with a call that it lacks would cost a round trip, and a node that is starting lacks that call too. So its nodes just fail the calls that they do not know. Link version 5 changes no message, and lets the next release refuse both. A release should always raise that version.
+
+**What stayed for 94bc2de8,** and can go with it: `Standing.GuardsCopy`, the `Layout` of a task's outcome and `roll_call` in an override, which its nodes or clients still read or send, and the refusal in `Reply.MayUpgrade`. The user's operator token stays for good, since that release's manual offers it to scripts.
+
+The recorded disks of 94bc2de8 first took 1.9 MB, against 184 KB for cbf88cf3. Its stores fill their reserve of room with random bytes. The recording now zeroes those files, which gives 192 KB.

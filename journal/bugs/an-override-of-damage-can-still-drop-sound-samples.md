@@ -1,6 +1,6 @@
 # An override of damage can still drop or change sound samples
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** closed. The refused values are fixed, and the rest is an assumption of the guarantees.
 
 **Found by** the model that fixed the rest.
 
@@ -14,6 +14,8 @@
 
 **Cause.** What the salvage would need is lost, or those releases did not record it.
 
-**Fix.** None. That file has what was tried.
+**Fix.** The salvage [no longer guesses](../one-replica-salvages.md#the-salvage-stops-guessing) which writes from before version 5 were refused. It drops each one that falls within a lost chunk, and all that follow a loss of keys. That also ends [two more ways to a refused value](lost-keys-let-a-refused-value-in.md).
 
-**Test.** `TestASalvageKeepsTheSamplesOfADoubtedSeries`, for the first.
+The losses stay. They follow an override of damage, which reads warn of until an operator acknowledges it.
+
+**Test.** `TestASalvageSavesNoUnrecordedRefusalInALostChunk`. `TestAnOverrideOfDamageLosesTheWritesAndEditsOfLostEntries` asserts what is lost.

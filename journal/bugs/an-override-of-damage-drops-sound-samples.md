@@ -33,4 +33,6 @@ An independent tester (a model) then got two wrong values out of this fix, where
 - **98 of 100 values that a9136c6 had refused were saved.** The note said where an older log ended, and a missing one meant that all refusals were logged. But a replica may get more such entries from its peers, and cbf88cf3 writes no note. Now a missing note means unknown, and so does an uneven chunk or a lost page. Only fd531f7c sets `Marked` in the log's state beside version 4, which is how a replica knows. See `TestASalvageSavesNoUnrecordedRefusalInAnUnevenChunk` and `TestTheMarkOfAnOldReleaseEndsWithTheFirstSave`.
 - **50 of 50 corrected samples showed their old value.** The seed kept the items with keys, and dropped their replacements, whose numbers it doubted. Now it drops both. It also doubts less, since a roster shows version 5 as well as an `Accepted` does. See `TestADoubtedReplacementLeavesNoReplacedValue` and `TestAReplacementAfterALostEntryLeavesNoReplacedValue`.
 
+The third fix, with its note and its tests, has since been [taken back](../one-replica-salvages.md#the-salvage-stops-guessing), because it still guessed.
+
 Where a fact is still missing, the seed drops samples and logs that: those of a doubted number, those that may have been refused without a record, and a segment that cbf88cf3 had mended.

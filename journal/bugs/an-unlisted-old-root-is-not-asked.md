@@ -1,6 +1,6 @@
 # An unlisted old root is not asked
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,10 +8,6 @@
 
 **Cause.** The roll call before that step took the query servers from the placer's topology alone.
 
-**Fix.** In part. The placer also calls the roots that have a link to it.
+**Fix.** At first the placer also called the roots that had a link to it, which missed one that was stopped. Now [fd531f7c runs beside no current node](../only-the-last-release-runs-beside-us.md#the-second-time). Its roots are refused from the start, with advice, and the roll call is gone.
 
-**What is left.** Such a root is missed while it is stopped, or has no link to the placer that takes the request. `token add` does not ask it either. List it in every file before an upgrade.
-
-**Cost.** One call for each such root.
-
-**Test.** `TestAnUnlistedOldRootHoldsTheUpgradeBack`. `TestAnUnlistedOldRootNeedsNoLinkToTheFirstPlacer` is expected to fail.
+**Test.** `TestAnOlderReleaseIsRefusedUntilEveryNodeIsUpgraded`.

@@ -1,6 +1,6 @@
 # An upgrade keeps needless copies
 
-**Class:** promise. **State:** open, in the case that is named below.
+**Class:** promise. **State:** closed.
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The peers have forgotten those leaps, or lack `shard.holds`, and nothing asks again.
 
-**Fix.** The drain is fixed. A voter that knows no `shard.holds` has just said that it is ready, and its greeting shows its commit and its leaps. The leaving node compares those itself (`prover.wasShownBy`), unless the shard has had an override.
+**Fix.** For the drain, the leaving node at first compared the old voters' greetings itself. That code went when [cbf88cf3 ceased to run beside current nodes](../only-the-last-release-runs-beside-us.md#the-second-time).
 
-The older copy stays. Its last entry lies between two leaps that are remembered, and every record of what came between is gone. A disk with lost writes from that stretch looks just the same.
+The older copy stays, on purpose. Its last entry lies between two leaps that are remembered, and cbf88cf3 kept no record of what came between. A disk with lost writes from that stretch looks just the same. It takes a copy from before an upgrade from cbf88cf3, and the page on upgrading says when to delete it.
 
-**Test.** `TestVotersOfAnOlderReleaseShowThatTheyHoldADisk`. `TestAnOldDiskIsNotKeptForForgottenLeaps` is expected to fail.
+**Test.** `TestAnOldDiskIsKeptIfItsPeersHaveForgottenTheLeapsSince`.

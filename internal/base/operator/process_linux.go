@@ -23,7 +23,6 @@ const localColumn, remoteColumn, userColumn, inodeColumn = 1, 2, 7, 9
 
 // IsOwnNode reports whether a node of the token's owner holds the socket of this machine that has these addresses.
 // Without a remote one, that is the socket which listens there. Such a process could read the token anyway.
-// It is how the nodes of earlier releases are known, which prove nothing.
 func (t *Token) IsOwnNode(local, remote netip.AddrPort) bool {
 	searching.Lock()
 	defer searching.Unlock()

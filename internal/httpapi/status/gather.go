@@ -81,7 +81,6 @@ type question struct {
 	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`
 	// Seeking says that no server is known to run that query, so its id is not yet worth remembering.
-	// An earlier release never says so, and tells each node only once.
 	Seeking bool `json:"seeking,omitempty"`
 	// ListCancelled asks only for those ids.
 	ListCancelled bool `json:"list_cancelled,omitempty"`

@@ -70,7 +70,7 @@ func (c *Cluster) CheckSettings() error {
 		return fmt.Errorf("%s; restart the nodes that have yet to read the current topology file", strings.Join(differences, "; "))
 	}
 	if !slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Shard != nil && n.hasToldSettings }) {
-		return errors.New("no replica has told its retention and archive; they are down, or run an earlier release")
+		return errors.New("no replica has told its retention and archive; they may all be down")
 	}
 	return nil
 }

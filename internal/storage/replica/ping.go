@@ -174,7 +174,7 @@ func (p *pinger) pingFollower(peer, pings int) {
 
 // checkFollower pings a follower that has yet to answer a large round. That call may take seconds more to fail,
 // and until a dead follower is fenced, the shard cannot survive a crash of another replica.
-// On a slow link the ping waits behind the round, so receipts count as an answer. Earlier releases send none.
+// On a slow link the ping waits behind the round, so receipts count as an answer.
 func (p *pinger) checkFollower(peer int) {
 	c, third := &p.contacts[peer], &p.contacts[raft.Third(p.self, peer)]
 	mayFence := p.node.Leader() == p.self && p.node.Excluded() == raft.None && third.answered.After(c.answered)

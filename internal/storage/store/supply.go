@@ -25,9 +25,9 @@ type Want struct {
 	Through series.Key
 	// A segment wants their pieces from Start to End.
 	Start, End int64
-	// Held are the first of those pieces that the asker has in other files. A peer of an earlier release ignores it.
+	// Held are the first of those pieces that the asker has in other files.
 	Held *Held `json:",omitzero"`
-	// SkipLost asks for the samples that the peer knows to be current, whatever it has lost. A peer of an earlier release ignores it.
+	// SkipLost asks for the samples that the peer knows to be current, whatever it has lost.
 	SkipLost bool `json:",omitzero"`
 	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
 	FirstNumber, LastNumber uint64

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/task"
 )
@@ -85,10 +84,6 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 	err = r.ask(ctx, path, maxSilence, t, &outcome)
 	if mayBeCutOff(err) && r.isCutOff(ctx) {
 		return task.Outcome{}, r.cutOff()
-	}
-	if err == nil && outcome.Layout != t.Layout {
-		return task.Outcome{}, fault.New(fault.Unavailable,
-			"the server runs an older release, which lacks --table and --row-group-rows; upgrade it, or leave out --in-cluster")
 	}
 	r.root.client.Heed(outcome.Warnings)
 	return outcome, err
