@@ -11,7 +11,7 @@ const (
 	// maxSaveTime is how long one save can hold up requests. Beyond that the disk counts as hung.
 	maxSaveTime = 3 * time.Second
 	// restPerByte spaces the saves out, so that a busy server writes at most 2 MB a second to its disk. With 800 shards saves
-	// begin about 8 ms apart, where a request takes over 500 ms anyway. With a few shards the rest is shorter than any sync.
+	// begin about 10 ms apart, where a request takes over 500 ms anyway. With a few shards the rest is shorter than any sync.
 	restPerByte = 500 * time.Nanosecond
 )
 

@@ -1,6 +1,6 @@
 # A given-up replica vouches for an old disk
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** closed: fixed in part, and the rest is [an assumption](../what-no-protocol-can-end.md).
 
 **Found by** a model that read a comment in the random walks, which had left the case out.
 
@@ -14,6 +14,7 @@ That happened even while A could reach C and the roots, if B answered first.
 An override that gave up no silent replica, unless the operator named it as stopped, was [tried and withdrawn](../silence-gives-up-nobody.md#an-override-tried-and-withdrawn).
 
 The rest cannot be ended. If A and B reach nobody who knows better, they are exactly as if C had died and A had restarted, which must need no operator. Waiting for the map would not help, since the two are a quorum of the old one.
-So stop a node before you give it up. If you cannot, restore or empty no other disk until it is stopped or back. Without a bad disk nothing goes wrong: the walks now leave such a node running until the next disk goes bad.
+The manual first advised stopping a node before giving it up. A design review (a model) showed that this is not enough: B may start again later, beside A on its old disk.
+So a given-up disk counts as bad until its node is ready again or off for good, and no other disk may be restored or emptied until then.
 
-**Test.** `TestAGivenUpReplicaVouchesForNoOldDisk` in `internal/storage/replica` is expected to fail. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the part that is fixed.
+**Test.** `TestAGivenUpDiskAndAnOldOneAnswerOnlyUntilTheyAreReached` in `internal/storage/replica` has both schedules, and shows how they end. `TestAnOldDiskDoesNoHarmOnceTheGivenUpNodeIsReadyAgain` follows the advice. `TestAGivenUpReplicaVouchesInVainBesideTheThird` and `TestAGivenUpReplicaVouchesInVainBesideARoot` have the part that is fixed.

@@ -1,6 +1,6 @@
 # Former placers can form a quorum
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** closed: fixed in part, and the rest is [an assumption](../what-no-protocol-can-end.md).
 
 **Found by** a model that read the code.
 
@@ -23,4 +23,6 @@ No recorded fact can help, since it would be on the other side of the cut. Three
 | List the ended histories in the layout, so that a query server refuses them | It helps only a server that has heard of the override, and is then cut off with the old replicas. At least one of those has to start on an old disk, and a replica that starts already asks the roots. |
 | A lease for the map | Clocks would then decide answers, and a cluster that was off for longer could not start. |
 
-**Test.** `TestMembersThatAForcedRoundLeftOutFormNoQuorum` and `TestRetiredMembersOnOldDisksFormNoQuorum` in `internal/storage/placer/register` are expected to fail, and show the two cases. `TestFormerPlacersThatAreCutOffWaitForMostNodes` has the part that is fixed.
+A later attempt to break that argument found [a case with one bad disk at a time](retired-placers-kept-their-old-copies.md), which is fixed.
+
+**Test.** `TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached` and `TestRetiredMembersOnTwoOldDisksStopBothLinesOnceTheyAreReached` in `internal/storage/placer/register` show how the two cases end. `TestRetiredMembersWithOneBadDiskFormNoQuorum` shows that the second needs two bad disks. `TestFormerPlacersThatAreCutOffWaitForMostNodes` has the part that is fixed.

@@ -62,6 +62,13 @@ func (c *Client) Placers() []string {
 	return c.placers
 }
 
+// localPlacer returns this node's Placer, if that is open.
+func (c *Client) localPlacer() *Placer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.local
+}
+
 // localNamed returns this node's Placer, if that is open and has the name.
 func (c *Client) localNamed(name string) *Placer {
 	c.mu.Lock()
@@ -153,6 +160,9 @@ func (c *Client) do(ctx context.Context, req Request) (Reply, error) {
 					c.Adopt(layout)
 				}
 				c.learn(a.from, a.from != first, a.Placers)
+				if local := c.localPlacer(); local != nil {
+					local.tender.hearOf(a.Placers)
+				}
 				return a.Reply, nil
 			}
 			switch fault.ReasonOf(a.err) {

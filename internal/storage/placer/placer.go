@@ -362,6 +362,9 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		if c.Consult = nil; !isSure || !slices.Contains(accepted.Everyone(), p.cfg.Self.Name) { // its members may all be retired, or on old disks
 			c.Consult = p.order()
 		}
+		if isSure && !slices.Equal(accepted.Members, c.From) { // the move is void, and waiting for its members would hold up all rounds
+			c.Members = nil
+		}
 		p.proposer.Hint(accepted)
 		began := time.Now()
 		v, err := p.attempt(ctx, c)

@@ -3,6 +3,7 @@ package placer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -40,6 +41,8 @@ type tender struct {
 	wake chan struct{}
 	// leads says that the node is the first placer that answers, and has a quorum.
 	leads atomic.Bool
+	// isLeftOut says that the map has named other placers, while the node's own copy still names the node.
+	isLeftOut atomic.Bool
 	// cameToLead wakes AwaitLead, and mayWatch wakes patrol.
 	cameToLead, mayWatch chan struct{}
 
@@ -144,6 +147,10 @@ func (t *tender) noteQuorum(keepsMap, hasQuorum bool) {
 func (t *tender) run() {
 	for {
 		var next <-chan time.Time
+		if t.isLeftOut.Load() {
+			t.retire(t.ctx)
+			t.isLeftOut.Store(false)
+		}
 		if t.tend(t.ctx, false) {
 			next = time.After(t.cfg.TendEvery)
 		}
@@ -178,7 +185,8 @@ func (p *Placer) LacksMap() bool {
 	promise, err := members{p}.prepareHere(register.Ballot{}, noValue)
 	p.tender.mu.Lock()
 	defer p.tender.mu.Unlock()
-	return err == nil && !p.tender.isSettled && (promise.Memory == register.Lost || !p.tender.lacksQuorum)
+	isUnsure := !p.tender.isSettled && (promise.Memory == register.Lost || !p.tender.lacksQuorum)
+	return err == nil && (isUnsure || p.tender.isLeftOut.Load())
 }
 
 // Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.
@@ -188,7 +196,7 @@ func (p *Placer) Leave() {
 	p.tender.tend(ctx, true)
 }
 
-// tend makes one round of calls and changes, and reports whether the node is a placer.
+// tend makes one round of calls and changes, and reports whether the node's copy of the map may still name it as a placer.
 func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	self := t.cfg.Self.Name
 	v, _ := t.member.Accepted()
@@ -196,7 +204,8 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		v.Members = t.proposer.Founders
 	}
 	var promises map[string]register.Promise
-	if slices.Contains(v.Everyone(), self) {
+	wasPlacer := slices.Contains(v.Everyone(), self)
+	if wasPlacer {
 		promises = t.call(ctx, v.Everyone(), v.Ballot)
 	}
 	var unsure []string
@@ -209,6 +218,10 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		}
 	}
 	isPlacer := slices.Contains(v.Everyone(), self)
+	if wasPlacer && !isPlacer && !isLeaving {
+		t.retire(ctx)
+		return true
+	}
 	t.noteQuorum(isPlacer && v.Ballot != register.Ballot{}, v.HasQuorum(promises))
 	// Rivals slow each other, so only the first placer that answers runs rounds. It is the one that clients ask.
 	first := slices.IndexFunc(v.Members, func(name string) bool { _, ok := promises[name]; return ok })
@@ -252,6 +265,26 @@ func (t *tender) becomeSure(ctx context.Context, placers []string, first int) {
 		_, _ = t.change(ctx, register.Change{Ask: []string{t.cfg.Self.Name}}, nil) // or else in the next round of calls
 	} else {
 		t.nudge(ctx, placers[first])
+	}
+}
+
+// retire follows the news that the map has moved on without this node, whose own disk still makes it a placer or a founder.
+// It takes a later value to its disk before the node may be ready. Otherwise such disks would pile up, one at a time, until
+// they were a quorum of the former placers.
+func (t *tender) retire(ctx context.Context) {
+	t.leads.Store(false)
+	t.noteRivals(nil)
+	_, err := t.change(ctx, register.Change{Ask: append(slices.Clone(t.Placers()), t.cfg.Self.Name)}, nil)
+	t.noteQuorum(false, err == nil || errors.Is(err, register.ErrOvertaken))
+}
+
+// hearOf takes the placers that the map has named in a reply. A placer that was cut off while the map moved may be in a round
+// that waits for the former ones, and its replica would be ready long before it has found out by itself.
+func (t *tender) hearOf(placers []string) {
+	own, _ := t.member.Accepted()
+	if self := t.cfg.Self.Name; slices.Contains(own.Members, self) && !slices.Contains(placers, self) && !t.isLeftOut.Swap(true) {
+		t.interrupt(register.ErrOvertaken)
+		flow.Signal(t.wake)
 	}
 }
 

@@ -174,6 +174,7 @@ func foundTwice(t *testing.T) *e2e.Cluster {
 	c.Save(early)
 	c.Sluice("drain", founders...).Succeeded()
 	c.Down()
+	c.DeleteServerRecords() // or the root would stop the second founding
 	for _, name := range founders {
 		c.Wipe(name)
 		e2e.Run(t, "init", "--topology", c.TopologyFile(), "--name", name).Succeeded()

@@ -1,13 +1,13 @@
 package register
 
 import (
+	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // A fleet is members with disks, which a test may give any earlier state.
@@ -50,44 +50,104 @@ func (f *fleet) mustRun(c Change) {
 	synctest.Wait()
 }
 
-// requireNoRoundAmong cuts some members off from all others.
-func (f *fleet) requireNoRoundAmong(members ...string) {
+func setTo(data string) Change {
+	return Change{Data: func([]byte) ([]byte, error) { return []byte(data), nil }}
+}
+
+// runAmong runs a round among some members, which are cut off from all others.
+func (f *fleet) runAmong(members []string, c Change) (Value, error) {
 	reached := direct{}
 	for _, name := range members {
 		reached[name] = f.direct[name]
 	}
-	if _, err := reached.runBeside(members[0], firstFour, Change{}); err == nil {
-		f.t.Error(secondLine)
+	return reached.runBeside(members[0], firstFour, c)
+}
+
+// beginSecondLine has b, c and d go on by themselves, as only broken assumptions allow.
+func (f *fleet) beginSecondLine() {
+	if _, err := f.runAmong(firstFour[1:], setTo("apart")); err != nil {
+		f.t.Fatalf("no second line begins, so the test does not reach its case: %v", err)
 	}
 }
 
-const secondLine = "the register has gone on in a second line"
+// moveWithout gives the register to the last four members, while one of the first four, if named, is away.
+func (f *fleet) moveWithout(absent string) {
+	member := f.direct[absent]
+	f.direct[absent] = nil
+	present := slices.DeleteFunc(slices.Clone(firstFour), func(name string) bool { return name == absent })
+	move := Change{From: firstFour, Members: lastFour}
+	for _, c := range []Change{move, move, setTo("later")} { // the first round fills their disks, and the last ends the move
+		if _, err := f.runBeside(present[0], firstFour, c); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	f.direct[absent] = member
+}
 
-func TestMembersThatAForcedRoundLeftOutFormNoQuorum(t *testing.T) {
-	knownbug.Expect(t, secondLine, func(t *testing.T) {
-		inFleet(t, func(f *fleet) {
-			all := f.direct
-			f.direct = direct{"a": all["a"]}
-			f.mustRun(Change{Force: true})
-			f.direct = all
-			f.requireNoRoundAmong("b", "c", "d")
-		})
+// An operator has given up three members that were only cut off.
+func TestMembersThatAForcedRoundLeftOutYieldOnceTheyAreReached(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		forced := setTo("later")
+		forced.Force = true
+		if _, err := f.runAmong([]string{"a"}, forced); err != nil {
+			f.t.Fatal(err)
+		}
+		f.beginSecondLine()
+		for _, member := range firstFour {
+			if v, err := f.runBeside(member, firstFour, Change{Ask: firstFour}); err != nil || string(v.Data) != "later" {
+				f.t.Errorf("a round of %s reads %q, %v", member, v.Data, err)
+			}
+		}
 	})
 }
 
-func TestRetiredMembersOnOldDisksFormNoQuorum(t *testing.T) {
-	knownbug.Expect(t, secondLine, func(t *testing.T) {
-		inFleet(t, func(f *fleet) {
-			copies := maps.Clone(f.disks)
-			f.direct["d"] = nil
-			f.mustRun(Change{From: firstFour, Members: lastFour}) // it fills their disks
-			f.mustRun(Change{From: firstFour, Members: lastFour})
-			for _, name := range firstFour[1:] {
-				f.start(name, copies[name])
+// Two retired members have gone back to old disks, and the third had missed the move.
+func TestRetiredMembersOnTwoOldDisksStopBothLinesOnceTheyAreReached(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		copies := maps.Clone(f.disks)
+		f.moveWithout("d")
+		f.start("b", copies["b"])
+		f.start("c", copies["c"])
+		f.beginSecondLine()
+		for _, member := range []string{"b", "e"} {
+			if v, err := f.runBeside(member, firstFour, Change{Ask: slices.Concat(firstFour, lastFour)}); !errors.Is(err, ErrForked) {
+				f.t.Errorf("a round of %s reads %q, %v", member, v.Data, err)
 			}
-			f.requireNoRoundAmong("b", "c", "d")
-		})
+		}
 	})
+}
+
+// The case above needs its second bad disk. With one, no set of retired members goes on, whoever has missed the move or restarted.
+func TestRetiredMembersWithOneBadDiskFormNoQuorum(t *testing.T) {
+	subset := func(bits int) (names []string) {
+		for i, name := range firstFour {
+			if bits>>i&1 == 1 {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	for _, absent := range []string{"", "a", "b"} { // the disk of a goes bad, and b stands for any other member
+		for _, isEmptied := range []bool{false, true} {
+			for restarted := range 1 << len(firstFour) {
+				for reached := 1; reached < 1<<len(firstFour); reached++ {
+					inFleet(t, func(f *fleet) {
+						bad := f.disks["a"]
+						if f.moveWithout(absent); isEmptied {
+							bad = State{Lost: true}
+						}
+						for _, name := range subset(restarted) {
+							f.start(name, f.disks[name])
+						}
+						f.start("a", bad)
+						if _, err := f.runAmong(subset(reached), Change{}); err == nil {
+							f.t.Errorf("%v go on, after %q missed the move and %v restarted", subset(reached), absent, subset(restarted))
+						}
+					})
+				}
+			}
+		}
+	}
 }
 
 func TestAMoveOutlastsARestartOfItsNewcomers(t *testing.T) {

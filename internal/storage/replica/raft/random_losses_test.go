@@ -200,6 +200,19 @@ func (w *walk) stopGivenUpVouchers() {
 	}
 }
 
+// stopVouchersFor comes before a node starts. With a spare, an override can give up two nodes. Those are two bad disks, and one
+// that was left running would vouch for the other.
+func (w *walk) stopVouchersFor(starting *replica) {
+	isGivenUp := func(r *replica) bool {
+		return r.disk.state.Frozen == 0 && w.lineOf(r.disk.state.History.ID).losses < w.current.losses
+	}
+	for _, r := range w.replicas {
+		if w.fixesPairs && r.node != nil && r.node.Status().Vouches != raft.None && isGivenUp(r) && isGivenUp(starting) {
+			w.crash(r, true)
+		}
+	}
+}
+
 // someNodes returns one for each seat.
 func (w *walk) someNodes() [raft.Size]raft.NodeID {
 	nodes := founders

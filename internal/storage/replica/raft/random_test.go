@@ -210,6 +210,7 @@ func (w *walk) regroup() {
 	}
 	for _, r := range w.group {
 		if r.node == nil {
+			w.stopVouchersFor(r)
 			w.start(r)
 		}
 		w.greet(r)
@@ -398,6 +399,7 @@ func (w *walk) retract(*replica) { w.onLeaders("retracts", func(r *replica) { r.
 
 func (w *walk) restart(r *replica) {
 	w.crash(r, w.oneIn(2))
+	w.stopVouchersFor(r)
 	w.start(r)
 }
 
