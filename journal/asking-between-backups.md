@@ -33,4 +33,4 @@ The first design knew one proof of giving way: a newer run finished while this o
 
 - A question, where cbf88cf3 has hidden backups. Sound use leaves one only if a run is overtaken as it ends and the newer run then fails, or if `--keep` is killed between the catalog and the manifests. Only an `--as-of` in that stretch asks.
 - A restore needs the right to list, or a backup's name. Before, it silently took the catalog's latest.
-- A restore lists the manifests once, where it did so twice. It reads the same objects.
+- A restore lists the manifests once, where it did so twice. It reads the same objects. Twenty dry runs on a folder of 300 backups took 0.57 to 0.63 s of CPU, against 0.57 to 0.65 s before, in three turns on a busy machine.

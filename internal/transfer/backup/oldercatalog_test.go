@@ -75,9 +75,7 @@ func (h *history) keep(age time.Duration) {
 
 func (h *history) requireListed(want ...string) {
 	h.Helper()
-	got := h.head().All()
-	slices.SortStableFunc(got, func(a, b catalog.Backup) int { return a.Finished.Compare(b.Finished) })
-	if !slices.EqualFunc(got, want, func(b catalog.Backup, name string) bool { return b.Manifest == name }) {
+	if got := h.head().All(); !slices.EqualFunc(got, want, func(b catalog.Backup, name string) bool { return b.Manifest == name }) {
 		h.Fatalf("the backups are %v, want %v", got, want)
 	}
 }

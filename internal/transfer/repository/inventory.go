@@ -29,9 +29,17 @@ type Inventory struct {
 	Unusable []catalog.Backup
 }
 
-// All returns the unusable manifests, the doubtful ones, and then the head's backups.
+// All returns the unusable manifests, and then the head's backups with the doubtful ones among them by time.
+// The head's latest comes last in any case.
 func (in Inventory) All() []catalog.Backup {
-	return slices.Concat(in.Unusable, in.Doubtful, in.Backups)
+	all, doubtful := slices.Clone(in.Unusable), in.Doubtful
+	for i, b := range in.Backups {
+		for len(doubtful) > 0 && (doubtful[0].Finished.Before(b.Finished) || i == len(in.Backups)-1) {
+			all, doubtful = append(all, doubtful[0]), doubtful[1:]
+		}
+		all = append(all, b)
+	}
+	return append(all, doubtful...)
 }
 
 var (
