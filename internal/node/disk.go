@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -53,7 +54,7 @@ func (s *storageNode) log(shards int) result.Log {
 		return result.Log{}
 	}
 	leaps = leaps.AtMost(max(leapsOfCluster/shards, len(raft.FewLeaps{})))
-	log := result.Log{Era: raft.Era(commit.Term), WholeFrom: leaps.Forgot() + 1}
+	log := result.Log{Era: logid.Era(commit.Term), WholeFrom: leaps.Forgot() + 1}
 	log.SetEdits(s.replica.LastEdit(), s.replica.DeletedThrough())
 	for _, e := range leaps.Outline(commit) {
 		log.Entries = append(log.Entries, result.Entry(e))

@@ -14,10 +14,10 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/learn"
 	"kestrelgrid.example/sluice/internal/storage/lineage"
-	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
@@ -40,7 +40,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if err := record.Load(); err != nil { // the map has a copy
 		n.Log.Warn("the record of the lineage cannot be read", "error", err)
 	}
-	wire.HandleJSON(n.network, wire.ShareLineage, func(_ *topology.Node, theirs placer.Lineage) (placer.Lineage, error) {
+	wire.HandleJSON(n.network, wire.ShareLineage, func(_ *topology.Node, theirs clustermap.Lineage) (clustermap.Lineage, error) {
 		err := record.Learn(theirs)
 		return record.Times(), err
 	})

@@ -11,4 +11,4 @@
 **Fix.** At first the map ignored a roster of a founding history that has a later term than the last move, but an earlier index. One log cannot have both.
 A false shard that has taken more entries than the real one had at its last move [still passed](formatted-founders-with-a-longer-log-take-their-shard-back.md), so [an id for each founding](../an-id-for-each-founding.md) has replaced that rule.
 
-**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/placer`.
+**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/clustermap`.

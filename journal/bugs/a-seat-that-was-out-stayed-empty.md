@@ -11,4 +11,4 @@ In the other, the map had gone back to before a fence, and the partner had died.
 
 **Fix.** A seat that is out goes to no node of another shard. One of a pair that has no leader reports its roster too.
 
-**Test.** `TestASeatThatIsOutGoesToNoNodeOfAnotherShard` in `internal/storage/placer`, and `TestTheLastOfAPairTellsTheMapWhichSeatIsOut` in `internal/storage/replica`. `TestHealingsThatHaveFailed` replays the two seeds, but those seldom fail without the fixes.
+**Test.** `TestASeatThatIsOutGoesToNoNodeOfAnotherShard` in `internal/storage/clustermap`, and `TestTheLastOfAPairTellsTheMapWhichSeatIsOut` in `internal/storage/replica`. `TestHealingsThatHaveFailed` replays the two seeds, but those seldom fail without the fixes.

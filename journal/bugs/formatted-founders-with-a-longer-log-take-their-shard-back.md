@@ -10,4 +10,4 @@
 
 **Fix.** [Each founding has an id](../an-id-for-each-founding.md). The map takes no report of another, an override that meets two refuses until an operator chooses, and only a disk of the voters' own founding is erased.
 
-**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/placer`, `TestADiskOfAnotherFoundingIsNeverErased` in `internal/storage/replica`, and `TestAnOperatorChoosesBetweenTwoFoundings` in `internal/dev/e2e/healing`.
+**Test.** `TestARebuiltMapSeatsNoFormattedFoundersWithALongerLog` in `internal/storage/clustermap`, `TestADiskOfAnotherFoundingIsNeverErased` in `internal/storage/replica`, and `TestAnOperatorChoosesBetweenTwoFoundings` in `internal/dev/e2e/healing`.

@@ -9,8 +9,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/heal"
-	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // The routes that split shards. Each may be repeated.
@@ -43,7 +43,7 @@ func (cfg Config) giveGrowth(ctx context.Context, req Growth, isDry bool) (*topo
 	give := func() (*topology.Topology, error) {
 		order := heal.Grow(cfg.unusable(ctx), req.Shards)
 		if isDry {
-			return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error { return order(t, new(*m)) })
+			return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error { return order(t, new(*m)) })
 		}
 		return cfg.give(ctx, order)
 	}

@@ -11,8 +11,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/heal"
-	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // The routes that change the cluster's machines. Each may be repeated.
@@ -77,7 +77,7 @@ func (cfg Config) join(ctx context.Context, servers []*topology.Node) (struct{},
 // removeMachine first has the map move away, since a placer that is removed cannot be called.
 func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
 	var nodes []*topology.Node
-	_, err := cfg.give(ctx, func(t *topology.Topology, m *placer.Map) error {
+	_, err := cfg.give(ctx, func(t *topology.Topology, m *clustermap.Map) error {
 		nodes = t.StorageOn(req.Host)
 		return heal.Vacate(req.Host)(t, m)
 	})

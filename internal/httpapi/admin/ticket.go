@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
@@ -143,7 +144,7 @@ func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topolog
 	if !deliveryOf(ctx).isGiven {
 		return cfg.change(ctx, order)
 	}
-	return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error {
+	return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error {
 		drained, goal := len(m.Drained), m.Layout.Goal
 		if err := order(t, m); len(m.Drained) == drained && m.Layout.Goal == goal {
 			return err
@@ -156,13 +157,13 @@ func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topolog
 func (cfg Config) change(ctx context.Context, order heal.Order) (*topology.Topology, error) {
 	d := deliveryOf(ctx)
 	if d.ticket != nil && d.ticket.lastOrder == 0 { // which dates nothing, since a node of release cbf88cf3 drops the id
-		_, err := cfg.Placer.Change(ctx, func(m *placer.Map) { m.LastOrder = cmp.Or(m.LastOrder, d.id) })
+		_, err := cfg.Placer.Change(ctx, func(m *clustermap.Map) { m.LastOrder = cmp.Or(m.LastOrder, d.id) })
 		if err != nil {
 			return nil, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits)
 		}
 		return nil, errLate
 	}
-	return cfg.round(ctx, func(t *topology.Topology, m *placer.Map) error {
+	return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error {
 		if d.ticket != nil && m.LastOrder != d.ticket.lastOrder && m.LastOrder != d.id {
 			return errLate
 		}

@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/keyring"
-	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // The routes for named tokens. Each may be repeated, and none is sent a secret.
@@ -58,7 +58,7 @@ func (cfg Config) changeTokens(ctx context.Context, change func(token.Set) (toke
 	if cfg.Placer.Tokens == nil {
 		return nil, errNoCredentials
 	}
-	t, err := cfg.give(ctx, func(_ *topology.Topology, m *placer.Map) (err error) {
+	t, err := cfg.give(ctx, func(_ *topology.Topology, m *clustermap.Map) (err error) {
 		if sender, _ := m.Tokens.Find(token.SenderOf(ctx).Hash()); sender.IsRevoked() { // though this server may not have heard
 			return sender.Refusal()
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 // A Machine is a host of storage nodes.
@@ -73,7 +73,7 @@ type Copy struct {
 }
 
 // addMachines fills in the machines and the copies.
-func (c *Cluster) addMachines(t *topology.Topology, m *placer.Map, now time.Time) {
+func (c *Cluster) addMachines(t *topology.Topology, m *clustermap.Map, now time.Time) {
 	states, places := map[string]Node{}, map[string]int{}
 	for _, n := range c.Nodes {
 		states[n.Name] = n

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/browser"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -28,8 +29,8 @@ func clusterWithALostSite() *Cluster {
 		}
 	}
 	t := file.With(topology.Layout{Seats: map[int][topology.Replicas]string{1: {"storage-1-a", "spare-0", "storage-1-c"}}})
-	fenced := placer.Row{Row: raft.Row{Mark: raft.Roster{Term: 1, Index: 1, Seat: 2}}}
-	view := placer.View{Map: placer.Map{Rows: map[int]placer.Row{0: fenced, 1: fenced}}, Placers: []string{"storage-0-a", "storage-0-b", "storage-0-c"}}
+	fenced := clustermap.Row{Row: raft.Row{Mark: raft.Roster{Term: 1, Index: 1, Seat: 2}}}
+	view := placer.View{Map: clustermap.Map{Rows: map[int]clustermap.Row{0: fenced, 1: fenced}}, Placers: []string{"storage-0-a", "storage-0-b", "storage-0-c"}}
 	c := summarise(t, nil, t.Node("root-0"), reports)
 	c.addMachines(t, &view.Map, c.Time)
 	c.addSites(t, &view)

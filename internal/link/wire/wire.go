@@ -27,7 +27,7 @@ const (
 	HoldsSaved = "shard.holdssaved" // HoldsRequest → HoldsReply, or else fault.ShardUnavailable
 
 	// A replica makes this call to its peers.
-	ShareLineage = "shard.sharelineage" // a placer.Lineage → this disk's, once it has taken the later times
+	ShareLineage = "shard.sharelineage" // a clustermap.Lineage → this disk's, once it has taken the later times
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply

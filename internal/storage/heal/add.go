@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -89,7 +90,7 @@ func Add(machine Machine) Order { return AddDespite(nil, machine) }
 // AddDespite is Add while some machines are silent. Spares that are added to a site are meant to replace that site's
 // silent machines, so the map records those as lost. That is how a whole site is rebuilt, which is otherwise a storm.
 func AddDespite(silentHosts []string, machine Machine) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		flat := t.Flattened()
 		if err := machine.check(flat); err != nil {
 			return err
@@ -120,7 +121,7 @@ func AddDespite(silentHosts []string, machine Machine) Order {
 
 // Join gives query servers that are running their places in the tree. It leaves alone those that have one, or were removed.
 func Join(servers ...*topology.Node) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		flat := t.Flattened()
 		isKnown := func(n *topology.Node) bool { return n != nil && flat.Node(n.Name) != nil }
 		unknown := slices.DeleteFunc(slices.Clone(servers), isKnown)

@@ -6,7 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 )
 
@@ -20,7 +20,7 @@ func isSplittingMany(t *topology.Topology) bool { return len(t.Layout().Heirs) >
 // Grow has shards split until there are so many. It refuses unless the spares will do, but for some silent ones.
 // A growth that has begun is never refused, nor taken back.
 func Grow(silent []*topology.Node, shards int) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		switch {
 		case shards < t.Shards:
 			return fault.New(fault.BadRequest, "the cluster has %d shards already, and shards are never joined", t.Shards)

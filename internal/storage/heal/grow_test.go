@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // newGrowingFleet puts the spares on so many machines in turn.
@@ -39,9 +39,9 @@ func (f *fleet) appoint() []int {
 
 func (f *fleet) cutNext() {
 	child := f.Topology.Shards
-	cut := placer.Cut{Parent: f.file.Parent(child), Child: child, Heirs: f.Map.Layout.Heirs[child]}
-	cut.In, cut.Birth.History.ID = f.Map.Rows[cut.Parent].Reseed.History.ID, raft.NewHistoryID(1)
-	f.Map.Apply(placer.Request{Cut: &cut})
+	cut := clustermap.Cut{Parent: f.file.Parent(child), Child: child, Heirs: f.Map.Layout.Heirs[child]}
+	cut.In, cut.Birth.History.ID = f.Map.Rows[cut.Parent].Reseed.History.ID, logid.NewHistoryID(1)
+	f.Map.Apply(clustermap.Update{Cut: &cut})
 	f.Topology = f.file.With(f.Map.Layout)
 }
 

@@ -13,16 +13,17 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 // An Order is an operator's change of the map. t has the map's layout. Giving one twice changes nothing more.
-type Order func(t *topology.Topology, m *placer.Map) error
+type Order func(t *topology.Topology, m *clustermap.Map) error
 
 // Give carries out an order on a query server, and returns the map that it has left.
-func (s Spreader) Give(ctx context.Context, p *placer.Placer, order Order) (placer.Map, error) {
+func (s Spreader) Give(ctx context.Context, p *placer.Placer, order Order) (clustermap.Map, error) {
 	var refusal error
-	m, err := p.Change(ctx, func(m *placer.Map) {
+	m, err := p.Change(ctx, func(m *clustermap.Map) {
 		changed := *m
 		changed.Drained, changed.Holds = slices.Clone(m.Drained), maps.Clone(m.Holds)
 		if refusal = order(p.Topology.Snapshot().With(m.Layout), &changed); refusal == nil {
@@ -38,7 +39,7 @@ func (s Spreader) Give(ctx context.Context, p *placer.Placer, order Order) (plac
 
 // Vacate has the map move off a machine that holds no seat, and keeps it from getting one.
 func Vacate(host string) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		if len(t.Flattened().StorageOn(host)) == 0 && !slices.ContainsFunc(m.Layout.Added, func(n *topology.Node) bool { return n.Host() == host }) {
 			return fault.New(fault.BadRequest, "no storage node runs on %q, nor a query server that was added", host)
 		}
@@ -69,7 +70,7 @@ func removable(t *topology.Topology, host string) []*topology.Node {
 
 // Remove takes a machine that has been vacated out of the cluster.
 func Remove(host string) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		if err := Vacate(host)(t, m); err != nil {
 			return err
 		}
@@ -84,7 +85,7 @@ func Remove(host string) Order {
 
 // Hold keeps the replicas of some machines from being replaced until a time.
 func Hold(hosts []string, now, until time.Time) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		if m.Holds == nil {
 			m.Holds = map[string]int64{}
 		}
@@ -120,7 +121,7 @@ func Drain(names []string) Order { return DrainDespite(nil, names) }
 
 // DrainDespite is Drain without counting on some silent spares. A dead machine's nodes are such, once they are replaced.
 func DrainDespite(silent []*topology.Node, names []string) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		nodes, err := Named(t, names)
 		isDrained := func(n *topology.Node) bool { return slices.Contains(m.Drained, n.Name) }
 		left := func() ([]*topology.Node, *topology.Node) {
@@ -171,13 +172,13 @@ func quoted(names []string) (all []string) {
 }
 
 // starvesGrowth reports whether a growth has splits to begin, and some spares will not do for both those and the drains.
-func starvesGrowth(t *topology.Topology, m *placer.Map, spares []*topology.Node) bool {
+func starvesGrowth(t *topology.Topology, m *clustermap.Map, spares []*topology.Node) bool {
 	free, needed := newStock(t, spares), unappointed(t, m.Layout.Goal)
 	return needed > 0 && (free.takeShards(needed) < needed || Irreplaceable(t, awaitingSpares(t, m), free.spares()) != nil)
 }
 
 // awaitingSpares returns the drained voters that have no successor yet.
-func awaitingSpares(t *topology.Topology, m *placer.Map) (leavers []*topology.Node) {
+func awaitingSpares(t *topology.Topology, m *clustermap.Map) (leavers []*topology.Node) {
 	for shard := range t.Shards {
 		learner := t.Learner(shard)
 		for seat, n := range t.Replicas(shard) {
@@ -208,7 +209,7 @@ func replaceHeirs(t *topology.Topology, isDrained func(*topology.Node) bool, spa
 
 // Undrain lets some nodes hold replicas again.
 func Undrain(names []string) Order {
-	return func(t *topology.Topology, m *placer.Map) error {
+	return func(t *topology.Topology, m *clustermap.Map) error {
 		nodes, err := Named(t, names)
 		m.Drained = slices.DeleteFunc(m.Drained, func(name string) bool { return slices.ContainsFunc(nodes, t.Node(name).Is) })
 		return err

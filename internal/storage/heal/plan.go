@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -48,7 +48,7 @@ type Sighting struct {
 type Scene struct {
 	// Topology has the Map's layout.
 	Topology *topology.Topology
-	Map      *placer.Map
+	Map      *clustermap.Map
 	// Seen holds at least the nodes that Watched returns.
 	Seen map[string]Sighting
 	Now  time.Time
@@ -58,7 +58,7 @@ type Scene struct {
 type Plan map[int]topology.Learner
 
 // Watched returns the nodes of which a plan needs to know.
-func Watched(t *topology.Topology, m *placer.Map) []*topology.Node {
+func Watched(t *topology.Topology, m *clustermap.Map) []*topology.Node {
 	nodes := slices.Concat(t.Spares(), onLostMachines(t, m))
 	for shard := range t.Shards {
 		replicas := t.Replicas(shard)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -21,7 +21,7 @@ type fleet struct {
 
 func newFleet(shards, spares int) *fleet {
 	file := topology.New(topology.Shape{Shards: shards, Spares: spares, Tiers: []int{1}})
-	f := &fleet{Scene{file, &placer.Map{Rows: map[int]placer.Row{}}, map[string]Sighting{}, time.Unix(1e9, 0)}, file}
+	f := &fleet{Scene{file, &clustermap.Map{Rows: map[int]clustermap.Row{}}, map[string]Sighting{}, time.Unix(1e9, 0)}, file}
 	for _, n := range file.Nodes {
 		n.Address, n.Rack, n.Memory = n.Name+":9400", fmt.Sprint(n.Replica), topology.MinMemory
 		if n.Role == topology.Storage {
@@ -38,7 +38,7 @@ func newFleet(shards, spares int) *fleet {
 func (f *fleet) lose(silent time.Duration, names ...string) {
 	for _, name := range names {
 		n := f.file.Node(name)
-		f.Map.Rows[n.Shard] = placer.Row{Row: raft.Row{Mark: raft.Roster{Term: 1, Index: 1, Seat: n.Replica}}}
+		f.Map.Rows[n.Shard] = clustermap.Row{Row: raft.Row{Mark: raft.Roster{Term: 1, Index: 1, Seat: n.Replica}}}
 		f.Seen[name] = Sighting{SilentFor: silent}
 	}
 }
@@ -48,7 +48,7 @@ func (f *fleet) supplant(name string) {
 	n := f.file.Node(name)
 	mark := raft.Roster{Term: 1, Index: 1, Seat: n.Replica}
 	mark.Nodes[n.Replica] = raft.NodeID(n.ID() + 1)
-	f.Map.Rows[n.Shard] = placer.Row{Row: raft.Row{Mark: mark}}
+	f.Map.Rows[n.Shard] = clustermap.Row{Row: raft.Row{Mark: mark}}
 }
 
 func (f *fleet) learn(spare, replica string) {

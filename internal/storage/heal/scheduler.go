@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -92,7 +93,7 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 		return true
 	}
 	seen := s.look(ctx, t, &accepted)
-	scene := func(m *placer.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
+	scene := func(m *clustermap.Map) Scene { return Scene{t.With(m.Layout), m, seen, time.Now()} }
 	now := scene(&accepted)
 	s.shortages.Store(new(Shortages(now.Topology, now.Map, now.works)))
 	if accepted.Layout.Revision == t.Layout().Revision && now.isSettled() {
@@ -100,7 +101,7 @@ func (s *Scheduler) tick(ctx context.Context) (mayHeal bool) {
 	}
 	var plan Plan
 	var appointed Appointments
-	_, err := s.Placer.Change(ctx, func(m *placer.Map) {
+	_, err := s.Placer.Change(ctx, func(m *clustermap.Map) {
 		if slices.Equal(m.Lost, accepted.Lost) { // nothing has been seen of machines that were lost since
 			m.Lost = scene(m).stillLost()
 		}
@@ -152,7 +153,7 @@ func (p Plan) apply(l *topology.Layout) {
 }
 
 // look calls the nodes that are watched, the roots, and the replicas of each shard that has changed since the last time.
-func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *placer.Map) map[string]Sighting {
+func (s *Scheduler) look(ctx context.Context, t *topology.Topology, m *clustermap.Map) map[string]Sighting {
 	watched, layout := Watched(t, m), t.Layout()
 	seen := restingSpares(t, s.seen, s.looks)
 	for _, n := range onLostMachines(t, m) { // an old sighting would pass for the machine's return

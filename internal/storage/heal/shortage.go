@@ -6,13 +6,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 // Shortages returns how many more spares each site needs, for the seats that only a spare of that site may take: those
 // of replicas that are fenced and silent, drained or misplaced, and those of the shards that a growth has yet to begin.
 // works reports whether a node answers, and for a spare also whether it can take a seat. Without sites it returns nil.
-func Shortages(t *topology.Topology, m *placer.Map, works func(*topology.Node) bool) map[string]int {
+func Shortages(t *topology.Topology, m *clustermap.Map, works func(*topology.Node) bool) map[string]int {
 	if len(t.Sites) == 0 {
 		return nil
 	}

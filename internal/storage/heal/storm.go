@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 const (
@@ -98,7 +98,7 @@ func (s Scene) stillLost() []string {
 }
 
 // onLostMachines returns the storage nodes of the map's lost machines.
-func onLostMachines(t *topology.Topology, m *placer.Map) []*topology.Node {
+func onLostMachines(t *topology.Topology, m *clustermap.Map) []*topology.Node {
 	if len(m.Lost) == 0 {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -41,7 +42,7 @@ func TestTheSchedulerTellsFewOfManySpares(t *testing.T) {
 			spreaders[n.Name] = Spreader{Self: n, Disk: disk, Placers: &placer.Client{Topology: topology.Hold(file), Network: line{board, n}}}
 			spreaders[n.Name].Register()
 		}
-		s, m := &Scheduler{Spreader: spreaders["storage-0-a"]}, new(placer.Map)
+		s, m := &Scheduler{Spreader: spreaders["storage-0-a"]}, new(clustermap.Map)
 		s.look(t.Context(), file, m)
 
 		m.Relayout(func(l *topology.Layout) {

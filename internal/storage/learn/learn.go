@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
@@ -55,7 +56,7 @@ func (r Recorder) Run(ctx context.Context, spreader heal.Spreader, p *placer.Pla
 		}
 		_, isNews := daily.Learn(p.Topology.Snapshot().Layout().DailyJobs, reads...)
 		for isNews && changes.Wait(ctx) == nil {
-			_, err := spreader.Give(ctx, p, func(_ *topology.Topology, m *placer.Map) error {
+			_, err := spreader.Give(ctx, p, func(_ *topology.Topology, m *clustermap.Map) error {
 				if jobs, hasChanged := daily.Learn(m.Layout.DailyJobs, reads...); hasChanged {
 					m.Relayout(func(l *topology.Layout) { l.DailyJobs = jobs })
 				}

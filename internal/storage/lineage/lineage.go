@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/envelope"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -43,7 +44,7 @@ type Placers interface {
 // A Record is that of one data folder. It is kept in memory too, so that a disk which hangs delays no reader.
 type Record struct {
 	path     string
-	times    atomic.Pointer[placer.Lineage]
+	times    atomic.Pointer[clustermap.Lineage]
 	changing sync.Mutex
 	// wake asks for a comparison with the map, and compared is closed once the first has ended.
 	wake, compared chan struct{}
@@ -52,7 +53,7 @@ type Record struct {
 // In returns the record of a data folder, before Load or Begin.
 func In(dataDir string) *Record {
 	r := &Record{path: filepath.Join(dataDir, fileName), wake: make(chan struct{}, 1), compared: make(chan struct{})}
-	r.times.Store(new(placer.Lineage))
+	r.times.Store(new(clustermap.Lineage))
 	return r
 }
 
@@ -64,7 +65,7 @@ func (r *Record) Load() error {
 	} else if err != nil {
 		return err
 	}
-	var times placer.Lineage
+	var times clustermap.Lineage
 	if err := envelope.Unmarshal(text, version, &times); err != nil {
 		return fmt.Errorf("%s: %w", r.path, err)
 	}
@@ -73,13 +74,13 @@ func (r *Record) Load() error {
 }
 
 // Times returns what the disk knows.
-func (r *Record) Times() placer.Lineage { return *r.times.Load() }
+func (r *Record) Times() clustermap.Lineage { return *r.times.Load() }
 
 // Begin starts a new lineage now, for a disk that is new or of an earlier release.
-func (r *Record) Begin() error { return r.Learn(placer.Lineage{Began: time.Now().UnixMilli()}) }
+func (r *Record) Begin() error { return r.Learn(clustermap.Lineage{Began: time.Now().UnixMilli()}) }
 
 // Learn takes those of the times that are later.
-func (r *Record) Learn(times placer.Lineage) error {
+func (r *Record) Learn(times clustermap.Lineage) error {
 	r.changing.Lock()
 	defer r.changing.Unlock()
 	if times = times.With(r.Times()); times == r.Times() {

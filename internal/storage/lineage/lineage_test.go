@@ -9,13 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
 type fakeMap struct {
 	mu       sync.Mutex
 	isDown   bool
-	times    placer.Lineage
+	times    clustermap.Lineage
 	requests int
 }
 
@@ -26,11 +27,11 @@ func (m *fakeMap) Do(_ context.Context, req placer.Request) (placer.Reply, error
 		return placer.Reply{}, errors.New("no placer answers")
 	}
 	m.times = m.times.With(req.Lineage)
-	return placer.Reply{Row: placer.Row{Lineage: m.times}}, nil
+	return placer.Reply{Row: clustermap.Row{Lineage: m.times}}, nil
 }
 
 // change edits the map, lets time pass, and returns the map's times and the requests since.
-func (m *fakeMap) change(wait time.Duration, edit func()) (placer.Lineage, int) {
+func (m *fakeMap) change(wait time.Duration, edit func()) (clustermap.Lineage, int) {
 	m.mu.Lock()
 	m.requests = 0
 	edit()
@@ -43,10 +44,10 @@ func (m *fakeMap) change(wait time.Duration, edit func()) (placer.Lineage, int) 
 
 func TestADiskAndTheMapEndWithTheLaterOfTheirTimes(t *testing.T) {
 	dir := t.TempDir()
-	want := placer.Lineage{Began: 100, Overridden: 200}
+	want := clustermap.Lineage{Began: 100, Overridden: 200}
 	synctest.Test(t, func(t *testing.T) {
-		r, m := In(dir), &fakeMap{isDown: true, times: placer.Lineage{Began: 50, Overridden: 200}}
-		if err := r.Learn(placer.Lineage{Began: 100}); err != nil {
+		r, m := In(dir), &fakeMap{isDown: true, times: clustermap.Lineage{Began: 50, Overridden: 200}}
+		if err := r.Learn(clustermap.Lineage{Began: 100}); err != nil {
 			t.Fatal(err)
 		}
 		go r.Keep(t.Context(), m, 0, slog.New(slog.DiscardHandler))
@@ -66,7 +67,7 @@ func TestADiskAndTheMapEndWithTheLaterOfTheirTimes(t *testing.T) {
 		}
 		want.Acknowledged = 300
 		time.Sleep(2 * retryAfter)
-		if times, _ := m.change(syncEvery+retryAfter, func() { m.times = placer.Lineage{} }); times != want {
+		if times, _ := m.change(syncEvery+retryAfter, func() { m.times = clustermap.Lineage{} }); times != want {
 			t.Errorf("a map that was rebuilt from nothing has %+v", times)
 		}
 	})

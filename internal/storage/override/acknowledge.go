@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
@@ -18,7 +19,7 @@ func Acknowledge(ctx context.Context, cfg Config, losses map[int]int64) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	each(shards, func(_, shard int) {
-		times := placer.Lineage{Acknowledged: losses[shard]}
+		times := clustermap.Lineage{Acknowledged: losses[shard]}
 		if _, err := cfg.Placer.Do(ctx, placer.Request{Shard: shard, Lineage: times}); err != nil {
 			fail(fmt.Errorf("the loss of shard %d is not acknowledged: %w", shard, err))
 			return
@@ -27,7 +28,7 @@ func Acknowledge(ctx context.Context, cfg Config, losses map[int]int64) error {
 		var calls sync.WaitGroup
 		for _, node := range cfg.Topology.Replicas(shard) {
 			// One that misses this asks the map.
-			calls.Go(func() { _, _ = call[placer.Lineage](ctx, cfg, node, wire.ShareLineage, times) })
+			calls.Go(func() { _, _ = call[clustermap.Lineage](ctx, cfg, node, wire.ShareLineage, times) })
 		}
 		calls.Wait()
 	})

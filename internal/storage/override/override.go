@@ -16,7 +16,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -264,7 +266,7 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, noted placer.Re
 		return fmt.Errorf("no replica that answers is of the founding at %s", kept)
 	}
 	random, now := cfg.Random(), time.Now()
-	history := raft.History{ID: raft.NewHistoryID(random), Founding: cmp.Or(kept, raft.NewFounding(now, random))}
+	history := raft.History{ID: logid.NewHistoryID(random), Founding: cmp.Or(kept, logid.NewFounding(now, random))}
 	history.LostAt = max(now.UnixMilli(), noted.Row.Lineage.Acknowledged+1) // whatever the clocks say
 	disks, err := cfg.freeze(ctx, s, history.ID, others)
 	for err != nil && time.Since(now) < callTimeout && timing.Sleep(ctx, settleEvery) { // a replica may be restarting
@@ -273,7 +275,7 @@ func (cfg Config) tryReseed(ctx context.Context, s *shardSurvey, noted placer.Re
 	if err := cmp.Or(err, cfg.checkPauses()); err != nil {
 		return err
 	}
-	record := placer.Record{Revision: noted.Row.Revision, GivesUp: others}
+	record := clustermap.Record{Revision: noted.Row.Revision, GivesUp: others}
 	var ids [raft.Size]raft.NodeID
 	for seat, d := range disks {
 		// An empty disk may have learned the shard's founding from the map since the survey.

@@ -10,7 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -45,7 +45,7 @@ type Survey struct {
 	// IsBusy says that it takes part in a reseed, or has yet to hear from the map.
 	IsBusy, IsHalted bool
 	// Report is what it would tell the map, if it has recovered.
-	Report *placer.Report `json:",omitzero"`
+	Report *clustermap.Report `json:",omitzero"`
 }
 
 func (v Survey) waitsForPeer() bool {
@@ -180,7 +180,7 @@ func (s *shardSurvey) isFrozenAs(earlier *shardSurvey) bool {
 }
 
 // lags reports whether a replica has yet to hear that the map has ended its history.
-func (s *shardSurvey) lags(row placer.Row) bool {
+func (s *shardSurvey) lags(row clustermap.Row) bool {
 	return s.count(func(v Survey) bool {
 		_, isKnown := row.Continues(v.History)
 		return isKnown && !row.IsCurrent(v.History) && !row.Founding.Excludes(v.Founding) && !v.IsHalted

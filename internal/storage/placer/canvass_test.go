@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -23,16 +24,16 @@ func onOwnMachines(shards, spares int) *topology.Topology {
 
 func TestWhichSilentNodesStopAColdStart(t *testing.T) {
 	spares, first := []string{"spare-0", "spare-1", "spare-2"}, founders(onOwnMachines(1, 0))
-	var planned Map
+	var planned clustermap.Map
 	for _, n := range onOwnMachines(1, 3).Spares() {
 		planned.Plan(n)
 	}
 	started := planned
 	for _, n := range planned.Layout.Added {
-		started.Apply(Request{Spare: n})
+		started.Apply(clustermap.Update{Spare: n})
 	}
-	seated := func(a, b, c string) Map {
-		return Map{Layout: topology.Layout{Revision: 1, Seats: map[int][topology.Replicas]string{0: {a, b, c}}}}
+	seated := func(a, b, c string) clustermap.Map {
+		return clustermap.Map{Layout: topology.Layout{Revision: 1, Seats: map[int][topology.Replicas]string{0: {a, b, c}}}}
 	}
 	inOneRack := onOwnMachines(1, 3)
 	for _, n := range inOneRack.Spares() {
@@ -40,13 +41,13 @@ func TestWhichSilentNodesStopAColdStart(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		cluster *topology.Topology
-		last    Map
+		last    clustermap.Map
 		silent  []string
 		waits   bool
 	}{
 		"three spares":                     {cluster: onOwnMachines(1, 3), silent: spares, waits: true},
 		"one rack":                         {cluster: inOneRack, silent: spares},
-		"spares on lost machines":          {cluster: onOwnMachines(1, 3), last: Map{Lost: spares}, silent: spares},
+		"spares on lost machines":          {cluster: onOwnMachines(1, 3), last: clustermap.Map{Lost: spares}, silent: spares},
 		"added spares":                     {cluster: onOwnMachines(1, 0), last: planned, silent: spares},
 		"added spares that have run":       {cluster: onOwnMachines(1, 0), last: started, silent: spares, waits: true},
 		"spares that once had seats":       {cluster: onOwnMachines(1, 3), last: seated(spares[0], spares[1], spares[2]), silent: first, waits: true},

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 // maxPlacers can lose a rack of three, and then still outlast an old disk.
@@ -77,13 +78,13 @@ func removedHosts(t *topology.Topology, l topology.Layout) map[string]bool {
 }
 
 // bars reports whether an operator has taken a node out of use, so that it may not keep the map.
-func (m *Map) bars(t *topology.Topology, n *topology.Node) bool {
+func bars(m *clustermap.Map, t *topology.Topology, n *topology.Node) bool {
 	return slices.Contains(m.Drained, n.Name) || n.Role == topology.Root && removedHosts(t, m.Layout)[n.Host()]
 }
 
 // vacatedHosts returns the machines that an operator may switch off: those that are removed, and those whose storage
 // nodes are all drained.
-func (m *Map) vacatedHosts(t *topology.Topology) map[string]bool {
+func vacatedHosts(m *clustermap.Map, t *topology.Topology) map[string]bool {
 	hosts := removedHosts(t, m.Layout)
 	for _, name := range m.Drained {
 		if n := t.Node(name); n != nil {

@@ -3,12 +3,12 @@ package placer
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"reflect"
-	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/snappy"
+
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 // A coder turns a Map into the register's data, which is JSON compressed by Snappy, and back. It remembers the last pair.
@@ -16,12 +16,12 @@ import (
 type coder struct{ last atomic.Pointer[coded] }
 
 type coded struct {
-	Map
+	clustermap.Map
 	data []byte
 }
 
 // decode returns a map that all callers share, and none may change.
-func (c *coder) decode(data []byte) (m Map, _ error) {
+func (c *coder) decode(data []byte) (m clustermap.Map, _ error) {
 	if last := c.last.Load(); last != nil && bytes.Equal(last.data, data) {
 		return last.Map, nil
 	}
@@ -36,7 +36,7 @@ func (c *coder) decode(data []byte) (m Map, _ error) {
 }
 
 // encode takes a map that nobody changes afterwards.
-func (c *coder) encode(m Map) ([]byte, error) {
+func (c *coder) encode(m clustermap.Map) ([]byte, error) {
 	if last := c.last.Load(); last != nil && reflect.DeepEqual(last.Map, m) {
 		return last.data, nil
 	}
@@ -47,10 +47,4 @@ func (c *coder) encode(m Map) ([]byte, error) {
 	data := bytes.Clone(snappy.Encode(nil, text)) // without the room for the worst case
 	c.last.Store(&coded{m, data})
 	return data, nil
-}
-
-// clone returns a copy that may be changed. Relayout copies the Layout, and Union the Tokens.
-func (m Map) clone() Map {
-	m.Rows, m.Drained, m.Holds = maps.Clone(m.Rows), slices.Clone(m.Drained), maps.Clone(m.Holds)
-	return m
 }

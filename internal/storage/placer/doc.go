@@ -1,10 +1,4 @@
-// Package placer keeps the cluster's map: the little that all nodes must agree on, and that no single shard can decide.
-//
-// # The map
-//
-// A [Map] has a [Row] for each shard, with the shard's current history and the last roster that it has reported. It
-// also has the layout, which says how the running cluster differs from its topology file, and what operators have
-// ordered: drains, holds and named tokens.
+// Package placer stores the cluster's map, which package clustermap defines, and serialises all changes to it.
 //
 // No read or write passes through the map. A replica needs it only to start beside peers that are absent or starting
 // too, and to record a reseed. Healing, growth and operators' commands wait while it has no quorum.
@@ -24,8 +18,6 @@
 //
 //   - A change that a round has returned is in every later map, as long as only one placer's disk is bad at a time.
 //   - No two placers share a machine, unless the whole cluster runs on one.
-//   - A reseed is recorded only if the shard's row still has the revision that the reseed began with. So of two
-//     reseeds that race, at most one takes effect.
 //   - Only the outcome of a round may be acted on. A value that a placer has merely accepted may never be chosen, so
 //     [Placer.Accepted] and [Placer.Look] serve for plans and for display.
 //

@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -63,7 +64,7 @@ func (f *wideSite) look() View {
 
 // record has a node put a word into the map.
 func (f *wideSite) record(node, word string) error {
-	_, err := f.placers[node].Change(f.t.Context(), func(m *Map) { m.Drained = append(m.Drained, word) })
+	_, err := f.placers[node].Change(f.t.Context(), func(m *clustermap.Map) { m.Drained = append(m.Drained, word) })
 	return err
 }
 
@@ -85,7 +86,7 @@ func (f *wideSite) requireAt(node, has, lacks string) {
 
 // retire moves the map off some nodes, and then records "later".
 func (f *wideSite) retire(names []string) {
-	_, err := f.placers["root-0"].Change(f.t.Context(), func(m *Map) { m.Drained = slices.Clone(names) })
+	_, err := f.placers["root-0"].Change(f.t.Context(), func(m *clustermap.Map) { m.Drained = slices.Clone(names) })
 	f.must(err)
 	time.Sleep(moveAfter)
 	f.must(f.record("root-0", "later"))
@@ -300,7 +301,7 @@ func (f *wideSite) seat(node string, onShard int, term, index uint64) error {
 	for seat, n := range f.cluster.Replicas(onShard) {
 		roster.Nodes[seat] = raft.NodeID(n.ID())
 	}
-	_, err := f.placers[node].Change(f.t.Context(), func(m *Map) { m.Apply(Request{Report: &Report{Roster: roster}}) })
+	_, err := f.placers[node].Change(f.t.Context(), func(m *clustermap.Map) { m.Apply(clustermap.Update{Report: &clustermap.Report{Roster: roster}}) })
 	return err
 }
 
@@ -349,7 +350,7 @@ func TestTheLayoutOfALineThatWasGivenUpDoesNotReturn(t *testing.T) {
 	onWideSite(t, func(f *wideSite) {
 		f.forkSeats(20)
 		kept := f.look().Placers[0]
-		givenUp, err := f.placers[f.former[0]].Change(f.t.Context(), func(m *Map) {
+		givenUp, err := f.placers[f.former[0]].Change(f.t.Context(), func(m *clustermap.Map) {
 			for range 100 {
 				m.Relayout(func(l *topology.Layout) { l.SeatedAt[0] = topology.Seating{Term: 200, Index: 20} })
 			}

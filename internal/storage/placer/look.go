@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -16,7 +17,7 @@ const lookTimeout = 1500 * time.Millisecond
 
 // A View is the map as its placers have it. It is for operators: no replica may act on one.
 type View struct {
-	Map
+	clustermap.Map
 	// Revision rises with every round, and so with every change. It is 0 if no node that has answered has a map.
 	Revision uint64
 	// While the map moves, it needs the Former placers too.

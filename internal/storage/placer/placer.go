@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -272,7 +273,7 @@ type batch struct {
 
 // An outcome is the map as a round has left it.
 type outcome struct {
-	Map
+	clustermap.Map
 	placers     []string
 	tokenDigest uint64
 }
@@ -312,9 +313,9 @@ func (p *Placer) run(b *batch) {
 	p.gatheringMu.Lock()
 	p.gathering = nil
 	p.gatheringMu.Unlock()
-	b.outcome, b.err = p.changeInTurn(p.ctx, register.Change{}, func(m *Map) {
+	b.outcome, b.err = p.changeInTurn(p.ctx, register.Change{}, func(m *clustermap.Map) {
 		for _, req := range b.requests {
-			m.Apply(req)
+			req.applyTo(m)
 		}
 	})
 	b.hasNoMap = b.err != nil && p.findsNoMap(p.ctx)
@@ -324,7 +325,7 @@ func (p *Placer) run(b *batch) {
 const attempts = 6
 
 // change takes edit, which may be nil, through a round.
-func (p *Placer) change(ctx context.Context, c register.Change, edit func(*Map)) (outcome, error) {
+func (p *Placer) change(ctx context.Context, c register.Change, edit func(*clustermap.Map)) (outcome, error) {
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
@@ -338,23 +339,23 @@ func (p *Placer) change(ctx context.Context, c register.Change, edit func(*Map))
 // whose nodes would follow any change that this one made to it.
 var errBehind = errors.New("the map is behind the node's layout")
 
-func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*Map)) (o outcome, _ error) {
+func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(*clustermap.Map)) (o outcome, _ error) {
 	hasCanvassed := c.Force
 	c.Data = func(current []byte) (_ []byte, err error) {
 		known := p.Topology.Snapshot()
 		if o.Map, err = p.decode(current, known.Layout(), c.Force); err != nil {
 			return nil, err
 		}
-		if o.isBehind(known.Layout()) && !hasCanvassed {
+		if o.IsBehind(known.Layout()) && !hasCanvassed {
 			return nil, errBehind
 		}
-		o.catchUp(known.Layout())
+		o.CatchUp(known.Layout())
 		heard, _ := p.Tokens.Known()
 		o.Tokens = o.Tokens.Union(heard)
 		if edit != nil {
 			edit(&o.Map)
 		}
-		o.followMarks(known)
+		o.FollowMarks(known)
 		return p.coder.encode(o.Map)
 	}
 	for attempt := 0; ; attempt++ {
@@ -420,19 +421,19 @@ func (p *Placer) interrupt(cause error) {
 var errSecondMap = fault.New(fault.Unavailable, "nodes that were formatted again have founded a second map").Because(fault.MapWaits)
 
 // decode returns the map that a round begins with. One that the node's layout disowns is good only for being rebuilt.
-func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m Map, _ error) {
+func (p *Placer) decode(data []byte, known topology.Layout, isRebuilt bool) (m clustermap.Map, _ error) {
 	if len(data) > 0 {
 		shared, err := p.coder.decode(data)
 		if err != nil {
 			return m, err
 		}
-		m = shared.clone()
+		m = shared.Clone()
 	}
 	switch isDisowned := known.Disowns(m.Origin); {
-	case m.Version > mapVersion:
+	case m.Version > clustermap.Version:
 		return m, errors.New("the map was written by a newer version of Sluice")
 	case len(data) == 0, isDisowned && isRebuilt:
-		m = Map{Version: mapVersion, Origin: cmp.Or(known.Origin, p.cfg.Random())}
+		m = clustermap.Map{Version: clustermap.Version, Origin: cmp.Or(known.Origin, p.cfg.Random())}
 	case isDisowned:
 		return m, errSecondMap
 	}

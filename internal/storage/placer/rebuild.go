@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -65,13 +66,13 @@ func (p *Placer) Rebuild(ctx context.Context, keep string, reports func() ([]Req
 	gathering.Wait()
 	p.seizeTurn(err)
 	defer func() { <-p.turn }()
-	o, err := p.changeInTurn(ctx, force, func(m *Map) {
+	o, err := p.changeInTurn(ctx, force, func(m *clustermap.Map) {
 		if force.Keep != nil { // the reports may be from the replicas of the other line
-			m.preferMarks()
+			m.PreferMarks()
 			return
 		}
 		for _, req := range requests {
-			m.Apply(req)
+			req.applyTo(m)
 		}
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -147,7 +148,7 @@ func (p *Placer) recordSites(ctx context.Context, placers []string) {
 	if m, ok := p.Accepted(); !ok || slices.Equal(m.Layout.Sites, filed) || len(filed) == 0 && p.mayHaveSites(ctx, placers) {
 		return
 	}
-	_, err := p.change(ctx, register.Change{}, func(m *Map) {
+	_, err := p.change(ctx, register.Change{}, func(m *clustermap.Map) {
 		m.Relayout(func(l *topology.Layout) { l.Sites = filed })
 	})
 	if err == nil { // or else in the next round of calls

@@ -374,14 +374,14 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 	cluster := t.cfg.Topology.Snapshot()
 	accepted, _ := t.Accepted()
 	// A root on a vacated machine may be switched off for good. So it is the last choice, and is not awaited.
-	vacated := accepted.vacatedHosts(cluster)
+	vacated := vacatedHosts(&accepted, cluster)
 	mayGo := func(name string) bool {
 		n := cluster.Node(name)
-		return n != nil && n.Role == topology.Root && (vacated[n.Host()] || accepted.bars(cluster, n))
+		return n != nil && n.Role == topology.Root && (vacated[n.Host()] || bars(&accepted, cluster, n))
 	}
 	staying := slices.DeleteFunc(slices.Clone(current), mayGo)
 	bySite := siteChoice{t: cluster, current: current, answers: t.answers}
-	bySite.isBarred = func(name string) bool { return accepted.bars(cluster, cluster.Node(name)) }
+	bySite.isBarred = func(name string) bool { return bars(&accepted, cluster, cluster.Node(name)) }
 	dark, answered := bySite.darkSites(), map[string]register.Promise{}
 	for search := range searches {
 		isUsable := func(name string) bool {
@@ -423,7 +423,7 @@ func (p *Placer) DismissRoots(ctx context.Context, view View) []string {
 	t := p.Topology.Snapshot()
 	isDismissed := func(name string) bool {
 		n := t.Node(name)
-		return n != nil && n.Role == topology.Root && view.bars(t, n)
+		return n != nil && n.Role == topology.Root && bars(&view.Map, t, n)
 	}
 	if rest := slices.DeleteFunc(slices.Clone(view.Placers), isDismissed); len(rest) < len(view.Placers) && view.Lack == nil {
 		if p.moveTo(ctx, view.Placers, rest) {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
@@ -17,7 +18,7 @@ func TestARebuildAsksEveryNodeForRevocations(t *testing.T) {
 		site, placers := startPlacers(t, cluster)
 		time.Sleep(moveAfter)
 		root := placers["root-0"]
-		if _, err := root.Change(t.Context(), func(m *Map) { m.Tokens = token.Set{{Hash: "a"}} }); err != nil {
+		if _, err := root.Change(t.Context(), func(m *clustermap.Map) { m.Tokens = token.Set{{Hash: "a"}} }); err != nil {
 			t.Fatal(err)
 		}
 		site.dead.Store("db1", true)

@@ -7,18 +7,21 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 func TestARootKeepsNoMapOnAMachineThatGoes(t *testing.T) {
-	for name, vacate := range map[string]func(*site, *Map){
-		"it is drained and off":  func(s *site, m *Map) { m.Drained = []string{"spare-0"}; s.dead.Store("db3", true) },
-		"it is being removed":    func(_ *site, m *Map) { m.Drained = []string{"root-0"} },
-		"its machine is removed": func(_ *site, m *Map) { m.Relayout(func(l *topology.Layout) { l.Removed = []string{"spare-0"} }) },
+	for name, vacate := range map[string]func(*site, *clustermap.Map){
+		"it is drained and off": func(s *site, m *clustermap.Map) { m.Drained = []string{"spare-0"}; s.dead.Store("db3", true) },
+		"it is being removed":   func(_ *site, m *clustermap.Map) { m.Drained = []string{"root-0"} },
+		"its machine is removed": func(_ *site, m *clustermap.Map) {
+			m.Relayout(func(l *topology.Layout) { l.Removed = []string{"spare-0"} })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				site, first := startWithARootAsFourth(t)
-				if _, err := first.Change(t.Context(), func(m *Map) { vacate(site, m) }); err != nil {
+				if _, err := first.Change(t.Context(), func(m *clustermap.Map) { vacate(site, m) }); err != nil {
 					t.Fatal(err)
 				}
 				time.Sleep(moveAfter / 2)
@@ -43,14 +46,14 @@ func startWithARootAsFourth(t *testing.T) (_ *site, first *Placer) {
 }
 
 func TestARunningRootLetsTheMapOutlastTwoFaultsInTurn(t *testing.T) {
-	for name, before := range map[string]func(*site, *Map){
-		"its machine is drained": func(_ *site, m *Map) { m.Drained = []string{"spare-0"} },
-		"it was away":            func(s *site, _ *Map) { s.refusing.Store("root-0", true) },
+	for name, before := range map[string]func(*site, *clustermap.Map){
+		"its machine is drained": func(_ *site, m *clustermap.Map) { m.Drained = []string{"spare-0"} },
+		"it was away":            func(s *site, _ *clustermap.Map) { s.refusing.Store("root-0", true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				site, first := startWithARootAsFourth(t)
-				if _, err := first.Change(t.Context(), func(m *Map) { before(site, m) }); err != nil {
+				if _, err := first.Change(t.Context(), func(m *clustermap.Map) { before(site, m) }); err != nil {
 					t.Fatal(err)
 				}
 				time.Sleep(2 * moveAfter)
@@ -72,7 +75,7 @@ func TestARootIsDismissedThoughNoPlacerSeesToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, first := startWithARootAsFourth(t)
 		time.Sleep(tendEvery / 2) // from here on no time passes, so no placer tends
-		if _, err := first.Change(t.Context(), func(m *Map) { m.Drained = []string{"root-0"} }); err != nil {
+		if _, err := first.Change(t.Context(), func(m *clustermap.Map) { m.Drained = []string{"root-0"} }); err != nil {
 			t.Fatal(err)
 		}
 		before, _ := first.Look(t.Context())

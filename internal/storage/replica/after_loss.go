@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // An override may give up edits and withdrawals, and gives their indexes out again. So a leader takes no call's word
@@ -21,7 +21,7 @@ func (r *Replica) LastLoss() int64 {
 }
 
 // Era returns how many overrides the replica's last commit comes after.
-func (r *Replica) Era() uint64 { return raft.Era(r.session.Load().view.Load().Commit.Term) }
+func (r *Replica) Era() uint64 { return logid.Era(r.session.Load().view.Load().Commit.Term) }
 
 func (s *session) hasHadLoss() bool {
 	v := s.view.Load()
@@ -37,7 +37,7 @@ func (v *view) edit(index uint64) wire.Edit {
 	if v.EraBegan > 0 {
 		hash = series.Mix(v.EraBegan)
 	}
-	return wire.Edit{History: cmp.Or(uint64(v.History.LostBy), wire.OldHistory(raft.Era(v.Commit.Term), hash)), Index: index}
+	return wire.Edit{History: cmp.Or(uint64(v.History.LostBy), wire.OldHistory(logid.Era(v.Commit.Term), hash)), Index: index}
 }
 
 // knownEdits returns the index through which a call's sender has known of this log's edits, and whether the call is

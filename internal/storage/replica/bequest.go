@@ -11,7 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -57,12 +57,12 @@ func (r *Replica) handleHeirs(method string, answer func(*bequest, context.Conte
 // A cutNote is what a parent's store keeps of its cuts. Each note repeats the earlier ones, because a map that has been
 // rebuilt or put back may have forgotten a cut of which the heirs have yet to hear, and only the parent can tell them.
 type cutNote struct {
-	placer.Cut
-	Earlier []placer.Cut `json:",omitempty"`
+	clustermap.Cut
+	Earlier []clustermap.Cut `json:",omitempty"`
 }
 
 // cuts returns those that the store has a note of, the oldest first.
-func (b *bequest) cuts() []placer.Cut {
+func (b *bequest) cuts() []clustermap.Cut {
 	var note cutNote
 	if json.Unmarshal(b.store.Load().CutNote(), &note) != nil {
 		return nil
@@ -72,7 +72,7 @@ func (b *bequest) cuts() []placer.Cut {
 
 // confirmedCut returns the cut that has split off a child, once two voters know of it. Until then, two that do not could
 // show a reader the child's series without the child's writes.
-func (b *bequest) confirmedCut(child int) *placer.Cut {
+func (b *bequest) confirmedCut(child int) *clustermap.Cut {
 	v := b.view.Load()
 	for _, cut := range b.cuts() {
 		if cut.Child == child && cut.Birth.Roster.Index <= v.confirmed {
@@ -163,7 +163,7 @@ func (b *bequest) applied() uint64 { return min(b.store.Load().Applied(), b.view
 func (b *bequest) hasCutOff(child int) bool { return !b.store.Load().Residue().Holds(uint64(child)) }
 
 func (b *bequest) tellCut(ctx context.Context, child int) ([]byte, error) {
-	var cut *placer.Cut
+	var cut *clustermap.Cut
 	if b.loop.await(ctx, func() bool { cut = b.confirmedCut(child); return cut != nil }) != nil {
 		return nil, fault.New(fault.Unavailable, "the replica that it copies cannot confirm the cut")
 	}

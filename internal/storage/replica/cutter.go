@@ -12,8 +12,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
@@ -85,7 +87,7 @@ func (c *cutter) dueHeirs() []*topology.Node {
 	return nil
 }
 
-func (c *cutter) record(cut *placer.Cut) error {
+func (c *cutter) record(cut *clustermap.Cut) error {
 	_, err := c.placers.Do(c.loop.ctx, placer.Request{Shard: cut.Child, Cut: cut})
 	if err == nil && c.nodes.Snapshot().Shards <= cut.Child {
 		return errors.New("the map has not taken it")
@@ -160,11 +162,11 @@ func (c *cutter) awaitHeirs() []*topology.Node {
 }
 
 // hold returns the cut that may follow a log, once all heirs hold that.
-func (c *cutter) hold(heirs []*topology.Node, log *raft.Status, durably bool) (*placer.Cut, error) {
+func (c *cutter) hold(heirs []*topology.Node, log *raft.Status, durably bool) (*clustermap.Cut, error) {
 	ctx, cancel := context.WithTimeout(c.loop.ctx, maxCutPause)
 	defer cancel()
 	var ids [raft.Size]raft.NodeID
-	cut := &placer.Cut{Parent: c.shard, Child: heirs[0].Shard}
+	cut := &clustermap.Cut{Parent: c.shard, Child: heirs[0].Shard}
 	calls, ctx := errgroup.WithContext(ctx)
 	for seat, node := range heirs {
 		ids[seat], cut.Heirs[seat] = raft.NodeID(node.ID()), node.Name
@@ -181,11 +183,11 @@ func (c *cutter) hold(heirs []*topology.Node, log *raft.Status, durably bool) (*
 			}
 		})
 	}
-	cut.Birth = log.Birth(raft.NewHistoryID(c.random()), ids)
+	cut.Birth = log.Birth(logid.NewHistoryID(c.random()), ids)
 	return cut, calls.Wait()
 }
 
-func (c *cutter) append(cut *placer.Cut) error {
+func (c *cutter) append(cut *clustermap.Cut) error {
 	source, status := c.store.Load(), c.node.Status()
 	kept, moved := source.Residue().Halves()
 	if !c.mayPropose() || status.Last != cut.Birth.After || moved.Remainder != cut.Child {

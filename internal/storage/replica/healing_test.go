@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
@@ -200,7 +201,7 @@ func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
 		for machine, seat := range map[int]topology.Seat{C: {Shard: 0, Replica: C}, D: {Shard: 0, Replica: A}, A: {Shard: 0, Replica: B}} {
 			node := c.machines[machine].node
 			survey, surveyErr := wire.CallJSON[override.Survey](ctx, root, node, override.SurveyCall, seat)
-			_, freezeErr := wire.CallJSON[raft.Disk](ctx, root, node, override.FreezeCall, override.Freeze{Seat: seat, History: raft.NewHistoryID(1)})
+			_, freezeErr := wire.CallJSON[raft.Disk](ctx, root, node, override.FreezeCall, override.Freeze{Seat: seat, History: logid.NewHistoryID(1)})
 			if wire.IsRunning(surveyErr) && !survey.IsGuest || wire.IsRunning(freezeErr) {
 				c.t.Errorf("%s answers an override for %v: %v, %v", letter(machine), seat, surveyErr, freezeErr)
 			}

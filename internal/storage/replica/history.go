@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -33,7 +34,7 @@ func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 		return err
 	}
 	state, opened, stored := &contents.State, s.store.Load(), name.ID
-	own := cmp.Or(state.History.ID, raft.FoundingHistory(raft.Era(state.Override.Term)))
+	own := cmp.Or(state.History.ID, logid.FoundingHistory(logid.Era(state.Override.Term)))
 	switch reach, former := max(opened.Applied(), opened.Mended()), state.Former; {
 	case reach == 0:
 		name.Founding = 0
@@ -44,7 +45,7 @@ func (s *session) matchHistories(log *wal.Log, contents *wal.Contents) error {
 		own, state.Joined = stored, [raft.Size]uint64{} // it has heard of those recoveries in another history
 	case former != nil && former.ID.Admits(stored, 0) && reach <= former.Through: // a crash has come between the two
 	case stored == 0 && state.History.LostAt == 0 && state.Override.Term == 0: // every later history has continued it
-	case !isNamed && state.History.ID == 0 && stored < own && stored >= raft.FoundingHistory(log.StoreEra()):
+	case !isNamed && state.History.ID == 0 && stored < own && stored >= logid.FoundingHistory(log.StoreEra()):
 		// An earlier release names an era in the store only once it has committed an entry in it.
 	case stored.IsFounding() && stored < own:
 		return errOlderStore

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -23,7 +24,7 @@ var errLacksConfirmed = fault.New(fault.Unavailable, "its log has gone on withou
 // told about it, and each cold start since then has asked the servers for their floors.
 func (v *view) holdsConfirmed(saved raft.Position) continuity.Verdict {
 	switch {
-	case saved.Index == 0, raft.Era(v.Commit.Term) > raft.Era(saved.Term):
+	case saved.Index == 0, logid.Era(v.Commit.Term) > logid.Era(saved.Term):
 		return continuity.Held
 	case saved.Term != v.Commit.Term:
 		if verdict := v.HoldsEntries(saved); verdict != continuity.Forgotten {

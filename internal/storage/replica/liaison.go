@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -70,7 +71,7 @@ func (l *liaison) step() {
 	// The map must know which seat to fill, also for one of a pair that cannot lead without its partner.
 	isLeftAlone := status.Role != raft.Recovering && l.node.Leader() == raft.None && l.node.Excluded() != raft.None
 	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark && !l.awaitsNewVoter(status) {
-		req.Report = &placer.Report{History: status.History, Roster: status.Roster}
+		req.Report = &clustermap.Report{History: status.History, Roster: status.Roster}
 	}
 	req.Upgrades = l.wantsUpgrade()
 	wait := l.pause

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
@@ -239,7 +240,7 @@ func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
 }
 
 func TestASeedThatLosesItsLogIsNotWaitedFor(t *testing.T) {
-	reseed := raft.Reseed{History: raft.History{ID: raft.NewHistoryID(1)}, Seed: 2, Roster: raft.Roster{Term: 3, Index: 4}, Salvages: true}
+	reseed := raft.Reseed{History: raft.History{ID: logid.NewHistoryID(1)}, Seed: 2, Roster: raft.Roster{Term: 3, Index: 4}, Salvages: true}
 	for isLost, want := range map[bool]int{false: B, true: raft.None} {
 		state := raft.NewState(false)
 		state.History = reseed.History

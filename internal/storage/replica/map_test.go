@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -82,7 +83,7 @@ func TestAReplacedMachineThatBootsDoesNotKeepTheMap(t *testing.T) {
 	inStory(t, options{}, func(s *story) {
 		s.awaitPlacers()
 		twin := s.startTwin(A, s.backup(A))
-		if _, err := twin.placer.Change(s.t.Context(), func(m *placer.Map) { m.Drained = []string{"x"} }); err == nil {
+		if _, err := twin.placer.Change(s.t.Context(), func(m *clustermap.Map) { m.Drained = []string{"x"} }); err == nil {
 			s.t.Error("its disk has counted for a round")
 		}
 		s.standIn() // which needs the map

@@ -9,8 +9,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/override"
-	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -70,7 +70,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 		survey.Obstacle = raft.TwoLost
 	}
 	if survey.HasRecovered && v.Roster.Term > 0 {
-		survey.Report = &placer.Report{History: v.History, Roster: v.Roster}
+		survey.Report = &clustermap.Report{History: v.History, Roster: v.Roster}
 	}
 	return survey, nil
 }

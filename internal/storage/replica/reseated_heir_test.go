@@ -6,7 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 )
 
 func TestHeirsOfAnIdleShardCanChangeSeats(t *testing.T) {
@@ -15,7 +15,7 @@ func TestHeirsOfAnIdleShardCanChangeSeats(t *testing.T) {
 		letCut := f.arm()
 		one, other := f.heirs[0], f.heirs[1]
 		from, to := f.seatOf(one), f.seatOf(other)
-		_, err := f.spreader(0).Give(f.t.Context(), f.roots[0], func(_ *topology.Topology, m *placer.Map) error {
+		_, err := f.spreader(0).Give(f.t.Context(), f.roots[0], func(_ *topology.Topology, m *clustermap.Map) error {
 			names := m.Layout.Heirs[1]
 			names[from.Replica], names[to.Replica] = names[to.Replica], names[from.Replica]
 			m.Appoint(0, 1, names)

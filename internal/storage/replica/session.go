@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
@@ -85,7 +86,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	incarnation := max(s.cfg.random(), 1)
 	s.node = raft.New(raft.Config{
 		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Knows: s.cfg.knows,
-		Incarnation: incarnation, NewFounding: raft.NewFounding(s.cfg.now(), incarnation),
+		Incarnation: incarnation, NewFounding: logid.NewFounding(s.cfg.now(), incarnation),
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
 		Branch: s.storeBranch,
 	})

@@ -43,7 +43,7 @@ func TestSplitsCatchMutants(t *testing.T) {
 		"no log is kept for heirs": {"TestTheLogIsKeptForAnHeirThatRestarts", "bequest.go", "= req.Durable, b.loop.now", "= req.Applied, b.loop.now"},
 		"heirs follow any line":    {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go", "return !s.Holds", "return true || !s.Holds"},
 		"a child forgets losses": {"TestHeirsDropWhatAnOverrideOfTheirParentGivesUp", "raft/birth.go",
-			"s.History.named(id)", "History{ID: id, Founding: s.History.Founding}"},
+			"s.History.WithID(id)", "History{ID: id, Founding: s.History.Founding}"},
 		"a lost cut is not made again": {"TestAParentThatGoesBackBeforeItsCutMakesItAgain", "cutter.go", "c.propose(source.CutCommand(modulus, nil))", ""},
 		"a layout is reason for a cut": {"TestCopiesFromBeforeASplitLoseNothingToNodesThatRememberIt", "cutter.go",
 			"v.reseed.History == v.History && v.reseed.Modulus == due", "true"},
@@ -54,9 +54,9 @@ func TestSplitsCatchMutants(t *testing.T) {
 
 		"an heir takes its parent's word": {"./heir/TestAnHeirGivesUpItsCopyOnlyIfTheMapAgrees", "heir/heir.go",
 			", !h.cfg.Nodes.Snapshot().IsHeir(h.cfg.Self):", ":"},
-		"a cut that was given up is recorded": {"../placer/TestACutCountsOnlyInItsParentsHistory", "../placer/cut.go", "!parent.IsCurrent(c.In) || ", ""},
-		"fewer shards supersede more":         {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", "l.Revision+revisionsPerCut", "l.Revision"},
-		"a late record undoes a reseed":       {"../placer/TestAMapThatGoesBackUndoesNoCut", "../placer/cut.go", " || row.Reseed.History.ID != 0", ""},
+		"a cut that was given up is recorded": {"../clustermap/TestACutCountsOnlyInItsParentsHistory", "../clustermap/cut.go", "!parent.IsCurrent(c.In) || ", ""},
+		"fewer shards supersede more":         {"../clustermap/TestAMapThatGoesBackUndoesNoCut", "../clustermap/cut.go", "l.Revision+revisionsPerCut", "l.Revision"},
+		"a late record undoes a reseed":       {"../clustermap/TestAMapThatGoesBackUndoesNoCut", "../clustermap/cut.go", " || row.Reseed.History.ID != 0", ""},
 	})
 }
 

@@ -7,7 +7,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -84,9 +86,9 @@ func (s *standIn) reseed(ctx context.Context, learner int) error {
 	if err != nil {
 		return err
 	}
-	record, err := ask(ctx, s.loop, func() func() *placer.Record {
+	record, err := ask(ctx, s.loop, func() func() *clustermap.Record {
 		record := s.freeze(noted.Row)
-		return func() *placer.Record { return record }
+		return func() *clustermap.Record { return record }
 	})
 	if err != nil || record == nil {
 		return err
@@ -111,18 +113,18 @@ func (s *standIn) reseed(ctx context.Context, learner int) error {
 }
 
 // freeze returns nil if the pair has got on meanwhile.
-func (s *standIn) freeze(row placer.Row) *placer.Record {
+func (s *standIn) freeze(row clustermap.Row) *clustermap.Record {
 	parent := s.node.Status().History.ID
 	if s.stuck.IsZero() || !row.IsCurrent(parent) {
 		return nil
 	}
-	reseed, ok := s.node.FreezeAsSeed(raft.NewHistoryID(s.random()))
+	reseed, ok := s.node.FreezeAsSeed(logid.NewHistoryID(s.random()))
 	if !ok {
 		return nil
 	}
 	s.liaison.noteFreeze()
 	s.loop.logger.Warn("the pair cannot commit, so the replica that is back takes the absent one's place")
-	return &placer.Record{Revision: row.Revision, Reseed: reseed, Parent: parent}
+	return &clustermap.Record{Revision: row.Revision, Reseed: reseed, Parent: parent}
 }
 
 func (s *standIn) awaitCopy(ctx context.Context, learner int) error {

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -44,7 +45,7 @@ func (s *story) overrideOfOld(era, began uint64) {
 	s.crash(A, B, C)
 	for i := range raft.Size {
 		s.editState(i, func(state *raft.State) {
-			first := uint64(raft.FoundingHistory(era))
+			first := uint64(logid.FoundingHistory(era))
 			state.Term, state.Vote, state.Override, state.EraBegan = first+began, raft.None, raft.OldOverride{Term: first, Absent: A}, began
 		})
 		s.unname(i)
@@ -58,7 +59,7 @@ func (s *story) unname(replica int) {
 	s.crash(replica)
 	var era uint64
 	s.editState(replica, func(state *raft.State) {
-		era, state.History, state.Former = raft.Era(state.Override.Term), raft.History{}, nil
+		era, state.History, state.Former = logid.Era(state.Override.Term), raft.History{}, nil
 	})
 	fs := s.machines[replica].disk
 	for _, path := range s.files(replica, datadir.StoreDir+"/HISTORY-*") {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -25,7 +26,7 @@ func ReadHistory(fs vfs.FS, dir string) (h raft.History, isNamed bool, _ error) 
 		if number, ok := numberAfter(historyPrefix, name, 16); ok {
 			h.ID, isNamed = max(h.ID, raft.HistoryID(number)), true
 		} else if era, ok := numberAfter(eraPrefix, name, 10); ok {
-			h.ID = max(h.ID, raft.FoundingHistory(era))
+			h.ID = max(h.ID, logid.FoundingHistory(era))
 		} else if number, ok := numberAfter(foundingPrefix, name, 16); ok {
 			h.Founding = raft.Founding(number)
 		}

@@ -9,7 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -36,7 +36,7 @@ type Request struct {
 // News is what an heir is to do next.
 type News struct {
 	// Cut is set, and nothing else, once the heir's shard has been split off.
-	Cut *placer.Cut
+	Cut *clustermap.Cut
 	// History and Line are the replica's. IsForeign says that the heir's store is not of that line.
 	History   raft.HistoryID
 	Line      raft.Line

@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
@@ -246,7 +247,7 @@ func (h *Heir) empty() error {
 }
 
 // inherit has the map record the cut, if it is given one, and then acts on the map's word alone.
-func (h *Heir) inherit(cut *placer.Cut) (*Inheritance, error) {
+func (h *Heir) inherit(cut *clustermap.Cut) (*Inheritance, error) {
 	self, own := h.cfg.Self, h.cfg.Store.Load()
 	reply, err := h.cfg.AskMap(h.ctx, placer.Request{Shard: self.Shard, Cut: cut})
 	birth := reply.Row.Reseed

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
@@ -15,7 +16,7 @@ import (
 )
 
 func TestAnHeirGivesUpItsCopyOnlyIfTheMapAgrees(t *testing.T) {
-	file, current := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}}), raft.NewHistoryID(1)
+	file, current := topology.New(topology.Shape{Shards: 1, Spares: 3, Tiers: []int{1}}), logid.NewHistoryID(1)
 	for name, c := range map[string]struct {
 		theirs raft.HistoryID
 		shards int

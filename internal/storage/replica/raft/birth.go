@@ -20,12 +20,12 @@ type Line struct {
 
 // Line returns that of a replica's committed entries.
 func (s *Status) Line() Line {
-	return Line{s.History.named(0), s.History.ID, s.Override, s.EraBegan, s.Commit}
+	return Line{s.History.WithID(0), s.History.ID, s.Override, s.EraBegan, s.Commit}
 }
 
 // Holds tells whether a replica has committed all entries of a line, with no override or fork between.
 func (s *Status) Holds(l Line) continuity.Verdict {
-	if l.History != s.History.named(0) {
+	if l.History != s.History.WithID(0) {
 		return continuity.Diverged
 	}
 	return s.HoldsEntries(l.Last)
@@ -37,7 +37,7 @@ func (s *Status) Continues(l Line) bool { return !s.Holds(l).MayBeLost() }
 // Birth returns the start of the shard that the leader would split off with its next entry.
 func (s *Status) Birth(id HistoryID, heirs [Size]NodeID) Reseed {
 	roster := Roster{Term: s.Term, Index: s.Last.Index + 1, Seat: None, Full: true, Nodes: heirs, Founding: s.History.Founding}
-	return Reseed{History: s.History.named(id), After: s.Last, Roster: roster}
+	return Reseed{History: s.History.WithID(id), After: s.Last, Roster: roster}
 }
 
 // Inherit makes an heir's blank log that of the new shard. Its store must be durable through the cut.

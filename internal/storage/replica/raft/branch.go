@@ -1,6 +1,10 @@
 package raft
 
-import "slices"
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/logid"
+)
 
 // A store knows its entries only by index, so it is the log that shows on which side of a fork they are. Since the log
 // may be lost, the store is also given its branch: a committed entry, after which none of its own leaps.
@@ -14,7 +18,7 @@ type unloggedStore struct {
 
 func (s unloggedStore) mayBeLostIn(log *Status) bool {
 	// A store is given its branch before it has that entry. An override may give up the one, and keep the other.
-	isJudged := s.branch.Index > s.through && Era(log.Term) > Era(s.branch.Term)
+	isJudged := s.branch.Index > s.through && logid.Era(log.Term) > logid.Era(s.branch.Term)
 	return log.Leaps.MayLieWithin(s.after, s.through) || !isJudged && log.HoldsEntries(s.branch).MayBeLost()
 }
 

@@ -49,7 +49,7 @@ func (e *elector) SetRoom(fits bool) { e.noRoom = !fits }
 
 func (e *elector) mayLead() bool {
 	// A log that lacks a committed roster would ask other nodes than its own voters.
-	return e.role != Recovering && e.Excluded() != e.self && !e.noRoom && (e.newest.Index <= e.commit || !e.newest.isNamed())
+	return e.role != Recovering && e.Excluded() != e.self && !e.noRoom && (e.newest.Index <= e.commit || !e.newest.IsNamed())
 }
 
 // askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.
@@ -123,7 +123,7 @@ func (e *elector) lead(end uint64) {
 	if fenced := e.vouches(); fenced != None {
 		e.peers[fenced].answered = false // its last answer to this replica may be older than the fence
 	}
-	e.add(Entry{Position: Position{e.state.Term, end + 1}, Kind: Noop})
+	e.add(Entry{Position: Position{Term: e.state.Term, Index: end + 1}, Kind: Noop})
 }
 
 // HandOver makes a leader ask a peer to take over, once that peer holds the whole log.

@@ -4,4 +4,5 @@ package raft
 
 func (n *Node) Role() Role        { return n.role }
 func (n *Node) Committed() uint64 { return n.commit }
-func (r Roster) Entry() Entry     { return r.entry() }
+
+var RosterEntry = rosterEntry

@@ -1,6 +1,9 @@
 package raft
 
-import "kestrelgrid.example/sluice/internal/model/continuity"
+import (
+	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/model/logid"
+)
 
 // If two disks go back in time and nobody notices, the shard saves other entries at indexes that it had used.
 // A disk that has the first ones may return, however much later. The two histories must then not be mixed.
@@ -14,7 +17,7 @@ const leapBits = 16
 
 // leap returns a term far after the given one. Half of each era is left to elections.
 func leap(term, random uint64) uint64 {
-	if term%eraTerms > eraTerms/2 {
+	if term%logid.EraTerms > logid.EraTerms/2 {
 		return term + 1
 	}
 	const spread = 0x9E3779B97F4A7C15 // carries every bit into the highest
@@ -86,8 +89,8 @@ func (s *seating) countedTail() Position {
 // For an override the map has decided.
 func (d *durable) checkTail(last Position, leaps ...Leap) {
 	for _, l := range leaps {
-		isSkipped := l.Index > d.commit && Position{l.From, l.Index - 1}.Less(last) && last.Term+continuity.MinLeap <= l.To
-		if isSkipped && Era(last.Term) == Era(l.To) && d.state.Lost {
+		isSkipped := l.Index > d.commit && Position{Term: l.From, Index: l.Index - 1}.Less(last) && last.Term+continuity.MinLeap <= l.To
+		if isSkipped && logid.Era(last.Term) == logid.Era(l.To) && d.state.Lost {
 			d.unsaved.KeepTail = true
 		}
 	}
@@ -96,7 +99,7 @@ func (d *durable) checkTail(last Position, leaps ...Leap) {
 // isForeign reports whether a position that a peer has committed contradicts what this replica has, in the same era.
 func (d *durable) isForeign(p Position) bool {
 	own := d.log.At(d.commit)
-	if Era(p.Term) != Era(own.Term) || p.IsAdopted() || own.IsAdopted() {
+	if logid.Era(p.Term) != logid.Era(own.Term) || p.IsAdopted() || own.IsAdopted() {
 		return false
 	}
 	known := []Position{d.log.At(min(max(p.Index, d.log.base.Index), d.commit))}

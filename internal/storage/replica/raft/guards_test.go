@@ -1,13 +1,17 @@
 package raft
 
-import "testing"
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/logid"
+)
 
 var founders = [Size]NodeID{1, 2, 3}
 
 // follower returns replica 0 in term 3, whose log has one entry of term 2.
 func follower() *Node {
 	log := NewLog(Base{})
-	log.Add(Entry{Position: Position{2, 1}})
+	log.Add(Entry{Position: Position{Term: 2, Index: 1}})
 	n := New(Config{Node: 1, Founders: founders, Incarnation: 1, State: State{Term: 3, Vote: None}, Log: log})
 	n.role = Follower
 	return n
@@ -23,7 +27,7 @@ func fetchedEntry(term uint64, entry Position) Message {
 func TestACandidateTakesNoFetchedEntries(t *testing.T) {
 	n := follower()
 	n.askForVotes(Candidate)
-	if n.Step(fetchedEntry(4, Position{3, 1})); n.log.last != (Position{2, 1}) {
+	if n.Step(fetchedEntry(4, Position{Term: 3, Index: 1})); n.log.last != (Position{Term: 2, Index: 1}) {
 		t.Errorf("its log ends at %v", n.log.last)
 	}
 }
@@ -31,17 +35,17 @@ func TestACandidateTakesNoFetchedEntries(t *testing.T) {
 // It may have acknowledged its entry to a leader since it asked.
 func TestAFetchFromAWorseLogReplacesNothing(t *testing.T) {
 	n := follower()
-	if n.Step(fetchedEntry(3, Position{1, 1})); n.log.last != (Position{2, 1}) {
+	if n.Step(fetchedEntry(3, Position{Term: 1, Index: 1})); n.log.last != (Position{Term: 2, Index: 1}) {
 		t.Errorf("its log ends at %v", n.log.last)
 	}
-	if n.Step(fetchedEntry(3, Position{3, 1})); n.log.last != (Position{3, 1}) {
+	if n.Step(fetchedEntry(3, Position{Term: 3, Index: 1})); n.log.last != (Position{Term: 3, Index: 1}) {
 		t.Errorf("after a fetch from a better log, its own ends at %v", n.log.last)
 	}
 }
 
 func TestAVoteDoesNotPassToTheNextNodeInItsSeat(t *testing.T) {
 	n := follower()
-	request := Message{Header: Header{Kind: Vote, From: 2, Status: Status{Node: 3, Role: Candidate, Term: 3, Last: Position{2, 9}}}}
+	request := Message{Header: Header{Kind: Vote, From: 2, Status: Status{Node: 3, Role: Candidate, Term: 3, Last: Position{Term: 2, Index: 9}}}}
 	first := n.Answer(request)
 	request.Node, request.Roster = 4, Roster{Term: 2, Index: 9, Seat: 2, Full: true, Nodes: [Size]NodeID{1, 2, 4}}
 	n.Answer(Message{Header: Header{Kind: Hello, From: 1, Status: Status{Node: 2, Role: Follower, Term: 3, Roster: request.Roster}}})
@@ -52,18 +56,18 @@ func TestAVoteDoesNotPassToTheNextNodeInItsSeat(t *testing.T) {
 
 // No voter takes over a guest's term, so a retired node could otherwise never catch up again.
 func TestAGuestFetchesFromAnEarlierTerm(t *testing.T) {
-	n, reply := follower(), fetchedEntry(2, Position{2, 2})
+	n, reply := follower(), fetchedEntry(2, Position{Term: 2, Index: 2})
 	reply.Prev, reply.Guest = n.log.last, true
-	if n.Step(reply); n.log.last != (Position{2, 2}) {
+	if n.Step(reply); n.log.last != (Position{Term: 2, Index: 2}) {
 		t.Errorf("its log ends at %v", n.log.last)
 	}
 }
 
 // The learner may have elected the absent partner in that term, whose uncommitted entries come back with it.
 func TestAStandInBeginsAfterItsLearnersTerm(t *testing.T) {
-	n, id := follower(), NewHistoryID(7)
-	n.log.Add(Roster{Term: 2, Index: 2, Seat: 2, Nodes: founders}.entry())
-	n.log.Add(Roster{Term: 2, Index: 3, Seat: 2, Full: true, Nodes: founders}.entry())
+	n, id := follower(), logid.NewHistoryID(7)
+	n.log.Add(rosterEntry(Roster{Term: 2, Index: 2, Seat: 2, Nodes: founders}))
+	n.log.Add(rosterEntry(Roster{Term: 2, Index: 3, Seat: 2, Full: true, Nodes: founders}))
 	n.commit = 2
 	learner := n.Status()
 	learner.Node, learner.Term = 3, 1_000_000
@@ -78,7 +82,7 @@ func TestAStandInBeginsAfterItsLearnersTerm(t *testing.T) {
 // After an override of version 4, the map's consent alone would raise the version only once the replica has recovered.
 func TestAMarkShowsThatTheShardHasLeftVersion4(t *testing.T) {
 	state, nodes := NewState(false), [Size]NodeID{1, 2, 3}
-	state.Version, state.History.ID = 4, FoundingHistory(1)
+	state.Version, state.History.ID = 4, logid.FoundingHistory(1)
 	n := New(Config{Node: 1, Founders: nodes, Incarnation: 1, Knows: NamesNodes, State: state})
 	n.MayUpgrade()
 	if n.Placed(Question{Voids: true}, Row{Mark: Roster{Term: 2, Index: 9, Seat: None, Full: true, Nodes: nodes}}); n.State().Version != NamesNodes {

@@ -1,105 +1,5 @@
 package raft
 
-import (
-	"cmp"
-	"math"
-	"slices"
-)
-
-// A history is one line of a shard's committed entries. A reseed ends it, and begins the next from one replica.
-// Every message, log and store names its history. Replicas of different ones do not hear each other, and only the
-// cluster's map says which is current.
-
-// A HistoryID is compared only for equality. That of a reseed is random. A shard begins with 0.
-type HistoryID uint64
-
-const drawn HistoryID = 1 << 63
-
-// NewHistoryID makes an id of a random number.
-func NewHistoryID(random uint64) HistoryID { return HistoryID(random) | drawn }
-
-// IsFounding reports whether no reseed has begun the history. See version4.go for those other than 0.
-func (id HistoryID) IsFounding() bool { return id&drawn == 0 }
-
-// A History is what a replica knows of its own.
-type History struct {
-	ID HistoryID `json:",omitzero"`
-	// LostAt is when the shard last gave up what it may have saved, in milliseconds, and LostBy the history which
-	// that began. Both are 0 if it never has.
-	LostAt int64     `json:",omitzero"`
-	LostBy HistoryID `json:",omitzero"`
-	// Founding is the one that it descends from.
-	Founding Founding `json:",omitzero"`
-}
-
-// named returns a history that continues h with no loss.
-func (h History) named(id HistoryID) History { return History{id, h.LostAt, h.LostBy, h.Founding} }
-
-// learn completes h, which a disk without its log knows only by id.
-func (h *History) learn(same History) {
-	if same.LostAt > h.LostAt {
-		h.LostAt, h.LostBy = same.LostAt, same.LostBy
-	}
-	if !h.ID.IsFounding() { // all foundings begin with the same id
-		h.Founding = cmp.Or(h.Founding, same.Founding)
-	}
-}
-
-// An Ancestor is an earlier history. The current one continues its entries through an index.
-type Ancestor struct {
-	ID      HistoryID
-	Through uint64
-	// Branch is that of the first store that a reseed has adopted since, if any.
-	Branch Position `json:",omitzero"`
-	// Lossless says that every reseed since has been.
-	Lossless bool `json:",omitzero"`
-}
-
-// Everything is the Through of a history that is continued whole.
-const Everything = math.MaxUint64
-
-// A Row is what the map records of a shard.
-type Row struct {
-	// Founding is the shard's, and GivenUp holds those others that an operator has decided against.
-	Founding Founding   `json:",omitzero"`
-	GivenUp  []Founding `json:",omitempty"`
-	// Reseed began the current history. It is zero while the shard has its founding one.
-	Reseed Reseed `json:",omitzero"`
-	// Ancestors begins with the seed's history.
-	Ancestors []Ancestor `json:",omitempty"`
-	// Mark is the last committed roster that the shard has reported. No replica recovers with a log that ends before it.
-	Mark Roster `json:",omitzero"`
-}
-
-// IsCurrent reports whether the shard is in a history.
-func (r Row) IsCurrent(id HistoryID) bool {
-	return id == r.Reseed.History.ID || id.IsFounding() && r.Reseed.History.ID.IsFounding()
-}
-
-// Continues returns the index through which the current history continues an earlier one.
-// It knows no history that began after this copy of the map was made.
-func (r Row) Continues(id HistoryID) (through uint64, known bool) {
-	for _, a := range r.Ancestors {
-		if a.ID == id {
-			return a.Through, true
-		}
-	}
-	return 0, id.IsFounding()
-}
-
-// least returns the position that a log must reach. A rebuilt map may know only that the shard has been founded.
-func (r Row) least() Position {
-	if r.Mark.Index == 0 && r.Founding != 0 {
-		return Position{Index: 1}
-	}
-	return r.Mark.Position()
-}
-
-// hasAllOf reports whether the current history has all that an earlier one had committed.
-func (r Row) hasAllOf(id HistoryID) bool {
-	return slices.ContainsFunc(r.Ancestors, func(a Ancestor) bool { return a.ID == id && a.Lossless })
-}
-
 // A Question is what a replica asks the map. The answer is the shard's Row.
 type Question struct {
 	// Voids says that no reseed which is under way may be recorded afterwards.
@@ -134,17 +34,17 @@ func (n *Node) Placed(q Question, row Row) {
 	case wasStopped:
 		n.outcome = Restart
 	case isCurrent && n.state.Frozen == 0:
-		n.state.History.learn(row.Reseed.History)
+		n.state.History.Learn(row.Reseed.History)
 		for seat := range n.peers {
 			n.peers[seat].isStranger = false // it is for them to ask
 		}
-		if row.Mark.isNamed() { // all its peers may have disks from before that version too
+		if row.Mark.IsNamed() { // all its peers may have disks from before that version too
 			n.agreeOnVersion(NamesNodes)
 		}
 		n.begin(row.Reseed)
 		n.learnRoster(row.Mark)
 		n.recovery.asked = n.recovery.asked || q.Voids
-		if mark := row.least(); n.recovery.mark.Less(mark) {
+		if mark := row.Least(); n.recovery.mark.Less(mark) {
 			n.recovery.mark = mark
 		}
 		n.reseat()
@@ -165,7 +65,7 @@ func (n *Node) Placed(q Question, row Row) {
 		n.outcome = LogGivenUp
 	case n.reach() <= through || n.isSeedOf(row.Reseed):
 		n.join(row.Reseed)
-	case row.hasAllOf(n.state.History.ID): // the seed should have had all that it has
+	case row.HasAllOf(n.state.History.ID): // the seed should have had all that it has
 		n.outcome = Contradicted
 	default:
 		n.outcome = GivenUp
@@ -222,7 +122,7 @@ func (n *Node) sharesHistory(m Message) bool {
 		p.history, p.term, p.isStranger = m.History.ID, m.Term, !shares
 	}
 	if shares {
-		own.learn(m.History)
+		own.Learn(m.History)
 		n.learnOldOverride(m)
 	}
 	return shares

@@ -54,7 +54,7 @@ func (l Leaps) Forgot() uint64 { return l.forgot }
 // Outline returns the entries before and after each leap, and then the log's last committed one.
 func (l Leaps) Outline(commit Position) (outline []Position) {
 	for _, leap := range l.list() {
-		outline = append(outline, Position{leap.From, leap.Index - 1}, Position{leap.To, leap.Index})
+		outline = append(outline, Position{Term: leap.From, Index: leap.Index - 1}, Position{Term: leap.To, Index: leap.Index})
 	}
 	return slices.DeleteFunc(append(outline, commit), Position.IsAdopted)
 }

@@ -91,7 +91,7 @@ func (n *Node) tend() {
 			nodes[seat] = s.Node
 			n.change(seat, true, nodes)
 		}
-	case last.Out() == None && !last.isNamed() && n.state.Version >= NamesNodes:
+	case last.Out() == None && !last.IsNamed() && n.state.Version >= NamesNodes:
 		n.change(None, true, n.founders)
 	}
 }
@@ -99,7 +99,7 @@ func (n *Node) tend() {
 // MakeWay makes a leader take out the voter whose learner is due. The caller decides whether that learner is sound.
 func (n *Node) MakeWay() {
 	for _, peer := range Peers(n.self) {
-		if n.isDue(peer) && n.lastRoster().isNamed() {
+		if n.isDue(peer) && n.lastRoster().IsNamed() {
 			n.Fence(peer)
 		}
 	}

@@ -42,7 +42,7 @@ func (l *Log) At(index uint64) Position {
 		return l.base.Position
 	}
 	i := len(l.terms) - len(l.termsAfter(index)) - 1
-	return Position{l.terms[i].Term, index}
+	return Position{Term: l.terms[i].Term, Index: index}
 }
 
 // termsAfter returns the first position of each term that begins after an index.

@@ -1,23 +1,5 @@
 package raft
 
-import "fmt"
-
-// Size is the number of seats. They are numbered from 0, and a replica is known to its peers by its seat.
-const Size = 3
-
-// None stands for no replica.
-const None = -1
-
-// A Position names an entry. Two logs that hold the same position are equal up to it.
-type Position struct{ Term, Index uint64 }
-
-// Less reports whether a log that ends at p is worse than one that ends at q.
-func (p Position) Less(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
-}
-
-func (p Position) String() string { return fmt.Sprintf("%d/%d", p.Term, p.Index) }
-
 // An EntryKind says what an entry does. The values are stored on disk.
 type EntryKind uint8
 

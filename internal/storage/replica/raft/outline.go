@@ -33,7 +33,7 @@ func (o *Outline) Entries(after Position, through uint64) (entries []Entry) {
 		e := Entry{Position: log.At(index), Kind: Command}
 		if r := log.rosterAt(index); r.Index == index {
 			r.Term = e.Term // version 4 keeps none
-			e = r.entry()
+			e = rosterEntry(r)
 		}
 		entries = append(entries, e)
 	}

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // This file has a shard's dealings with the map, as packages replica and override have them.
 
-func (s *shard) row() placer.Row { return s.placers.Rows[0] }
+func (s *shard) row() clustermap.Row { return s.placers.Rows[0] }
 
 // A question is on its way to the map, or back.
 type question struct {
@@ -32,7 +34,7 @@ func (s *shard) ask(r *replica, givesUp bool) *question {
 }
 
 func (s *shard) serve(q *question) {
-	s.placers.Apply(placer.Request{Voids: q.Voids})
+	s.placers.Apply(clustermap.Update{Voids: q.Voids})
 	q.reply, q.answered = placer.Reply{Row: s.row(), MayUpgrade: s.placers.IsOpen}, true
 }
 
@@ -63,16 +65,16 @@ func (s *shard) consult(r *replica, givesUp bool) bool {
 }
 
 // reportOf returns what a replica could tell the map, or nil.
-func reportOf(r *replica) *placer.Report {
+func reportOf(r *replica) *clustermap.Report {
 	if !r.hasRecovered() || r.node.Roster().Term == 0 {
 		return nil
 	}
-	return &placer.Report{History: r.disk.state.History, Roster: r.node.Roster()}
+	return &clustermap.Report{History: r.disk.state.History, Roster: r.node.Roster()}
 }
 
 // A reseed is under way.
 type reseed struct {
-	placer.Record
+	clustermap.Record
 	// frozen and disks hold, by seat, what those that take part have said and what they had then.
 	frozen [raft.Size]raft.Disk
 	disks  [raft.Size]disk
@@ -83,8 +85,8 @@ type reseed struct {
 // newReseed notes the row's revision.
 func (s *shard) newReseed() *reseed {
 	s.incarnations++
-	r := &reseed{Record: placer.Record{Revision: s.row().Revision}}
-	r.Reseed.History.ID = raft.NewHistoryID(s.incarnations * 0x9E3779B97F4A7C15)
+	r := &reseed{Record: clustermap.Record{Revision: s.row().Revision}}
+	r.Reseed.History.ID = logid.NewHistoryID(s.incarnations * 0x9E3779B97F4A7C15)
 	return r
 }
 
@@ -167,7 +169,7 @@ func (s *shard) decide(r *reseed, nodes [raft.Size]raft.NodeID, salvages bool) {
 
 // record delivers a reseed's record, and reports whether the map has taken it.
 func (s *shard) record(r *reseed) bool {
-	s.placers.Apply(placer.Request{Record: &r.Record})
+	s.placers.Apply(clustermap.Update{Record: &r.Record})
 	if !s.row().IsCurrent(r.Reseed.History.ID) {
 		return false
 	}

@@ -119,7 +119,7 @@ func (p *promises) beginHistory(r *reseed, seed *disk) {
 		}
 	}
 	require(next.end().Position == after, "the history begins after %v, and its seed ends at %v", after, next.end().Position)
-	next.add(r.Reseed.Roster.Entry())
+	next.add(raft.RosterEntry(r.Reseed.Roster))
 	next.first, next.losses = after.Index+1, p.current.losses
 	if next.copied = parent.copied; r.Reseed.Salvages {
 		next.copied = next.first

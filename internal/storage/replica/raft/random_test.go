@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -118,7 +119,7 @@ func newWalk(seed uint64) *walk {
 		state.Version = 4
 	}
 	if isOld && w.oneIn(2) { // it has had an override
-		state.History.ID = raft.FoundingHistory(1)
+		state.History.ID = logid.FoundingHistory(1)
 		state.Term = uint64(state.History.ID)
 	}
 	w.shard = newShard(state)
@@ -328,7 +329,7 @@ func (w *walk) thaw(r *replica) { w.talkToMap(r, true) }
 
 func (w *walk) report(r *replica) {
 	if report := reportOf(r); report != nil {
-		w.deliver(false, func() { w.placers.Apply(placer.Request{Report: report}) })
+		w.deliver(false, func() { w.placers.Apply(clustermap.Update{Report: report}) })
 	}
 }
 

@@ -1,6 +1,10 @@
 package raft
 
-import "slices"
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/logid"
+)
 
 // Raft trusts a disk to keep every vote and every entry that it acknowledged. A replica cannot tell an old
 // copy of its disk from the current one, so at every start it assumes that it may have lost some.
@@ -164,7 +168,7 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		return nil, MapAway
 	case isCold && !n.hasAskedAround(): // those may yet show two bad disks
 		return nil, NoObstacle
-	case best.Less(r.mark), Era(r.saved.Term) >= Era(n.state.Term) && best.Less(r.saved):
+	case best.Less(r.mark), logid.Era(r.saved.Term) >= logid.Era(n.state.Term) && best.Less(r.saved):
 		return nil, TwoLost
 	default:
 		return sources, NoObstacle
@@ -250,7 +254,7 @@ func (n *Node) believe(voucher Status) ([]Status, Obstacle) {
 	case n.state.Version < NamesNodes:
 	case !n.hasAskedAround():
 		return nil, NoObstacle
-	case Era(latest) > Era(voucher.Term):
+	case logid.Era(latest) > logid.Era(voucher.Term):
 		return nil, TwoLost
 	}
 	return []Status{voucher}, NoObstacle

@@ -3,6 +3,8 @@ package raft
 import (
 	"cmp"
 	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/logid"
 )
 
 // A shard that cannot commit goes on by a reseed:
@@ -13,42 +15,6 @@ import (
 //  4. Every replica that hears of the record joins the new history, or is given up.
 //
 // One of a pair loses nothing by that: see stand_in.go. In any other case an operator must accept a loss.
-
-// eraTerms separates the terms after a loss from any that an absent replica can have reached.
-const eraTerms = 1 << 32
-
-// Era returns how many times the shard had given up entries before a term.
-func Era(term uint64) uint64 { return term / eraTerms }
-
-// Undoes reports whether p has a later term than a committed position, and yet cannot follow it in any log.
-// Only an override may do that, and it begins an era. So p is from replicas that have gone on from old disks.
-func (p Position) Undoes(committed Position) bool {
-	return p.Term > committed.Term && p.Index <= committed.Index && Era(p.Term) == Era(committed.Term)
-}
-
-// IsAdopted reports whether p is the end of a store that was ahead of every log when it became a seed.
-// Nobody knows that entry's term. It gets the last one before an era, which no leader reaches.
-func (p Position) IsAdopted() bool { return p.Term%eraTerms == eraTerms-1 }
-
-// A Reseed is the start of a history.
-type Reseed struct {
-	History History
-	// Seed is the replica whose entries the history takes over, through After.
-	Seed  NodeID
-	After Position
-	// Roster is the entry that follows. The record commits it.
-	Roster Roster
-	// Through is the last index that a disk from before may have taken for committed, and still be kept.
-	Through uint64
-	// Branch is that of an adopted store. Only a disk of the same branch is known to have no other entries.
-	Branch Position `json:",omitzero"`
-	// Lossless says that the history has all that the one before had committed.
-	Lossless bool `json:",omitzero"`
-	// Salvages says that the seed's store gives up damaged samples. The others copy that store.
-	Salvages bool `json:",omitzero"`
-	// Modulus is that which an operator's override has taken the shard to have. A seed may be from before that cut.
-	Modulus int `json:",omitzero"`
-}
 
 // A Disk is what a frozen replica holds.
 type Disk struct {
@@ -103,13 +69,13 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 			r.Roster.Seat, r.Roster.Full = seat, false
 			continue
 		}
-		latest, present = max(latest, d.Term, d.Saved.Term, d.History.ID.firstTerm()), append(present, d)
+		latest, present = max(latest, d.Term, d.Saved.Term, d.History.ID.FirstTerm()), append(present, d)
 	}
 	present = slices.DeleteFunc(present, func(d Disk) bool { return d.History.Founding.Excludes(h.Founding) })
 	parent = slices.MaxFunc(present, func(a, b Disk) int { return a.compareHistory(b, row) }).History.ID
-	present = slices.DeleteFunc(present, func(d Disk) bool { return !d.History.ID.isBranchOf(parent) })
+	present = slices.DeleteFunc(present, func(d Disk) bool { return !d.History.ID.IsBranchOf(parent) })
 
-	first := (Era(latest) + 1) * eraTerms
+	first := (logid.Era(latest) + 1) * logid.EraTerms
 	seed, through := bestLog(present)
 	for !seed.hasStore() && (salvages || !slices.ContainsFunc(present, func(d Disk) bool { return d.canRefill(seed, through) })) {
 		useless := &present[slices.IndexFunc(present, func(d Disk) bool { return d.Node == seed.Node })]
@@ -120,7 +86,7 @@ func Override(row Row, h History, nodes [Size]NodeID, disks [Size]Disk, salvages
 	if ahead := longestStore(present); ahead.Store > seed.Last.Index {
 		seed, r.Branch = ahead, cmp.Or(ahead.Branch, trunk)
 		// No log has that entry, so a disk that is just as far could not show that it has the same.
-		r.Seed, r.After, r.Through = seed.Node, Position{first - 1, seed.Store}, seed.Store-1
+		r.Seed, r.After, r.Through = seed.Node, Position{Term: first - 1, Index: seed.Store}, seed.Store-1
 	}
 	// Beyond the commit, a store that was refilled or mended may have other entries than the log beside it.
 	isBeyond := max(seed.Store, seed.Mended) > through
@@ -150,7 +116,7 @@ func (d Disk) compareHistory(other Disk, row Row) int {
 		}
 	}
 	return cmp.Or(cmp.Compare(rank(d), rank(other)),
-		cmp.Compare(max(d.Last.Term, d.History.ID.firstTerm()), max(other.Last.Term, other.History.ID.firstTerm())),
+		cmp.Compare(max(d.Last.Term, d.History.ID.FirstTerm()), max(other.Last.Term, other.History.ID.FirstTerm())),
 		cmp.Compare(d.Last.Index, other.Last.Index))
 }
 
@@ -183,7 +149,7 @@ func (d Disk) holds(p Position) bool { return p.Index <= d.Last.Index && d.at(p.
 func (d Disk) at(index uint64) Position {
 	for _, first := range slices.Backward(d.Terms) {
 		if first.Index <= index {
-			return Position{first.Term, index}
+			return Position{Term: first.Term, Index: index}
 		}
 	}
 	return Position{}
@@ -225,7 +191,7 @@ func (n *Node) begin(r Reseed) {
 		n.enterTerm(first.Term)
 	}
 	if !n.log.Holds(first) {
-		n.add(r.Roster.entry())
+		n.add(rosterEntry(r.Roster))
 	}
 	n.commitTo(first.Index)
 	n.state.Seeds = false

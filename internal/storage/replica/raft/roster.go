@@ -23,48 +23,14 @@ import (
 // That holds only if A has not let C stand in for B, which A must ask the map. Three machines cannot keep a map that
 // allows both, so their pairs are fixed: nobody stands in. One of such a pair then speaks for the shard all alone.
 
-// A NodeID names a node. It is never 0.
-type NodeID uint64
-
-// A Roster is what an entry has made of the seats. The zero value is the one with which a shard begins.
-type Roster struct {
-	// Term and Index are those of the entry. Version 4 keeps no Term.
-	Term  uint64 `json:",omitzero"`
-	Index uint64
-	// Seat is the one that the entry has taken out, or with Full has filled. It is None if no seat has changed so.
-	Seat int  `json:"Replica"`
-	Full bool `json:"Lifts"`
-	// Fixed says that nobody may stand in for one of this pair.
-	Fixed bool `json:",omitzero"`
-	// Nodes is zero until version 5 has named them. They are the Founders until then.
-	Nodes    [Size]NodeID `json:",omitzero"`
-	Founding Founding     `json:",omitzero"`
-}
-
-// Position returns that of the roster's entry.
-func (r Roster) Position() Position { return Position{r.Term, r.Index} }
-
-// Out returns the seat that is out, or None.
-func (r Roster) Out() int {
-	if r.Index == 0 || r.Full {
-		return None
-	}
-	return r.Seat
-}
-
-func (r Roster) isNamed() bool { return r.Nodes != [Size]NodeID{} }
-
-// IsFixed reports whether r is a pair for which nobody may stand in. Every pair of version 4 is.
-func (r Roster) IsFixed() bool { return r.Out() != None && (r.Fixed || !r.isNamed()) }
-
 // The second byte of a roster's data.
 const fullFlag, fixedFlag = 1, 2
 
-// entry returns the one that makes r the roster.
-func (r Roster) entry() Entry {
+// rosterEntry returns the entry that makes r the roster.
+func rosterEntry(r Roster) Entry {
 	e := Entry{Position: r.Position(), Kind: Fence, Replica: r.Seat}
 	switch {
-	case r.isNamed():
+	case r.IsNamed():
 		e.Kind, e.Replica, e.Data = Seats, 0, []byte{byte(r.Seat - None), 0}
 		if r.Full {
 			e.Data[1] = fullFlag
@@ -123,7 +89,7 @@ func (s *seating) lastRoster() Roster { return s.log.rosterAt(s.log.last.Index) 
 func (s *seating) Roster() Roster { return s.log.rosterAt(s.commit) }
 
 func (s *seating) nodesOf(r Roster) [Size]NodeID {
-	if r.isNamed() {
+	if r.IsNamed() {
 		return r.Nodes
 	}
 	return s.founders
@@ -201,7 +167,7 @@ func (n *Node) change(seat int, full bool, nodes [Size]NodeID) bool {
 		r.Nodes, r.Fixed = nodes, n.fixesPairs && !full
 		r.Founding = cmp.Or(n.state.History.Founding, n.newFounding)
 	}
-	n.append(r.entry())
+	n.append(rosterEntry(r))
 	n.reseat()
 	return true
 }
@@ -230,7 +196,7 @@ func (s *seating) learnRoster(r Roster) {
 		s.newest = r
 	}
 	// Whoever committed it may have lost its disk since, and without this nobody could lead.
-	if s.newest.isNamed() && s.log.Holds(s.newest.Position()) {
+	if s.newest.IsNamed() && s.log.Holds(s.newest.Position()) {
 		s.commitTo(s.newest.Index)
 	}
 }

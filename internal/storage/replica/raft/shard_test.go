@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -22,7 +22,7 @@ type shard struct {
 	batch int
 	// forgetful says that no writer remembers what it was told.
 	forgetful bool
-	placers   placer.Map
+	placers   clustermap.Map
 	// foundings holds all that may have been committed.
 	foundings []raft.Founding
 	promises
@@ -120,7 +120,7 @@ type call struct {
 
 // newShard returns the founders, with new disks, and stopped.
 func newShard(state raft.State) *shard {
-	s := &shard{batch: 100, promises: newPromises(), placers: placer.Map{IsOpen: true}}
+	s := &shard{batch: 100, promises: newPromises(), placers: clustermap.Map{IsOpen: true}}
 	for seat := range raft.Size {
 		s.addNode(seat).disk = disk{state: state, store: store{history: state.History.ID}}
 	}

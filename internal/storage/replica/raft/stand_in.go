@@ -13,7 +13,7 @@ func (n *Node) StandIn() int {
 	if n.role == Recovering || seat == None || seat == n.self || n.Needed() > 0 {
 		return None
 	}
-	if !n.Roster().isNamed() || n.hasFixedPair() { // a replica may recover from the partner alone
+	if !n.Roster().IsNamed() || n.hasFixedPair() { // a replica may recover from the partner alone
 		return None
 	}
 	s, heard := n.candidate(seat)
@@ -37,7 +37,7 @@ func (n *Node) FreezeAsSeed(id HistoryID) (_ Reseed, ok bool) {
 	n.Freeze(id)
 	n.Greet(seat)
 	return Reseed{
-		History: n.state.History.named(id), Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
+		History: n.state.History.WithID(id), Seed: n.id, After: last, Roster: roster, Through: last.Index, Lossless: true,
 	}, true
 }
 

@@ -1,27 +1,16 @@
-package placer
+package clustermap
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/placer/register"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
-
-// Adopt makes a layout from the map the node's own, unless it has a later one.
-func (c *Client) Adopt(l topology.Layout) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t := c.Topology.Snapshot(); l.Supersedes(t.Layout()) {
-		_ = c.Topology.Replace(t.With(l)) // it has the same settings
-	}
-}
 
 // Relayout changes the layout.
 func (m *Map) Relayout(change func(*topology.Layout)) {
@@ -50,35 +39,36 @@ func (m *Map) admit(spare *topology.Node) {
 	}
 }
 
-func (m *Map) isBehind(known topology.Layout) bool {
+// IsBehind reports whether a node knows a later layout of this map than the map itself has.
+func (m *Map) IsBehind(known topology.Layout) bool {
 	return known.Origin == m.Origin && known.Revision > m.Layout.Revision
 }
 
-// catchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
+// CatchUp gives a map that has been rebuilt, or put back to a copy, the later layout that its node knows.
 // The shards that have moved thus get their foundings back.
-func (m *Map) catchUp(known topology.Layout) {
-	if !m.isBehind(known) {
+func (m *Map) CatchUp(known topology.Layout) {
+	if !m.IsBehind(known) {
 		return
 	}
 	m.Layout = known
 	for shard, at := range known.SeatedAt {
-		if row, founding := m.Rows[shard], raft.Founding(at.Founding); row.Founding != founding {
-			row.Row, row.Revision = raft.Row{Founding: founding}, row.Revision+1
+		if row, founding := m.Rows[shard], logid.Founding(at.Founding); row.Founding != founding {
+			row.Row, row.Revision = logid.Row{Founding: founding}, row.Revision+1
 			m.setRow(shard, row)
 		}
 	}
 }
 
-// followMarks gives each seat to the node that its shard has last reported there. After catchUp a mark may be
+// FollowMarks gives each seat to the node that its shard has last reported there. After CatchUp a mark may be
 // older than the layout. It would then seat nodes that have been emptied since, and an override would begin from those.
 // Or the mark may be of another line than the layout, and then only an operator can choose.
-func (m *Map) followMarks(t *topology.Topology) {
+func (m *Map) FollowMarks(t *topology.Topology) {
 	if l := t.Layout(); l.Origin != m.Layout.Origin || l.Revision != m.Layout.Revision {
 		t = t.With(m.Layout)
 	}
 	for shard, row := range m.Rows {
 		at := m.Layout.SeatedAt[shard]
-		seated := raft.Position{Term: at.Term, Index: at.Index}
+		seated := logid.Position{Term: at.Term, Index: at.Index}
 		if row.Mark.Term == 0 || shard >= t.Shards || row.Mark.Position().Less(seated) || row.Mark.Position().Undoes(seated) {
 			continue
 		}
@@ -104,10 +94,10 @@ func (m *Map) followMarks(t *topology.Topology) {
 	}
 }
 
-// preferMarks has the map's marks decide the seats, whichever line the layout is from.
+// PreferMarks has the map's marks decide the seats, whichever line the layout is from.
 // Layouts spread by their revision, and an absent node may have any of the other line's. So that leaps to the time,
 // which no count of changes reaches, and which puts an operator's later choice above an earlier one.
-func (m *Map) preferMarks() {
+func (m *Map) PreferMarks() {
 	m.Relayout(func(l *topology.Layout) {
 		l.Revision = max(l.Revision, uint64(time.Now().UnixMilli()))
 		for shard := range l.SeatedAt {
@@ -117,34 +107,3 @@ func (m *Map) preferMarks() {
 		}
 	})
 }
-
-// Out returns the seat that the shard has last reported to be out, or raft.None.
-func (m *Map) Out(shard int) int {
-	if row, ok := m.Rows[shard]; ok {
-		return row.Mark.Out()
-	}
-	return raft.None
-}
-
-// Change takes edit through a round of this node's, and returns the map as that has left it.
-// edit may be called more than once, each time on a new copy.
-func (p *Placer) Change(ctx context.Context, edit func(*Map)) (Map, error) {
-	o, err := p.change(ctx, register.Change{}, edit)
-	return o.Map, err
-}
-
-// Accepted returns the last map that this node has accepted, if any. It may never be chosen, so only a Change may act on it.
-// All callers share it, and none may change it.
-func (p *Placer) Accepted() (_ Map, ok bool) {
-	v, _ := p.member.Accepted()
-	m, err := p.coder.decode(v.Data)
-	return m, err == nil
-}
-
-// AwaitLead returns true once the node Leads, or false if ctx ends first.
-func (p *Placer) AwaitLead(ctx context.Context) bool {
-	return p.tender.awaitLead(ctx, p.tender.cameToLead)
-}
-
-// Leads reports whether this node is the first placer that answers.
-func (p *Placer) Leads() bool { return p.tender.leads.Load() }

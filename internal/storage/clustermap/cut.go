@@ -1,19 +1,19 @@
-package placer
+package clustermap
 
 import (
 	"maps"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/logid"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // A Cut is the news that a shard has split off another. Two of the parent's voters must know it to be committed.
 type Cut struct {
 	Parent, Child int
 	// In is the history of the parent's replica that tells of it.
-	In    raft.HistoryID
-	Birth raft.Reseed
+	In    logid.HistoryID
+	Birth logid.Reseed
 	// Heirs names the nodes of its roster, and Incarnations are the processes that have said that they hold the data.
 	Heirs        [topology.Replicas]string
 	Incarnations [topology.Replicas]uint64
@@ -29,7 +29,7 @@ func (m *Map) recordCut(c Cut) {
 	if !parent.IsCurrent(c.In) || parent.Founding.Excludes(c.Birth.History.Founding) || row.Reseed.History.ID != 0 {
 		return
 	}
-	row.Row = raft.Row{Founding: c.Birth.History.Founding, Reseed: c.Birth, Mark: c.Birth.Roster}
+	row.Row = logid.Row{Founding: c.Birth.History.Founding, Reseed: c.Birth, Mark: c.Birth.Roster}
 	row.Revision, row.Lineage, row.Incarnations = row.Revision+1, row.Lineage.With(parent.Lineage), c.Incarnations
 	m.setRow(c.Child, row)
 	if _, isSeated := m.Layout.Seats[c.Child]; isSeated {
@@ -46,6 +46,6 @@ func (m *Map) recordCut(c Cut) {
 
 // Appoint makes some nodes the heirs of a shard's next child. They ask for its lineage when they start.
 func (m *Map) Appoint(parent, child int, heirs [topology.Replicas]string) {
-	m.Apply(Request{Shard: child, Lineage: m.Rows[parent].Lineage})
+	m.Apply(Update{Shard: child, Lineage: m.Rows[parent].Lineage})
 	m.Relayout(func(l *topology.Layout) { l.Heirs[child] = heirs })
 }

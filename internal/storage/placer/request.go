@@ -1,0 +1,52 @@
+package placer
+
+import (
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/clustermap"
+)
+
+// A Request reads a shard's row, and may change it first. Repeating one is harmless.
+type Request struct {
+	Shard int
+	// Voids raises the row's revision.
+	Voids  bool               `json:",omitzero"`
+	Report *clustermap.Report `json:",omitzero"`
+	Record *clustermap.Record `json:",omitzero"`
+	Cut    *clustermap.Cut    `json:",omitzero"`
+	// Upgrades asks whether the shard may go on to version 5. It may as soon as the map exists.
+	Upgrades bool `json:",omitzero"`
+	// Spare is one that may be new to the cluster.
+	Spare *topology.Node `json:",omitzero"`
+	// Layout is the revision that the asker has, and AddedSum that layout's. The Client sets them.
+	Layout, AddedSum uint64 `json:",omitzero"`
+	// Lineage raises the row's.
+	Lineage clustermap.Lineage `json:",omitzero"`
+	// Tokens are those that the map lacks, if any. The Client sets it.
+	Tokens TokenExchange `json:",omitzero"`
+	// Detours says that one of the shard's machines may be slow or absent, so that the client asks those last.
+	Detours bool `json:"-"`
+	// InCrowd says that every storage node may be asking the same now, so that a placer's silence means little at first.
+	InCrowd bool `json:"-"`
+}
+
+// A Reply answers a Request.
+type Reply struct {
+	Origin  uint64
+	Row     clustermap.Row
+	Placers []string
+	// MayUpgrade answers Upgrades. Only placers of release 94bc2de8 ever refuse, while a query server is silent.
+	MayUpgrade bool `json:",omitzero"`
+	// Layout is set if it is later than the asker's.
+	Layout *topology.Layout `json:",omitzero"`
+	Tokens TokenExchange    `json:",omitzero"`
+}
+
+// applyTo makes the request's changes.
+func (req Request) applyTo(m *clustermap.Map) {
+	if len(req.Tokens.Tokens) > 0 {
+		m.Tokens = m.Tokens.Union(req.Tokens.Tokens)
+	}
+	m.Apply(clustermap.Update{
+		Shard: req.Shard, Voids: req.Voids, Report: req.Report, Record: req.Record, Lineage: req.Lineage, Cut: req.Cut, Spare: req.Spare,
+	})
+}
