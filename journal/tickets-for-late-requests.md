@@ -48,12 +48,12 @@ A command first fetches a ticket from `/api/v1/admin/ticket`, and sends it as `X
 
 | It has | Which is checked |
 |---|---|
-| The id of the map's last order | In the round that records a token, drain, hold, machine or growth. Each of those draws a new id, even if it changes nothing else. |
+| The id of the map's last order | In the round that records a token, drain, hold, machine or growth: no order since may have had the same subject. Each order draws a new id, even if it changes nothing else. |
 | The sum of the revisions of the request's shards | Before an override, and after an acknowledgement has gathered the losses. Every override raises it. |
 | A hash of the troubles: those of its shards that do not serve, and a map without a quorum | With the revisions, which cannot rise while the map is down. Only those two routes get it, since a survey takes seconds. |
 | The time | On arrival, against a minute. That stops the copy of a command which failed, and which nothing has followed. |
 
-A refusal is a 428 with a new ticket. A command that still runs takes that and goes on, so commands side by side, and clocks that differ, only cost a round trip. The ticket has its own header, so that no script which repeats edits renews it by accident.
+A refusal is a 428 with a new ticket. A command that still runs takes that and goes on, so clocks that differ only cost a round trip. The ticket has its own header, so that no script which repeats edits renews it by accident.
 
 `drain`, `grow` and `machine remove` waited by giving their order again. Their later requests now only check that it still stands.
 
@@ -63,4 +63,17 @@ A refusal is a 428 with a new ticket. A command that still runs takes that and g
 | A condition for each kind of request | Ten mechanisms, and a hold that was lifted looks like one that was never given. |
 | An id for overrides too | A server that reaches the placers only through another can override, but can make no round of its own. |
 
-A request without a ticket is taken as before, since cbf88cf3's commands send none. A node of that release drops the id when it rewrites the map. So a ticket without one counts for nothing: its request only draws an id, and gets a new ticket.
+A request without a ticket gets 428. It was taken while cbf88cf3, whose commands sent none, had to run beside new servers.
+Before the first order, the map's origin stands in for the id, so that `curl` always needs just two requests. A ticket with the id 0 comes from a server that could not read the map, and is never valid.
+
+### Commands side by side
+
+At first every order voided all other tickets, and we guessed that this would only cost a round trip. But of n commands only one wins each round, so the work grows with n², and [most of 200 gave up](bugs/admin-commands-side-by-side-starved.md).
+
+| Option | Verdict |
+|---|---|
+| Only let the client wait longer | The work stays quadratic, and commands of 94bc2de8 would still give up. |
+| A last id for each machine and token | It grows for ever, and a node of 94bc2de8 that drops the field would make old tickets valid again. |
+| **The map keeps its last 128 orders, each with checksums of its subjects** | Kept. The ticket's format is unchanged. If the list does not reach back to the ticket, because it is full or an older node has dropped it, the ticket is void as before. |
+
+Orders about one subject must still go one at a time. The server marks that refusal with `X-Sluice-Overtaken`. The client then pauses for a random, growing time, and does not count it against `--retry-for`, since another order has succeeded.

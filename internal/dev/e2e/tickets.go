@@ -10,7 +10,7 @@ import (
 // AsOperator sends each request once, and so passes a 428 on. The other clients here repeat an edit with its ticket.
 var AsOperator = &http.Client{Transport: asOperator{http.DefaultTransport}}
 
-// WithTickets repeats an edit as the manual says.
+// WithTickets repeats an edit as the manual says. It leaves the ticket of an admin order to the test.
 type WithTickets struct{ http.RoundTripper }
 
 // RoundTrip implements http.RoundTripper.
@@ -18,7 +18,7 @@ func (t WithTickets) RoundTrip(r *http.Request) (*http.Response, error) {
 	for began := time.Now(); ; {
 		response, err := t.RoundTripper.RoundTrip(r)
 		isRepeatable := r.GetBody != nil || r.Body == nil
-		if err != nil || response.StatusCode != http.StatusPreconditionRequired || !isRepeatable || time.Since(began) > Patience {
+		if err != nil || response.Header.Get(writeproto.TicketHeader) == "" || !isRepeatable || time.Since(began) > Patience {
 			return response, err
 		}
 		_ = response.Body.Close() // only its header is needed

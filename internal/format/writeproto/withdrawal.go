@@ -7,6 +7,8 @@ const (
 	TicketHeader = "X-Sluice-Ticket"
 	// AdminTicketHeader is the same for a request that changes the cluster.
 	AdminTicketHeader = "X-Sluice-Admin-Ticket"
+	// OvertakenHeader marks the refusal of such a ticket because another order has succeeded since it was issued.
+	OvertakenHeader = "X-Sluice-Overtaken"
 	// EpochHeader comes with a 503 if the epoch in that name has ended, and holds the one to name next.
 	EpochHeader = "X-Sluice-Epoch"
 )

@@ -4,6 +4,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 
@@ -44,23 +45,47 @@ type Config struct {
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
 	mux.HandleFunc("GET "+TicketPath, cfg.serveTicket)
-	mux.Handle("POST "+OverridePath, handle(cfg, cfg.override))
-	mux.Handle("POST "+AcknowledgePath, handle(cfg, cfg.acknowledge))
-	mux.Handle("POST "+AddMachinePath, handle(cfg, cfg.addMachine))
-	mux.Handle("POST "+JoinPath, handle(cfg, cfg.join))
-	mux.Handle("POST "+RemoveMachinePath, handle(cfg, cfg.removeMachine))
-	mux.Handle("POST "+GrowPath, handle(cfg, cfg.grow))
-	mux.Handle("POST "+GrowPlanPath, handle(cfg, cfg.planGrowth))
-	mux.Handle("POST "+HoldPath, handle(cfg, cfg.hold))
-	mux.Handle("POST "+DrainPath, handle(cfg, cfg.drain))
+	mux.Handle("POST "+OverridePath, handleOrder(cfg, cfg.override))
+	mux.Handle("POST "+AcknowledgePath, handleOrder(cfg, cfg.acknowledge))
+	mux.Handle("POST "+AddMachinePath, handleOrder(cfg, cfg.addMachine))
+	mux.Handle("POST "+JoinPath, handleOrder(cfg, cfg.join))
+	mux.Handle("POST "+RemoveMachinePath, handleOrder(cfg, cfg.removeMachine))
+	mux.Handle("POST "+GrowPath, handleOrder(cfg, cfg.grow))
+	mux.Handle("POST "+GrowPlanPath, handleQuestion(cfg, cfg.planGrowth))
+	mux.Handle("POST "+HoldPath, handleOrder(cfg, cfg.hold))
+	mux.Handle("POST "+DrainPath, handleOrder(cfg, cfg.drain))
 	cfg.registerArchive(mux)
-	mux.Handle("POST "+AddTokenPath, handle(cfg, cfg.addToken))
-	mux.Handle("POST "+LimitTokenPath, handle(cfg, cfg.limitToken))
-	mux.Handle("POST "+RevokeTokenPath, handle(cfg, cfg.revokeToken))
-	mux.Handle("POST "+ListTokensPath, handle(cfg, cfg.listTokens))
+	mux.Handle("POST "+AddTokenPath, handleOrder(cfg, cfg.addToken))
+	mux.Handle("POST "+LimitTokenPath, handleOrder(cfg, cfg.limitToken))
+	mux.Handle("POST "+RevokeTokenPath, handleOrder(cfg, cfg.revokeToken))
+	mux.Handle("POST "+ListTokensPath, handleQuestion(cfg, cfg.listTokens))
 }
 
-func handle[Request, Reply any](cfg Config, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+// handleQuestion serves a route that changes nothing, and so needs no ticket.
+func handleQuestion[Request, Reply any](cfg Config, ask func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+	return handleJSON(cfg, func(_ http.ResponseWriter, r *http.Request, request Request) (Reply, error) {
+		return ask(r.Context(), request)
+	})
+}
+
+// handleOrder serves a route that changes the cluster. A request without a good ticket gets 428, and a new one.
+func handleOrder[Request, Reply any](cfg Config, do func(context.Context, *delivery, Request) (Reply, error)) http.HandlerFunc {
+	return handleJSON(cfg, func(w http.ResponseWriter, r *http.Request, request Request) (reply Reply, _ error) {
+		d, err := deliveryOf(r)
+		if err == nil {
+			reply, err = do(r.Context(), d, request)
+		}
+		if fault.ReasonOf(err) == fault.TicketNeeded {
+			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context(), r.URL.Path, shardsListedIn(request)).String())
+		}
+		if errors.Is(err, errOvertaken) {
+			w.Header().Set(writeproto.OvertakenHeader, "true")
+		}
+		return reply, err
+	})
+}
+
+func handleJSON[Request, Reply any](cfg Config, do func(http.ResponseWriter, *http.Request, Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		memory, err := params.ReadJSON(w, r, cfg.Ledger, &request)
@@ -69,14 +94,7 @@ func handle[Request, Reply any](cfg Config, do func(context.Context, Request) (R
 			return
 		}
 		defer memory.Release()
-		var reply Reply
-		ctx, err := withDelivery(r)
-		if err == nil {
-			reply, err = do(ctx, request)
-		}
-		if fault.ReasonOf(err) == fault.TicketNeeded {
-			w.Header().Set(writeproto.AdminTicketHeader, cfg.issue(r.Context(), r.URL.Path, shardsListedIn(request)).String())
-		}
+		reply, err := do(w, r, request)
 		answer(w, reply, err)
 	}
 }

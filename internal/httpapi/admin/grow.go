@@ -39,23 +39,18 @@ type GrowthPlan struct {
 }
 
 // giveGrowth tries twice, since a spare may just be starting, or the map.
-func (cfg Config) giveGrowth(ctx context.Context, req Growth, isDry bool) (*topology.Topology, error) {
-	give := func() (*topology.Topology, error) {
-		order := heal.Grow(cfg.unusable(ctx), req.Shards)
-		if isDry {
-			return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error { return order(t, new(*m)) })
-		}
-		return cfg.give(ctx, order)
-	}
-	t, err := give()
+func (cfg Config) giveGrowth(ctx context.Context, req Growth, give func(heal.Order) (*topology.Topology, error)) (*topology.Topology, error) {
+	t, err := give(heal.Grow(cfg.unusable(ctx), req.Shards))
 	if fault.Is(err, fault.BadRequest) && timing.Sleep(ctx, reopenTime) {
-		return give()
+		return give(heal.Grow(cfg.unusable(ctx), req.Shards))
 	}
 	return t, err
 }
 
 func (cfg Config) planGrowth(ctx context.Context, req Growth) (GrowthPlan, error) {
-	t, err := cfg.giveGrowth(ctx, req, true)
+	t, err := cfg.giveGrowth(ctx, req, func(order heal.Order) (*topology.Topology, error) {
+		return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error { return order(t, new(*m)) })
+	})
 	if err != nil {
 		return GrowthPlan{}, err
 	}
@@ -80,9 +75,10 @@ func (cfg Config) planGrowth(ctx context.Context, req Growth) (GrowthPlan, error
 	return plan, nil
 }
 
-func (cfg Config) grow(ctx context.Context, req Growth) (Awaited, error) {
+func (cfg Config) grow(ctx context.Context, d *delivery, req Growth) (Awaited, error) {
 	if t := cfg.Topology.Snapshot(); req.Shards != max(t.Shards, t.Layout().Goal) {
-		if _, err := cfg.giveGrowth(ctx, req, false); err != nil {
+		give := func(order heal.Order) (*topology.Topology, error) { return cfg.give(ctx, d, aboutGrowth, order) }
+		if _, err := cfg.giveGrowth(ctx, req, give); err != nil {
 			return Awaited{}, err
 		}
 	}

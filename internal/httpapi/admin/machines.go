@@ -55,12 +55,12 @@ type Awaited struct {
 }
 
 // addMachine hands out the topology that this server has read at its start, and so only if no node has other settings.
-func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, error) {
+func (cfg Config) addMachine(ctx context.Context, d *delivery, machine heal.Machine) (Added, error) {
 	cluster := cfg.Gather(ctx)
 	if err := cluster.CheckSettings(); err != nil {
 		return Added{}, fault.New(fault.BadRequest, "the machine might get stale settings: %v", err)
 	}
-	t, err := cfg.give(ctx, heal.AddDespite(cluster.SilentHosts(), machine))
+	t, err := cfg.give(ctx, d, aboutMachines(machine.Host), heal.AddDespite(cluster.SilentHosts(), machine))
 	if err != nil {
 		return Added{}, err
 	}
@@ -69,15 +69,21 @@ func (cfg Config) addMachine(ctx context.Context, machine heal.Machine) (Added, 
 	return Added{text}, err
 }
 
-func (cfg Config) join(ctx context.Context, servers []*topology.Node) (struct{}, error) {
-	_, err := cfg.give(ctx, heal.Join(servers...))
+func (cfg Config) join(ctx context.Context, d *delivery, servers []*topology.Node) (struct{}, error) {
+	var hosts []string
+	for _, server := range servers {
+		if server != nil { // which the order refuses
+			hosts = append(hosts, server.Host())
+		}
+	}
+	_, err := cfg.give(ctx, d, aboutMachines(hosts...), heal.Join(servers...))
 	return struct{}{}, err
 }
 
 // removeMachine first has the map move away, since a placer that is removed cannot be called.
-func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, error) {
+func (cfg Config) removeMachine(ctx context.Context, d *delivery, req Removal) (Awaited, error) {
 	var nodes []*topology.Node
-	_, err := cfg.give(ctx, func(t *topology.Topology, m *clustermap.Map) error {
+	_, err := cfg.give(ctx, d, aboutMachines(req.Host), func(t *topology.Topology, m *clustermap.Map) error {
 		nodes = t.StorageOn(req.Host)
 		return heal.Vacate(req.Host)(t, m)
 	})
@@ -87,27 +93,27 @@ func (cfg Config) removeMachine(ctx context.Context, req Removal) (Awaited, erro
 	if awaited := cfg.awaited(ctx, nodes); len(awaited.WaitsFor) > 0 {
 		return awaited, nil
 	}
-	if _, err = cfg.change(ctx, heal.Remove(req.Host)); err != nil {
+	if _, err = cfg.change(ctx, d, aboutMachines(req.Host), heal.Remove(req.Host)); err != nil {
 		return Awaited{}, err
 	}
 	cfg.Log.Info("an operator has removed a machine", "host", req.Host)
 	return cfg.awaited(ctx, nil), nil // a root of the first file may keep the map until now
 }
 
-func (cfg Config) hold(ctx context.Context, req Hold) (struct{}, error) {
+func (cfg Config) hold(ctx context.Context, d *delivery, req Hold) (struct{}, error) {
 	now := time.Now()
-	_, err := cfg.give(ctx, heal.Hold(req.Hosts, now, now.Add(time.Duration(req.ForMS)*time.Millisecond)))
+	_, err := cfg.give(ctx, d, aboutMachines(req.Hosts...), heal.Hold(req.Hosts, now, now.Add(time.Duration(req.ForMS)*time.Millisecond)))
 	return struct{}{}, err
 }
 
-func (cfg Config) drain(ctx context.Context, req Drain) (Awaited, error) {
+func (cfg Config) drain(ctx context.Context, d *delivery, req Drain) (Awaited, error) {
 	if req.Undo {
-		_, err := cfg.give(ctx, heal.Undrain(req.Names))
+		_, err := cfg.give(ctx, d, aboutMachines(req.Names...), heal.Undrain(req.Names))
 		return Awaited{}, err
 	}
-	t, err := cfg.give(ctx, heal.DrainDespite(cfg.unusable(ctx), req.Names))
+	t, err := cfg.give(ctx, d, aboutMachines(req.Names...), heal.DrainDespite(cfg.unusable(ctx), req.Names))
 	if fault.Is(err, fault.BadRequest) && timing.Sleep(ctx, reopenTime) {
-		t, err = cfg.give(ctx, heal.DrainDespite(cfg.unusable(ctx), req.Names))
+		t, err = cfg.give(ctx, d, aboutMachines(req.Names...), heal.DrainDespite(cfg.unusable(ctx), req.Names))
 	}
 	if err != nil {
 		return Awaited{}, err

@@ -46,7 +46,7 @@ func (cfg Config) overriding() override.Config {
 	return override.Config{Topology: cfg.Topology.Snapshot(), Network: cfg.Network, Placer: cfg.Placer, Log: cfg.Log, Random: rand.Uint64}
 }
 
-func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridden, error) {
+func (cfg Config) override(ctx context.Context, d *delivery, req OverrideRequest) ([]Overridden, error) {
 	overriding := cfg.overriding()
 	shards, err := req.shards(overriding.Topology)
 	if err != nil {
@@ -62,7 +62,7 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	overriding.LongestPause = timing.StartWatch(ctx, 0).LongestPause
-	if err := cfg.checkShards(ctx, shards); err != nil {
+	if err := cfg.checkShards(ctx, d.ticket, shards); err != nil {
 		return nil, err
 	}
 	verdicts, err := override.Run(ctx, overriding, shards)
@@ -70,14 +70,14 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 }
 
 // acknowledge returns the losses that the shards have named until now.
-func (cfg Config) acknowledge(ctx context.Context, req OverrideRequest) ([]status.Loss, error) {
+func (cfg Config) acknowledge(ctx context.Context, d *delivery, req OverrideRequest) ([]status.Loss, error) {
 	overriding := cfg.overriding()
 	shards, err := req.shards(overriding.Topology)
 	if err != nil {
 		return nil, err
 	}
 	cluster := cfg.Gather(ctx)
-	if err := cfg.checkShards(ctx, shards); err != nil { // afterwards, so that these losses are from before the ticket
+	if err := cfg.checkShards(ctx, d.ticket, shards); err != nil { // afterwards, so that these losses are from before the ticket
 		return nil, err
 	}
 	for _, shard := range cluster.Degraded {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,9 +22,9 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/placer"
 )
 
-// A proxy or a frozen server can deliver a request after its command has sent it again, and has ended. So a command first
-// fetches a ticket, which names the state of the map, and the request counts only in that state.
-// See journal/tickets-for-late-requests.md.
+// A proxy or a frozen server can deliver an order after its command has sent it again, and has ended. So a client first
+// fetches a ticket, which names the last order in the map. The order counts only if no other about the same
+// machine or token has been recorded since. See journal/tickets-for-late-requests.md.
 const (
 	// TicketPath gives a ticket as a string of JSON, for writeproto.AdminTicketHeader. Its parameter "for" names the route.
 	// For an OverrideRequest that lists shards, "shards" has them too, as in 7,12.
@@ -38,8 +38,12 @@ const (
 )
 
 var (
+	errNoTicket = fault.New(fault.BadRequest, "nothing was changed: an order needs a ticket, so that a late copy of it cannot undo another; "+
+		"send it again with the header %s that this answer has", writeproto.AdminTicketHeader).Because(fault.TicketNeeded)
 	errLate = fault.New(fault.Unavailable,
 		"the request may be a late copy, since it is old or the cluster has changed; send it again").Because(fault.TicketNeeded)
+	errOvertaken = fault.New(fault.Unavailable,
+		"the request may be a late copy, since another order has come between; send it again").Because(fault.TicketNeeded)
 	errCalledOff = fault.New(fault.BadRequest, "the order no longer stands: another command has called it off, or the map has lost it")
 )
 
@@ -104,45 +108,80 @@ func (cfg Config) issue(ctx context.Context, route string, listed []int) ticket 
 }
 
 func ticketFor(view placer.View, shards []int) ticket {
-	t := ticket{lastOrder: view.LastOrder, issuedMS: time.Now().UnixMilli()}
+	t := ticket{lastOrder: view.LastOrderID(), issuedMS: time.Now().UnixMilli()}
 	for _, shard := range shards {
 		t.revisions += view.Rows[shard].Revision
 	}
 	return t
 }
 
-// A delivery is one arrival of a request.
+// A delivery is one arrival of an order. Every function that changes the map or overrules a shard takes one.
 type delivery struct {
-	// id becomes the map's LastOrder.
-	id uint64
-	// ticket is nil for a client of release cbf88cf3, and for a request that changes nothing.
-	ticket  *ticket
+	ticket ticket
+	// isGiven says that the request only waits for an order that an earlier one has given.
 	isGiven bool
+	// recorded has the IDs under which this delivery has tried to record its orders. They do not void its own ticket.
+	recorded []uint64
 }
 
-type deliveryKey struct{}
+// deliveryOf fails unless a request has a ticket that is recent.
+func deliveryOf(r *http.Request) (*delivery, error) {
+	text := r.Header.Get(writeproto.AdminTicketHeader)
+	if text == "" {
+		return nil, errNoTicket
+	}
+	var t ticket
+	_, err := fmt.Sscanf(text, ticketFormat, &t.lastOrder, &t.revisions, &t.troubles, &t.issuedMS)
+	if err != nil || time.Since(time.UnixMilli(t.issuedMS)) > ticketLifetime {
+		return nil, errLate
+	}
+	return &delivery{ticket: t, isGiven: r.Header.Get(GivenHeader) != ""}, nil
+}
 
-func withDelivery(r *http.Request) (context.Context, error) {
-	d := delivery{id: rand.Uint64(), isGiven: r.Header.Get(GivenHeader) != ""}
-	if text := r.Header.Get(writeproto.AdminTicketHeader); text != "" {
-		d.ticket = new(ticket)
-		_, err := fmt.Sscanf(text, ticketFormat, &d.ticket.lastOrder, &d.ticket.revisions, &d.ticket.troubles, &d.ticket.issuedMS)
-		if err != nil || time.Since(time.UnixMilli(d.ticket.issuedMS)) > ticketLifetime {
-			return nil, errLate
+// record notes an order about some subjects in the map, unless it might undo another that has come since the ticket.
+func (d *delivery) record(m *clustermap.Map, subjects []string) error {
+	if d.ticket.lastOrder == 0 { // its server could not read the map
+		return errLate
+	}
+	order := clustermap.NewRecentOrder(rand.Uint64(), subjects)
+	mayUndo := func(other clustermap.RecentOrder) bool {
+		return order.MayUndo(other) && !slices.Contains(d.recorded, other.ID)
+	}
+	if !slices.Contains(d.recorded, m.LastOrder) { // otherwise this delivery has passed the check, and nothing has followed
+		if since, isKnown := m.OrdersSince(d.ticket.lastOrder); !isKnown || slices.ContainsFunc(since, mayUndo) {
+			return errOvertaken
 		}
 	}
-	return context.WithValue(r.Context(), deliveryKey{}, d), nil
+	d.recorded = append(d.recorded, order.ID)
+	m.RecordOrder(order)
+	return nil
 }
 
-func deliveryOf(ctx context.Context) delivery {
-	d, _ := ctx.Value(deliveryKey{}).(delivery)
-	return d
+// A topic returns the subjects of an order: the machines or the token that it is about.
+type topic func(*topology.Topology) []string
+
+// aboutMachines takes hosts, or names of nodes, which stand for their hosts.
+func aboutMachines(names ...string) topic {
+	return func(t *topology.Topology) (subjects []string) {
+		for _, name := range names {
+			if subjects = append(subjects, "host "+name); t.Node(name) != nil {
+				subjects = append(subjects, "host "+t.Node(name).Host())
+			}
+		}
+		return subjects
+	}
 }
+
+func aboutToken(name string) topic {
+	return func(*topology.Topology) []string { return []string{"token " + name} }
+}
+
+func aboutGrowth(*topology.Topology) []string { return []string{"growth"} }
 
 // give records a request's order. If the request only waits, give requires that the order still stands.
-func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topology, error) {
-	if !deliveryOf(ctx).isGiven {
-		return cfg.change(ctx, order)
+func (cfg Config) give(ctx context.Context, d *delivery, about topic, order heal.Order) (*topology.Topology, error) {
+	if !d.isGiven {
+		return cfg.change(ctx, d, about, order)
 	}
 	return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error {
 		drained, goal := len(m.Drained), m.Layout.Goal
@@ -153,21 +192,12 @@ func (cfg Config) give(ctx context.Context, order heal.Order) (*topology.Topolog
 	})
 }
 
-// change records an order, unless another has come since the request's ticket.
-func (cfg Config) change(ctx context.Context, order heal.Order) (*topology.Topology, error) {
-	d := deliveryOf(ctx)
-	if d.ticket != nil && d.ticket.lastOrder == 0 { // which dates nothing, since a node of release cbf88cf3 drops the id
-		_, err := cfg.Placer.Change(ctx, func(m *clustermap.Map) { m.LastOrder = cmp.Or(m.LastOrder, d.id) })
-		if err != nil {
-			return nil, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits)
-		}
-		return nil, errLate
-	}
+// change records an order, unless the request's ticket has been voided.
+func (cfg Config) change(ctx context.Context, d *delivery, about topic, order heal.Order) (*topology.Topology, error) {
 	return cfg.round(ctx, func(t *topology.Topology, m *clustermap.Map) error {
-		if d.ticket != nil && m.LastOrder != d.ticket.lastOrder && m.LastOrder != d.id {
-			return errLate
+		if err := d.record(m, about(t)); err != nil {
+			return err
 		}
-		m.LastOrder = d.id
 		return order(t, m)
 	})
 }
@@ -178,11 +208,7 @@ func (cfg Config) round(ctx context.Context, order heal.Order) (*topology.Topolo
 }
 
 // checkShards fails if the map or one of the shards may have another trouble or loss than at the request's ticket.
-func (cfg Config) checkShards(ctx context.Context, shards []int) error {
-	t := deliveryOf(ctx).ticket
-	if t == nil {
-		return nil
-	}
+func (cfg Config) checkShards(ctx context.Context, t ticket, shards []int) error {
 	if now := cfg.issue(ctx, OverridePath, shards); now.revisions != t.revisions || now.troubles != t.troubles {
 		return errLate
 	}

@@ -54,11 +54,13 @@ func unknownToken(name string) error {
 }
 
 // changeTokens records a change in the map, and tells every node. It returns why some could not be told.
-func (cfg Config) changeTokens(ctx context.Context, change func(token.Set) (token.Set, error)) (untold map[string]error, _ error) {
+func (cfg Config) changeTokens(ctx context.Context, d *delivery, name string,
+	change func(token.Set) (token.Set, error),
+) (untold map[string]error, _ error) {
 	if cfg.Placer.Tokens == nil {
 		return nil, errNoCredentials
 	}
-	t, err := cfg.give(ctx, func(_ *topology.Topology, m *clustermap.Map) (err error) {
+	t, err := cfg.give(ctx, d, aboutToken(name), func(_ *topology.Topology, m *clustermap.Map) (err error) {
 		if sender, _ := m.Tokens.Find(token.SenderOf(ctx).Hash()); sender.IsRevoked() { // though this server may not have heard
 			return sender.Refusal()
 		}
@@ -83,22 +85,22 @@ func byRole(t *topology.Topology) (servers, storage []*topology.Node) {
 	return servers, storage
 }
 
-func (cfg Config) addToken(ctx context.Context, t token.Token) (none struct{}, err error) {
+func (cfg Config) addToken(ctx context.Context, d *delivery, t token.Token) (none struct{}, err error) {
 	t.Revision, t.Added, t.Revoked = 0, time.Now().UTC().Truncate(time.Second), time.Time{}
 	t.Rights = slices.Compact(slices.Sorted(slices.Values(t.Rights)))
 	if err := t.Validate(); err != nil {
 		return none, err
 	}
-	if _, err = cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
+	if _, err = cfg.changeTokens(ctx, d, t.Name, func(s token.Set) (token.Set, error) { return s.Add(t) }); err == nil {
 		cfg.Log.Info("an operator has added a token", "token", token.NameOf(ctx), "name", t.Name, "rights", t.Rights.String(),
 			"max_new_series", t.MaxNewSeries, "max_exports", t.MaxExports)
 	}
 	return none, err
 }
 
-func (cfg Config) limitToken(ctx context.Context, req TokenLimits) (none struct{}, err error) {
+func (cfg Config) limitToken(ctx context.Context, d *delivery, req TokenLimits) (none struct{}, err error) {
 	var t token.Token
-	_, err = cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) {
+	_, err = cfg.changeTokens(ctx, d, req.Name, func(s token.Set) (token.Set, error) {
 		named := s.Named(req.Name).Active()
 		if len(named) == 0 {
 			return s, unknownToken(req.Name)
@@ -115,9 +117,9 @@ func (cfg Config) limitToken(ctx context.Context, req TokenLimits) (none struct{
 	return none, err
 }
 
-func (cfg Config) revokeToken(ctx context.Context, req Revocation) (u Unconfirmed, _ error) {
+func (cfg Config) revokeToken(ctx context.Context, d *delivery, req Revocation) (u Unconfirmed, _ error) {
 	var named token.Set
-	untold, err := cfg.changeTokens(ctx, func(s token.Set) (token.Set, error) {
+	untold, err := cfg.changeTokens(ctx, d, req.Name, func(s token.Set) (token.Set, error) {
 		if named = s.Named(req.Name); len(named) == 0 {
 			return s, unknownToken(req.Name)
 		}

@@ -33,6 +33,8 @@ type Map struct {
 	Tokens token.Set        `json:",omitempty"`
 	// LastOrder is drawn anew for each order of an operator, so that a late copy of an earlier one can be refused.
 	LastOrder uint64 `json:",omitzero"`
+	// RecentOrders ends with that order. The slice is never changed.
+	RecentOrders []RecentOrder `json:",omitempty"`
 }
 
 // Clone returns a copy that may be changed. Relayout copies the Layout, and Union the Tokens.

@@ -18,7 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
-// A fakeServer returns a status, and the parts of a body. A part is text, or a pause.
+// A fakeServer returns a status, and the parts of a body. A part is text, or a pause. The last may be the answer's header instead.
 type fakeServer func(*http.Request) (status int, parts []any)
 
 type fakeServers map[string]fakeServer
@@ -27,6 +27,12 @@ func (servers fakeServers) RoundTrip(r *http.Request) (*http.Response, error) {
 	status, parts := servers[r.URL.Host](r)
 	if r.Context().Err() != nil {
 		return nil, context.Cause(r.Context())
+	}
+	var header http.Header
+	if n := len(parts); n > 0 {
+		if header, _ = parts[n-1].(http.Header); header != nil {
+			parts = parts[:n-1]
+		}
 	}
 	body, w := io.Pipe()
 	go func() {
@@ -39,7 +45,7 @@ func (servers fakeServers) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		w.CloseWithError(context.Cause(r.Context()))
 	}()
-	return &http.Response{StatusCode: status, Body: body}, nil
+	return &http.Response{StatusCode: status, Header: header, Body: body}, nil
 }
 
 // withServers runs a test on a simulated clock, and requires it to end within limit.
@@ -129,6 +135,25 @@ func TestAListGoesOnWhenItsServerFreezes(t *testing.T) {
 
 func TestAnOrderLeavesAFrozenServer(t *testing.T) {
 	withServers(t, pingSilence, []fakeServer{frozenServer, answering(`"done"`)}, func(t *testing.T, client *Client) {
+		var answer string
+		if err := client.Order(t.Context(), "/ticket", Form("/order", nil), &answer); err != nil || answer != "done" {
+			t.Errorf("got %q, %v", answer, err)
+		}
+	})
+}
+
+func TestAnOrderOutwaitsThoseThatOvertakeIt(t *testing.T) {
+	const rivals = 200 // which take far longer than the client's patience with failures
+	refusal, refusals := refusing(http.StatusPreconditionRequired, fault.Error{Code: fault.Unavailable, Reason: fault.TicketNeeded}), 0
+	busy := func(r *http.Request) (int, []any) {
+		if refusals++; refusals > rivals {
+			return answering(`"done"`)(r)
+		}
+		time.Sleep(time.Second)
+		status, parts := refusal(r)
+		return status, append(parts, http.Header{writeproto.OvertakenHeader: {"true"}, writeproto.AdminTicketHeader: {"next"}})
+	}
+	withServers(t, rivals*(time.Second+maxOvertakenPause), []fakeServer{answering(`"ticket"`).except("/order", busy)}, func(t *testing.T, client *Client) {
 		var answer string
 		if err := client.Order(t.Context(), "/ticket", Form("/order", nil), &answer); err != nil || answer != "done" {
 			t.Errorf("got %q, %v", answer, err)

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 )
@@ -58,16 +59,58 @@ func TestLateCopiesOfOrdersAreRefused(t *testing.T) {
 	commands.Wait()
 }
 
+// postOrder sends an order as curl would, with a ticket if one is given.
+func postOrder(t *testing.T, c *e2e.Cluster, path, ticket, body string) e2e.Reply {
+	t.Helper()
+	return e2e.Post(t, c.URL+path, http.Header{"Content-Type": {"application/json"}, writeproto.AdminTicketHeader: {ticket}}, []byte(body))
+}
+
 // Nothing tells such a request from a late copy.
 func TestAnOrderWithoutATicketIsRefused(t *testing.T) {
-	knownbug.Expect(t, "the order is taken", func(t *testing.T) {
-		t.Parallel()
-		c := e2e.Up(t, oneShard("--spares", "1")...)
-		header := http.Header{"Content-Type": {"application/json"}}
-		if e2e.Post(t, c.URL+admin.DrainPath, header, []byte(`{"names":["spare-0"]}`)).Status != http.StatusPreconditionRequired {
-			t.Error("the order is taken")
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	for path, body := range map[string]string{
+		admin.DrainPath: `{"names":["spare-0"]}`, admin.HoldPath: `{"hosts":["127.0.0.1"],"for_ms":60000}`,
+		admin.AddMachinePath: `{"host":"127.0.0.2"}`, admin.RemoveMachinePath: `{"host":"127.0.0.1"}`, admin.JoinPath: `[]`,
+		admin.GrowPath: `{"shards":2}`, admin.OverridePath: `{"all":true}`, admin.AcknowledgePath: `{"all":true}`,
+		admin.AddTokenPath: `{}`, admin.LimitTokenPath: `{}`, admin.RevokeTokenPath: `{}`,
+	} {
+		if reply := postOrder(t, c, path, "", body); reply.Status != http.StatusPreconditionRequired || reply.Header.Get(writeproto.AdminTicketHeader) == "" {
+			t.Errorf("%s gets %v", path, reply)
 		}
-	})
+	}
+	// The manual's two requests suffice, also for the cluster's first order.
+	recipe := e2e.Recipe(t, "docs/operating.md", writeproto.AdminTicketHeader)
+	secret, err := os.ReadFile(filepath.Join(c.Dir, "operator.token"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e2e.Tool(t, "curl")
+	environment := []string{"URL=" + c.URL, "SLUICE_TOKEN=" + strings.TrimSpace(string(secret)), "no_proxy=*"}
+	e2e.Shell(t, t.TempDir(), strings.ReplaceAll(recipe, "db7", "127.0.0.1"), environment...).Succeeded()
+}
+
+func TestOnlyAnOrderAboutTheSameMachineVoidsATicket(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, oneShard("--spares", "1")...)
+	const drain = `{"names":["spare-0"]}`
+	add := func(host int) string { return fmt.Sprintf(`{"host":"127.0.1.%d","storage":1}`, host) }
+	ticket := postOrder(t, c, admin.DrainPath, "", drain).Header.Get(writeproto.AdminTicketHeader)
+	for _, step := range []struct {
+		path, body string
+		want       int
+	}{
+		{admin.AddMachinePath, add(1), http.StatusOK},
+		{admin.AddMachinePath, add(2), http.StatusOK},
+		{admin.DrainPath, `{"names":["127.0.0.1"],"undo":true}`, http.StatusOK},
+		{admin.AddMachinePath, add(3), http.StatusOK},
+		{admin.DrainPath, drain, http.StatusPreconditionRequired}, // that node is on that host
+		{admin.RemoveMachinePath, `{"host":"127.0.1.1"}`, http.StatusPreconditionRequired},
+	} {
+		if reply := postOrder(t, c, step.path, ticket, step.body); reply.Status != step.want {
+			t.Errorf("%s with %s gets %v, want %d", step.path, step.body, reply, step.want)
+		}
+	}
 }
 
 func TestALateOverrideOrAcknowledgementSparesALaterLoss(t *testing.T) {
@@ -136,18 +179,12 @@ func TestTheTicketOfAnOverrideEndsOnlyWithTroubleInItsShards(t *testing.T) {
 	})
 }
 
-// A map has no last order at first, and again whenever a node of release cbf88cf3 has rewritten it.
+// A server that cannot read the map issues such a ticket.
 func TestATicketThatNamesNoOrderIsRefused(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, oneShard("--spares", "1")...)
-	request, err := http.NewRequest(http.MethodPost, c.URL+admin.DrainPath, strings.NewReader(`{"names":["spare-0"]}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(writeproto.AdminTicketHeader, fmt.Sprint("0.0.0.", time.Now().UnixMilli()))
-	response, err := e2e.AsOperator.Do(request)
-	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusPreconditionRequired {
-		t.Errorf("the order gets %v: %v", response, err)
+	reply := postOrder(t, c, admin.DrainPath, fmt.Sprint("0.0.0.", time.Now().UnixMilli()), `{"names":["spare-0"]}`)
+	if reply.Status != http.StatusPreconditionRequired {
+		t.Errorf("the order gets %v", reply)
 	}
 }

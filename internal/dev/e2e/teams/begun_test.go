@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/model/token"
 )
@@ -53,9 +55,11 @@ func TestARequestThatWasBegunBeforeARevocationChangesNothing(t *testing.T) {
 	leaver := r.add("leaver", "admin")
 	header, write := e2e.Samples{{Name: "late", Time: time.Now().UnixMilli()}: 1}.RemoteWrite()
 	addition := fmt.Appendf(nil, `{"name":"heir","rights":["admin"],"sha256":%q}`, token.HashOf(heir))
+	orderHeader := http.Header{"Content-Type": {"application/json"}}
+	orderHeader.Set(writeproto.AdminTicketHeader, strings.Trim(r.send(leaver, r.URL+admin.TicketPath, nil).Text, "\"\n"))
 	begun := map[string]func() int{
 		"a write":     r.begin(leaver, writePath, header, write),
-		"a new token": r.begin(leaver, "/api/v1/admin/tokens/add", http.Header{"Content-Type": {"application/json"}}, addition),
+		"a new token": r.begin(leaver, admin.AddTokenPath, orderHeader, addition),
 	}
 	r.as(leaver, "token", "revoke", "leaver").Succeeded() // which must not wait for itself
 	for what, finish := range begun {
