@@ -9,7 +9,7 @@
 **Cause.** Commands repeat their requests and withdraw none. No request names the state that it means.
 
 **Fix.** Each command fetches a [ticket](../tickets-for-late-requests.md#admin-requests) that names the state of the map, and its request counts only in that state. A command that waits no longer gives its order again, and fails if that was called off.
-[Requests without a ticket](two-kinds-of-late-request-remain.md) are still taken.
+[Requests without a ticket](two-kinds-of-late-request-remain.md) were taken for one more release.
 
 **Test.** `TestALateCopyOfARevocationOrALimitSparesWhatCameAfterIt` in `internal/dev/e2e/teams`, and those of `internal/dev/e2e/healing/late_test.go`.
 

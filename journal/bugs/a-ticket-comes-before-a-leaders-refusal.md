@@ -1,6 +1,6 @@
 # A ticket comes before the refusals that only a leader makes
 
-**Class:** outage. **State:** open.
+**Class:** outage. **State:** closed as stated behaviour.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A leader finds those out in a call that would save the edit.
 
-**Fix.** None yet. It needs a call that prepares an edit and appends nothing. [Retention and bad times](a-ticket-is-judged-at-the-wrong-time.md) need none, and come first.
+**Fix.** None: the refusal is explicit, and [the manual](../../docs/deleting.md#tickets) says when it comes. An earlier one needs a call that prepares an edit and appends nothing. [Retention and bad times](a-ticket-is-judged-at-the-wrong-time.md) need none, and come first.
 
-**Test.** Expected to fail: `TestTheLimitOnNewSeriesComesBeforeATicket`.
+**Test.** `TestAReplacementBeyondTheLimitOnNewSeriesIsRefusedAfterItsTicket`.

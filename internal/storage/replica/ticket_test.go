@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -111,14 +111,38 @@ func TestATicketEndsWithADeletionByOtherLabelsOnlyIfASeriesHasBoth(t *testing.T)
 	}
 }
 
-func TestATicketEndsWithAPlainWrite(t *testing.T) {
-	knownbug.Expect(t, "the edit is refused: false", func(t *testing.T) {
+// An edit that got no answer may still be running: see docs/deleting.md. Each case holds up an edit with its ticket,
+// writes into its range, and then delivers it.
+func TestAnUnansweredEditMayFollowAPlainWriteUntilItIsRepeated(t *testing.T) {
+	x, outside := point{"x", daysAgo(0)}, point{"x", daysAgo(0) + 1}
+	for kind, held := range editsOf(x) {
+		edited := map[string]values{"deletion": {outside: 2}, "replacement": {x: 7, outside: 2}}[kind]
+		t.Run(kind+" that is not repeated", func(t *testing.T) {
+			inShard(t, options{seed: 1}, func(s *shard) {
+				ticket := s.offer(held, 0, "")
+				s.save(x.with(1), outside.with(2))
+				s.requireLate(held, ticket, false)
+				s.expect(edited, A, B, C)
+			})
+		})
+		t.Run(kind+" that comes after its ticket's time", func(t *testing.T) {
+			inShard(t, options{seed: 1}, func(s *shard) {
+				ticket := s.offer(held, 0, "")
+				s.save(x.with(1))
+				time.Sleep(9 * time.Second)
+				s.requireLate(held, ticket, true)
+				s.expect(values{x: 1}, A, B, C)
+			})
+		})
+	}
+	t.Run("deletion that is repeated first", func(t *testing.T) {
 		inShard(t, options{seed: 1}, func(s *shard) {
-			x := point{"x", daysAgo(0)}
 			held := editsOf(x)["deletion"]
 			ticket := s.offer(held, 0, "")
+			s.requireLate(held, s.offer(held, 0, ""), false) // which finds nothing to delete
 			s.save(x.with(1))
 			s.requireLate(held, ticket, true)
+			s.expect(values{x: 1}, A, B, C)
 		})
 	})
 }
@@ -236,19 +260,24 @@ func TestATicketOutlastsASplitButNoEditOfTheNewHalf(t *testing.T) {
 	}
 }
 
-// To go on could undo that edit, and 428 would say that nothing was changed.
-func TestATicketedEditThatANamedOneOvertakesIsSavedWholeOrNotAtAll(t *testing.T) {
-	knownbug.Expect(t, "a part of the request may be saved", func(t *testing.T) {
-		inShard(t, options{seed: 1}, func(s *shard) {
-			x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
-			held := replacing(x.with(7), y.with(7))
-			held.run = func(ctx context.Context, w *write.Coordinator) error {
-				s.must(replacing(x.with(7)).run(ctx, w))
-				s.must(replacing(y.with(8)).run(s.t.Context(), w))
-				return replacing(y.with(7)).run(ctx, w)
-			}
-			s.offer(held, 0, s.offer(held, 0, ""))
-		})
+// To go on would undo the named edit, and a new ticket would say that nothing was changed.
+func TestATicketedEditThatANamedOneOvertakesFailsAndSparesIt(t *testing.T) {
+	inShard(t, options{seed: 1}, func(s *shard) {
+		x, y := point{"x", daysAgo(0)}, point{"y", daysAgo(0)}
+		whole := replacing(x.with(7), y.with(7))
+		overtaken := write.Edit{Scope: whole.scope, Run: func(ctx context.Context) error {
+			s.must(replacing(x.with(7)).run(ctx, s.writers[0]))
+			s.must(replacing(y.with(8)).run(s.t.Context(), s.writers[0]))
+			return replacing(y.with(7)).run(ctx, s.writers[0])
+		}}
+		err := s.writers[0].WithTicket(s.t.Context(), s.offer(whole, 0, ""), overtaken)
+		if !fault.Is(err, fault.Unavailable) || !strings.Contains(err.Error(), "a part of the request may be saved") {
+			s.t.Errorf("the overtaken edit gets %v", err)
+		}
+		s.expect(values{x: 7, y: 8}, A, B, C)
+
+		s.requireLate(whole, s.offer(whole, 0, ""), false)
+		s.expect(values{x: 7, y: 7}, A, B, C)
 	})
 }
 

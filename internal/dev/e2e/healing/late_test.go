@@ -94,7 +94,7 @@ func TestOnlyAnOrderAboutTheSameMachineVoidsATicket(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, oneShard("--spares", "1")...)
 	const drain = `{"names":["spare-0"]}`
-	add := func(host int) string { return fmt.Sprintf(`{"host":"127.0.1.%d","storage":1}`, host) }
+	add := func(host int) string { return fmt.Sprintf(`{"host":"127.0.1.%d","nodes":1}`, host) }
 	ticket := postOrder(t, c, admin.DrainPath, "", drain).Header.Get(writeproto.AdminTicketHeader)
 	for _, step := range []struct {
 		path, body string

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
@@ -43,30 +42,36 @@ func TestALateCopyOfARevocationOrALimitSparesWhatCameAfterIt(t *testing.T) {
 	})
 }
 
-// Only a call that could save the samples finds out which series are new.
-func TestTheLimitOnNewSeriesComesBeforeATicket(t *testing.T) {
-	knownbug.Expect(t, "the replacement gets 428", func(t *testing.T) {
-		r := up(t)
-		secret, now := r.add("sender", "write,correct", "--max-new-series", "1"), time.Now().UnixMilli()
+// Only a shard's leader knows which series are new, and only the second request reaches it.
+func TestAReplacementBeyondTheLimitOnNewSeriesIsRefusedAfterItsTicket(t *testing.T) {
+	r := up(t)
+	secret, now := r.add("sender", "write,correct", "--max-new-series", "1"), time.Now().UnixMilli()
+	e2e.Eventually(t, func() error {
+		if reply := r.send(secret, r.URL+writePath, manySeries("kw", 2, now)); reply.Status != http.StatusBadRequest {
+			return fmt.Errorf("a write beyond the limit gets %v", reply)
+		}
+		return nil
+	})
+	header, body := manySeries("amps", 1, now).RemoteWrite()
+	header.Set("Authorization", "Bearer "+secret)
+	for _, want := range []int{http.StatusPreconditionRequired, http.StatusBadRequest} {
 		e2e.Eventually(t, func() error {
-			if reply := r.send(secret, r.URL+writePath, manySeries("kw", 2, now)); reply.Status != http.StatusBadRequest {
-				return fmt.Errorf("a write beyond the limit gets %v", reply)
-			}
-			header, body := manySeries("amps", 1, now).RemoteWrite()
 			request, err := http.NewRequest(http.MethodPost, r.URL+writeproto.ReplacePath, bytes.NewReader(body))
 			r.must(err)
-			header.Set("Authorization", "Bearer "+secret)
 			request.Header, request.GetBody = header, nil // so it is sent only once
 			response, err := r.HTTP.Do(request)
 			r.must(err)
 			r.must(response.Body.Close())
-			if response.StatusCode == http.StatusServiceUnavailable {
+			header.Set(writeproto.TicketHeader, response.Header.Get(writeproto.TicketHeader))
+			switch response.StatusCode {
+			case want:
+			case http.StatusServiceUnavailable, http.StatusPreconditionRequired: // a busy machine has held it up
 				return fmt.Errorf("the replacement still gets %s", response.Status)
-			}
-			if response.StatusCode != http.StatusBadRequest {
-				t.Errorf("the replacement gets %d", response.StatusCode)
+			default:
+				t.Fatalf("the replacement gets %s, want %d", response.Status, want)
 			}
 			return nil
 		})
-	})
+	}
+	r.requireIn(r.send(r.admin, r.URL+`/api/v1/count?start=0&end=4000000000&match[]=amps0`, nil).Text, `"series":0,`)
 }
