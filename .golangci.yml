@@ -125,6 +125,18 @@ linters:
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/transfer
+        importer:
+          list-mode: lax
+          files: ["**/internal/importer/**", "!$test"]
+          deny: *internal
+          allow:
+            - kestrelgrid.example/sluice/internal/base
+            - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
+            - kestrelgrid.example/sluice/internal/link
+            - kestrelgrid.example/sluice/internal/format
+            - kestrelgrid.example/sluice/internal/transfer
+            - kestrelgrid.example/sluice/internal/importer
         httpapi:
           list-mode: lax
           files: ["**/internal/httpapi/**", "!$test"]
@@ -191,6 +203,7 @@ linters:
             - kestrelgrid.example/sluice/internal/httpapi
             - kestrelgrid.example/sluice/internal/node
             - kestrelgrid.example/sluice/internal/launch
+            - kestrelgrid.example/sluice/internal/importer
             - kestrelgrid.example/sluice/internal/cli
     misspell:
       ignore-rules: [cancelled, cancelling]

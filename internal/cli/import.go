@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,23 +11,25 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/importer"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
-	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
 const maxImportRequests = 256
 
 type importFlags struct {
-	server    serverFlags
-	config    upload.Config
-	set, drop []string
-	zone      string
-	dayStart  string
-	dryRun    bool
+	server serverFlags
+	config importer.Config
+	table  tableFlags
+	dryRun bool
+	draft  string
+	// stdinHead has the first whole lines of standard input, for trials.
+	stdinHead []byte
 }
 
-func newImportCommand() *cobra.Command {
-	var f importFlags
+func newImportCommand() *cobra.Command { return new(importFlags).command() }
+
+func (f *importFlags) command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import --server URL FILE...",
 		Short: "Write exports, or CSV, Parquet and Arrow tables, into a cluster",
@@ -39,9 +40,9 @@ all that it holds. Importing the same samples again is harmless. Where backups o
 cluster overlap, the one that began last decides. Where that is in doubt, import stops.
 
 A table needs times, and one or more columns of readings, each of which becomes a
-series. A column's role follows from a flag, its type or a known name. Where those
-leave doubt, import stops and prints a command for each reading. A table is compared
-with the cluster before any of it is saved. --dry-run shows the result and saves nothing.
+series. Its header and your flags or --mapping decide each column's role; cells can only
+refuse. Then import stops, and prints a command for each way to read the table.
+--dry-run shows the result and saves nothing, and with --draft it proposes a mapping.
 Large tables, and exports from a pipe, need room in $TMPDIR.
 
 Exit status: 0 complete, 1 failed, 2 wrong usage, 3 if the input was only a part of an
@@ -56,57 +57,22 @@ export, or all its samples had expired.`,
 	flags, config := cmd.Flags(), &f.config
 	flags.BoolVar(&f.dryRun, "dry-run", false,
 		"show the mapping, the first series, the counts and the range of times; save nothing")
-	flags.StringArrayVar(&f.set, "label", nil, "set the label `name=value` on every series; may repeat")
-	flags.StringArrayVar(&f.drop, "drop-label", nil, "leave out the label or the column `name`; may repeat")
-	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail,
-		"for two values at one time in the input: `fail`, first or last")
-	flags.StringVar(&config.Lost, "lost", upload.Fail,
+	flags.StringVar(&f.draft, "draft", "", "with --dry-run: write a proposal for --mapping to this `file`, and show its result")
+	flags.StringVar(&config.Lost, "lost", importer.Fail,
 		"for samples that a later backup lacks, where that need not be a deletion: `fail`, restore or skip")
 	flags.BoolVar(&config.InOrder, "in-order", false,
 		"the backups are named from the oldest to the newest; for those whose manifests show no order")
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
 	flags.BoolVar(&config.NewSeries, "new-series", false,
-		"a table's series are meant, even beside saved ones that differ only in a status or in a missing label")
+		"a table's series are meant, even if --replace finds nothing to replace in them, or saved names differ in letter case")
+	flags.BoolVar(&config.AsRaw, "as-raw", false, "take an export of steps, aggregates or a query under its own labels, as raw samples")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false,
 		"import an edited export, or JSON lines, without looking for a trailer")
 	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards or parts, and exit with 3")
-	f.registerTableFlags(cmd)
+	f.table.register(flags)
 	return cmd
-}
-
-func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
-	flags, mapping, csv := cmd.Flags(), &f.config.Mapping, &f.config.CSV
-	flags.StringArrayVar(&mapping.TimeColumns, "time-column", nil,
-		"`name` of the column of times; give it twice for a date and a time of day or an hour, and again for AM and PM, or offsets")
-	flags.StringArrayVar(&mapping.ValueColumns, "value-column", nil, "`name` of a column of readings; may repeat")
-	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil,
-		"`name` of a column of labels, and no others are; may repeat")
-	flags.StringArrayVar(&mapping.ClockColumns, "clock-column", nil,
-		"`name` of a column like 12:00 or H17 that holds one time of a row's day, as do those named like it; may repeat")
-	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
-	flags.StringVar(&f.config.RepeatedHour, "repeated-hour", upload.Fail,
-		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")
-	flags.BoolVar(&mapping.IntervalEnd, "interval-end", false,
-		"local times mark the end of an interval, which matters where the clocks change")
-	flags.StringVar(&mapping.AfterDash, "after-dash", "",
-		"for times like 04:00-08:00, if the rows don't tell: `end` of a range, or offset from UTC")
-	flags.DurationVar(&mapping.Period, "period", 0,
-		"`length` of the periods that a column counts from 1 each day, such as 30m")
-	flags.StringVar(&f.dayStart, "day-start", "",
-		"the `time` at which the day of a row's date begins, such as 06:00; earlier times belong to the next date")
-	flags.StringVar(&mapping.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")
-	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "",
-		"the `unit` of times that are numbers: s, ms, us, ns or excel")
-	flags.StringVar(&mapping.Dialect.Decimal, "decimal", "",
-		"the decimal `mark`, a point or a comma, for values like 1,234")
-	flags.StringArrayVar(&mapping.Absent, "absent", nil, "`text` that stands for no reading, such as -9999; may repeat")
-	flags.BoolVar(&mapping.SkipUntimed, "skip-untimed", false,
-		"skip and count rows without a time, such as units and totals")
-	flags.StringSliceVar(&csv.Header, "header", nil, "CSV: the `names` of the columns, for a file without a header")
-	flags.StringVar(&csv.Encoding, "encoding", "",
-		"CSV: the `name` of its encoding, such as windows-1252 (default UTF-8, or by its byte-order mark)")
 }
 
 func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
@@ -123,12 +89,19 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		}
 		defer cfg.Cluster.Close()
 	}
-	if f.dryRun {
-		return previewImport(cmd, cfg)
+	if slices.Contains(paths, importer.Stdin) {
+		if cfg.Stdin, f.stdinHead, err = peekLines(cfg.Stdin); err != nil {
+			return fmt.Errorf("standard input: %w", err)
+		}
+	}
+	if f.draft != "" {
+		return f.writeDraft(cmd, cfg)
+	} else if f.dryRun {
+		return f.preview(cmd, cfg)
 	}
 	bar := newBar(cmd, false, "samples saved")
 	cfg.Progress = func(samples int64) { _ = bar.Add64(samples) } // a bar that cannot be drawn fails no import
-	report, err := upload.Run(cmd.Context(), cfg)
+	report, err := importer.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
 	if err != nil && report.Saved == 0 && !fault.Is(err, fault.Unavailable) && findRepository(cmd, paths[0], &f.server) != nil {
 		return usagef("%s holds backups, which go in with `sluice restore --from`", paths[0])
@@ -140,14 +113,14 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		}
 		err = fault.New(fault.BadRequest, "the cluster has refused samples:\n%s", reasons)
 	}
-	return endImport(cmd, count(report.Saved, "sample")+" saved", report, err)
+	return f.end(cmd, count(report.Saved, "sample")+" saved", report, err)
 }
 
-func previewImport(cmd *cobra.Command, cfg upload.Config) error {
+func (f *importFlags) preview(cmd *cobra.Command, cfg importer.Config) error {
 	cfg.Note = func(note string) { fmt.Fprintln(cmd.OutOrStdout(), note) }
-	preview, report, err := upload.DryRun(cmd.Context(), cfg)
+	preview, report, err := importer.DryRun(cmd.Context(), cfg)
 	if err != nil {
-		return endImport(cmd, "0 samples would be saved", upload.Report{}, err)
+		return f.end(cmd, "0 samples would be saved", importer.Report{}, err)
 	}
 	for _, first := range preview.First {
 		fmt.Fprintf(cmd.OutOrStdout(), "%v starts at %s with %v\n", first.Key, utcText(first.Time), first.Value)
@@ -156,11 +129,11 @@ func previewImport(cmd *cobra.Command, cfg upload.Config) error {
 	if preview.Samples > 0 {
 		outcome += fmt.Sprintf(", from %s to %s", utcText(preview.MinTime), utcText(preview.MaxTime))
 	}
-	return endImport(cmd, outcome, report, nil)
+	return f.end(cmd, outcome, report, nil)
 }
 
-// endImport ends every run with one line of counts.
-func endImport(cmd *cobra.Command, outcome string, report upload.Report, err error) error {
+// end ends every run with one line of counts.
+func (f *importFlags) end(cmd *cobra.Command, outcome string, report importer.Report, err error) error {
 	if report.Unconfirmed > 0 {
 		outcome += fmt.Sprintf(", and %d more sent without an answer; importing again is safe", report.Unconfirmed)
 	}
@@ -183,7 +156,7 @@ func endImport(cmd *cobra.Command, outcome string, report upload.Report, err err
 		outcome += "; skipped " + english.WordSeries(skipped, "and")
 	}
 	if err != nil {
-		return fmt.Errorf("%w\n%s", withCommands(cmd, err), outcome)
+		return fmt.Errorf("%w\n%s", f.withCommands(cmd, err), outcome)
 	}
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), outcome); err != nil || !report.Partial {
 		return err
@@ -198,45 +171,16 @@ func count(n int64, noun string) string {
 
 func utcText(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339Nano) }
 
+// resolve completes the configuration from the flags.
 func (f *importFlags) resolve() (err error) {
-	mapping := &f.config.Mapping
-	if f.dayStart != "" {
-		start, err := time.Parse("15:04", f.dayStart)
-		if err != nil {
-			return usagef("--day-start must be a time of day like 06:00")
-		}
-		mapping.DayStart = new(time.Duration(60*start.Hour()+start.Minute()) * time.Minute)
-	}
-	if err := cmp.Or(mapping.Validate(), f.config.CSV.Validate()); err != nil {
-		return usagef("%v", err)
-	}
-	if n := f.config.Requests; n < 1 || n > maxImportRequests {
+	switch n := f.config.Requests; {
+	case n < 1 || n > maxImportRequests:
 		return usagef("--parallel must be from 1 to %d", maxImportRequests)
-	}
-	choices := map[string]string{"duplicates": f.config.Duplicates, "repeated-hour": f.config.RepeatedHour}
-	for flag, choice := range choices {
-		if !slices.Contains([]string{upload.Fail, upload.First, upload.Last}, choice) {
-			return usagef("--%s must be fail, first or last", flag)
-		}
-	}
-	if !slices.Contains([]string{upload.Fail, upload.Restore, upload.Skip}, f.config.Lost) {
+	case !slices.Contains([]string{importer.Fail, importer.Restore, importer.Skip}, f.config.Lost):
 		return usagef("--lost must be fail, restore or skip")
+	case f.draft != "" && !f.dryRun:
+		return usagef("--draft saves no samples, and so goes with --dry-run")
 	}
-	if f.zone != "" {
-		if mapping.Zone, err = time.LoadLocation(f.zone); err != nil {
-			return usagef("--tz: %v; names look like Europe/Oslo", err)
-		}
-	}
-	mapping.Labels = make(map[string]string)
-	for _, name := range f.drop {
-		mapping.Labels[name] = ""
-	}
-	for _, pair := range f.set {
-		name, value, ok := strings.Cut(pair, "=")
-		if !ok || name == "" {
-			return usagef("--label %q is not of the form name=value", pair)
-		}
-		mapping.Labels[name] = value
-	}
-	return nil
+	f.config.Mapping, err = f.table.options()
+	return err
 }

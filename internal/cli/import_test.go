@@ -72,7 +72,7 @@ func followImport(t *testing.T, line, indent string) string {
 	}
 	var printed, out strings.Builder
 	Run(t.Context(), strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:], &printed, &printed)
-	routine := regexp.MustCompile(`: times from |: times without a zone|^0 samples|^Run the command|^  # |^Any of these`)
+	routine := regexp.MustCompile(`: times from |: times without a zone|^0 samples|^Run the command|^  # |^To state each`)
 	for text := range strings.Lines(printed.String()) {
 		if command, ok := strings.CutPrefix(text, "  "); ok && strings.HasPrefix(command, os.Args[0]) {
 			out.WriteString(indent + command + followImport(t, command, indent+"    "))

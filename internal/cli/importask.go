@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -10,22 +13,31 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/importer"
+	"kestrelgrid.example/sluice/internal/importer/mapping"
 )
 
 // withCommands adds to a question about a table the whole command for each answer.
-func withCommands(cmd *cobra.Command, err error) error {
+func (f *importFlags) withCommands(cmd *cobra.Command, err error) error {
 	question, ok := errors.AsType[*mapping.Question](err)
 	if !ok || len(question.Choices) == 0 {
 		return err
+	}
+	choices, obstacle := f.workingChoices(cmd, question.Choices)
+	if choices == nil {
+		choices = question.Choices[:min(len(question.Choices), maxCommands)]
+		if obstacle != nil && !errors.Is(obstacle, importer.ErrNoTable) {
+			err = fmt.Errorf("%w\nThere is also a fault that no flag mends: %v", err, obstacle) //nolint:errorlint // the question is the error
+		}
 	}
 	paths := cmd.Flags().Args()
 	if cmd.ArgsLenAtDash() >= 0 {
 		paths = append([]string{"--"}, paths...)
 	}
 	lines := []string{"Run the command that fits:"}
-	for _, choice := range question.Choices {
-		lines = append(lines, "  # "+choice.Meaning, "  "+mapping.ShellLine(slices.Concat(typed(cmd), choice.Flags, paths)...))
+	for _, choice := range choices {
+		words := slices.Concat([]string{os.Args[0], cmd.Name()}, typedFlags(cmd), choice.Flags, paths)
+		lines = append(lines, "  # "+choice.Meaning, "  "+mapping.ShellLine(words...))
 	}
 	if question.Hint != "" {
 		lines = append(lines, question.Hint)
@@ -33,9 +45,62 @@ func withCommands(cmd *cobra.Command, err error) error {
 	return fmt.Errorf("%w\n%s", err, strings.Join(lines, "\n"))
 }
 
-// typed returns the command with the flags that it was given.
-func typed(cmd *cobra.Command) []string {
-	words := []string{os.Args[0], cmd.Name()}
+// These bound the commands that a question prints, the trials that find them, and the questions that one command answers.
+const maxCommands, maxTrials, maxAnswers = 16, 96, 6
+
+// workingChoices tries each choice on the first rows of the tables. It drops those that fail, and completes those that
+// lead to further questions. The choices that need the fewest answers come first.
+// obstacle is the first error that has no answer.
+func (f *importFlags) workingChoices(cmd *cobra.Command, choices []mapping.Choice) (working []mapping.Choice, obstacle error) {
+	trials := 0
+	for range maxAnswers {
+		var next []mapping.Choice
+		for _, choice := range choices {
+			if trials++; trials > maxTrials || len(working) == maxCommands {
+				return working, obstacle
+			}
+			cfg, err := f.trialConfig(cmd, choice.Flags)
+			if err == nil {
+				err = importer.Try(cmd.Context(), cfg)
+			}
+			if further, ok := errors.AsType[*mapping.Question](err); ok && further.Choices != nil {
+				for _, answer := range further.Choices {
+					next = append(next, choice.And(answer))
+				}
+			} else if err == nil {
+				working = append(working, choice)
+			} else if obstacle == nil {
+				obstacle = err
+			}
+		}
+		choices = next[:min(len(next), maxTrials/4)]
+	}
+	return working, obstacle
+}
+
+// trialConfig returns the configuration of the command with more flags, for reading the first rows of its tables.
+func (f *importFlags) trialConfig(cmd *cobra.Command, more []string) (importer.Config, error) {
+	var trial importFlags
+	if err := trial.command().ParseFlags(slices.Concat(typedFlags(cmd), more)); err != nil {
+		return importer.Config{}, err
+	}
+	err := trial.resolve()
+	trial.config.Paths, trial.config.Stdin, trial.config.RetryFor = cmd.Flags().Args(), bytes.NewReader(f.stdinHead), f.server.config.RetryFor
+	return trial.config, err
+}
+
+// peekLines returns a reader with all of a stream, and the whole lines among its first bytes.
+func peekLines(stream io.Reader) (all io.Reader, head []byte, err error) {
+	const headBytes = 1 << 20
+	buffered := bufio.NewReaderSize(stream, headBytes)
+	if head, err = buffered.Peek(headBytes); errors.Is(err, io.EOF) {
+		return bytes.NewReader(head), head, nil
+	}
+	return buffered, bytes.Clone(head[:bytes.LastIndexByte(head, '\n')+1]), err
+}
+
+// typedFlags returns the flags that the command was given.
+func typedFlags(cmd *cobra.Command) (words []string) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		name, value := "--"+flag.Name, flag.Value.String()
 		switch list, _ := flag.Value.(pflag.SliceValue); flag.Value.Type() {

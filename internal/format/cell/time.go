@@ -163,14 +163,3 @@ func IsTime(text string) bool {
 	}
 	return false
 }
-
-// NamesTime reports whether a column's name suggests that it holds times.
-func NamesTime(name string) bool {
-	name = strings.ToLower(name)
-	for _, part := range []string{"time", "date", "datum", "zeit", "epoch", "unix", "fecha", "utc"} {
-		if strings.Contains(name, part) {
-			return true
-		}
-	}
-	return name == "t" || name == "ts" || name == "ds" || name == "dt" || name == "day"
-}

@@ -27,12 +27,7 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 	if (t.Abbreviation == "DST" || t.ofEnd) && z.Location != nil {
 		t.Abbreviation = ""
 	}
-	switch t.Abbreviation { // the database of zones has only the English names
-	case "MEZ":
-		t.Abbreviation = "CET"
-	case "MESZ":
-		t.Abbreviation = "CEST"
-	}
+	t.Abbreviation = inEnglish(t.Abbreviation)
 	if z.IntervalEnd {
 		inside := t
 		inside.Millis--
@@ -49,8 +44,9 @@ func (z *Zone) instant(t Time) (instant int64, repeated bool, err error) {
 	case !t.Local || z.Location == nil && t.Abbreviation == "":
 		return t.Millis, false, nil
 	case z.Location == nil:
+		example, _ := ZoneWith(t.Abbreviation)
 		return 0, false, fmt.Errorf("the zone %q means different things in different countries; "+
-			"name it as in --tz %s", t.Abbreviation, exampleZone(t.Abbreviation))
+			"name it as in --tz %s", t.Abbreviation, example)
 	case t.Abbreviation == "" && z.from <= t.Millis && t.Millis < z.to:
 		return t.Millis - z.offset, false, nil
 	}
@@ -80,8 +76,8 @@ func (z *Zone) instant(t Time) (instant int64, repeated bool, err error) {
 	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; %s", wall, z.Location, advice)
 }
 
-// exampleZone returns a zone that has the abbreviation, if a well-known one does.
-func exampleZone(abbreviation string) string {
+// ZoneWith returns a well-known zone that has the abbreviation. If there is none, it returns another as an example.
+func ZoneWith(abbreviation string) (name string, ok bool) {
 	examples := []string{
 		"Europe/Oslo", "Europe/London", "Europe/Helsinki", "America/New_York", "America/Chicago", "America/Denver",
 		"America/Los_Angeles", "Australia/Sydney",
@@ -89,12 +85,23 @@ func exampleZone(abbreviation string) string {
 	for _, name := range examples {
 		location, err := time.LoadLocation(name)
 		for month := time.January; err == nil && month <= time.July; month += 6 {
-			if shown, _ := time.Date(2025, month, 1, 0, 0, 0, 0, location).Zone(); shown == abbreviation {
-				return name
+			if shown, _ := time.Date(2025, month, 1, 0, 0, 0, 0, location).Zone(); shown == inEnglish(abbreviation) {
+				return name, true
 			}
 		}
 	}
-	return examples[0]
+	return examples[0], false
+}
+
+// inEnglish translates German abbreviations, since the database of zones has only the English ones.
+func inEnglish(abbreviation string) string {
+	switch abbreviation {
+	case "MEZ":
+		return "CET"
+	case "MESZ":
+		return "CEST"
+	}
+	return abbreviation
 }
 
 func (z *Zone) at(instant int64) (abbreviation string, offset int64) {

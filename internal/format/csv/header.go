@@ -8,10 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
-	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 const (
@@ -32,90 +30,170 @@ type header struct {
 	annotated bool
 }
 
-// findHeader returns the first line that has the names that the user gave or the usual
-// ones. Failing that, it takes a line of names above the first row with a time.
+// A HeaderError says that the file does not show which line is its header.
+type HeaderError struct {
+	reason string
+	// Lines has the lines that may be the header. If there are none, Names proposes names for the columns.
+	Lines []int
+	Names []string
+}
+
+func (e *HeaderError) Error() string { return e.reason }
+
+// findHeader returns the line that the options name or recognise. Failing that, it takes the only line that has
+// a name for each cell of the first row with a time. Where several lines fit, it returns a HeaderError.
 func findHeader(head []byte, o Options) (header, error) {
 	if len(bytes.TrimSpace(head)) == 0 {
 		return header{}, errors.New("the file is empty")
 	}
-	var best []header
-	var bestDated []int
-	for _, delimiter := range delimiters {
-		lines := splitLines(head, delimiter)
-		if at := slices.IndexFunc(lines, o.isNamedBy); at >= 0 {
-			return checkTitle(lines, lines[at])
-		}
-		dated := datedLines(lines)
-		if best == nil || len(dated) > len(bestDated) || len(bestDated) == 0 && widest(lines) > widest(best) {
-			best, bestDated = lines, dated
-		}
-	}
-	if err := otherFormat(head, len(bestDated) > 0); err != nil {
+	s := splitBest(head, o)
+	if err := otherFormat(head, len(s.dated) > 0 || len(s.named) > 0); err != nil {
 		return header{}, err
 	}
-	if o.Header != nil {
-		return header{delimiter: best[0].delimiter, names: o.Header, annotated: isAnnotation(best[0].names)}, nil
+	switch {
+	case o.Header != nil && o.HeaderLine == 0:
+		return header{delimiter: s.lines[0].delimiter, names: o.Header, annotated: isAnnotation(s.lines[0].names)}, nil
+	case o.HeaderLine > len(s.lines) || o.HeaderLine > 0 && blank(s.lines[o.HeaderLine-1].names):
+		return header{}, fmt.Errorf("line %d, which is to be the header, is empty", o.HeaderLine)
+	case o.HeaderLine > 0:
+		h := s.withTitle(s.lines[o.HeaderLine-1])
+		if o.Header != nil {
+			h.names = o.Header
+		}
+		return h, nil
 	}
-	if len(bestDated) == 0 { // the mapping will find the times, or ask for them
-		width := widest(best)
-		return best[slices.IndexFunc(best, func(h header) bool { return len(h.names) == width })], nil
-	}
-	h, err := headerAbove(best, bestDated[0])
+	candidates, err := s.candidates()
 	if err != nil {
-		return h, err
+		return header{}, err
 	}
-	return checkTitle(best, h)
+	h := candidates[0]
+	if len(candidates) > 1 {
+		ambiguity := &HeaderError{reason: fmt.Sprintf("lines %d and %d may each be the header", h.line, candidates[1].line)}
+		for _, candidate := range slices.Backward(candidates) {
+			ambiguity.Lines = append(ambiguity.Lines, candidate.line)
+		}
+		return header{}, ambiguity
+	}
+	// One row of facts may stand in a title. More may be a table, whose readings must not be lost.
+	if rows := slices.DeleteFunc(slices.Clone(s.lines[:h.line-1]), func(line header) bool { return !isTimedRow(line.names) }); len(rows) > 1 {
+		return header{}, &HeaderError{Lines: []int{h.line}, reason: fmt.Sprintf("line %d has a time and a number, and so may be of "+
+			"another table than the header in line %d; if so, save each table as a file of its own", rows[0].line, h.line)}
+	}
+	return s.withTitle(h), nil
 }
 
-var statisticName = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^(max|min|maximum|minimum|peak|highest|lowest|high|low|first|last|start|end|total|average|mean)\b`)
-})
+// A splitting is the first lines of a file, cut at one delimiter.
+type splitting struct {
+	lines []header
+	// named has the lines that Options.IsHeader recognises, and dated those that look like the table's rows.
+	named, dated []header
+}
 
-// checkTitle makes sure that the lines above h are no table of their own. A title may have dates and numbers,
-// as a list of meters or of extremes does, but not many alike, nor with times of day, nor under names that h has too.
-func checkTitle(lines []header, h header) (header, error) {
-	var above []string // the last line that was no row
-	rows, lastTime := 0, 0
-	seen := make(map[string]bool)
-	for _, line := range lines[:h.line-1] {
+// splitBest picks the delimiter that shows a known header and rows with times, or else either, or else the most cells.
+func splitBest(head []byte, o Options) (best splitting) {
+	rank := func(s splitting) []int {
+		return []int{min(len(s.named), len(s.dated), 1), min(len(s.named), 1), len(s.dated), widest(s.lines)}
+	}
+	for _, delimiter := range delimiters {
+		s := splitting{lines: splitLines(head, delimiter)}
+		s.dated = datedLines(s.lines)
+		for _, h := range s.lines {
+			if o.IsHeader != nil && o.Header == nil && len(h.names) > 1 && !hasDate(h.names) && o.IsHeader(h.names) {
+				s.named = append(s.named, h)
+			}
+		}
+		if best.lines == nil || slices.Compare(rank(s), rank(best)) > 0 {
+			best = s
+		}
+	}
+	return best
+}
+
+// candidates returns the different lines that may be the header, and at least one.
+func (s splitting) candidates() (found []header, _ error) {
+	add := func(h header) {
+		if !slices.ContainsFunc(found, func(other header) bool { return slices.EqualFunc(h.names, other.names, strings.EqualFold) }) {
+			found = append(found, h)
+		}
+	}
+	// A known header below two rows of another begins a second table, which the reader of rows refuses.
+	end := len(s.lines)
+	for _, h := range s.named {
+		if rows := s.rowsBelow(h); h.line <= end && len(rows) > 0 && h.fits(rows[0].names) {
+			if add(h); len(rows) > 1 && h.fits(rows[1].names) {
+				end = min(end, rows[1].line)
+			}
+		}
+	}
+	switch {
+	case found != nil:
+		return found, nil
+	case len(s.dated) == 0 && s.named != nil:
+		return s.named[:1], nil
+	case len(s.dated) == 0: // the mapping will find the times, or ask for them
+		width := widest(s.lines)
+		at := slices.IndexFunc(s.lines, func(h header) bool { return len(h.names) == width && (width < 2 || filled(h.names) > 1) })
+		return s.lines[max(at, 0):][:1], nil
+	}
+	row, nearest := s.dated[0], header{}
+	for _, h := range s.lines[:row.line-1] {
+		if filled(h.names) < min(2, len(row.names)-1) || len(h.names) < 2 || isAnnotation(h.names) || isData(h.names) {
+			continue
+		} else if nearest = h; h.fits(row.names) && !hasDate(h.names) {
+			add(h)
+		}
+	}
+	switch {
+	case found != nil:
+		return found, nil
+	case s.named != nil && s.named[0].line < row.line:
+		return s.named[:1], nil
+	case nearest.line != 0:
+		return []header{nearest}, nil
+	}
+	return nil, &HeaderError{reason: fmt.Sprintf("line %d is data, and no header precedes it; name its columns with --header", row.line), Names: exampleHeader(row.names)}
+}
+
+// rowsBelow returns the first two lines below h that have a time and a number.
+func (s splitting) rowsBelow(h header) (rows []header) {
+	for _, line := range s.lines[h.line:] {
+		if len(rows) < 2 && isRow(line.names) {
+			rows = append(rows, line)
+		}
+	}
+	return rows
+}
+
+// fits reports whether h has a name for each cell of a row but the first, which pandas leaves without one,
+// and whether the row has a cell for each name.
+func (h header) fits(row []string) bool {
+	for i, text := range row[1:] {
+		if text != "" && (i+1 >= len(h.names) || h.names[i+1] == "") {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(h.names[min(len(row), len(h.names)):], isRequired)
+}
+
+// withTitle gives h the lines above it, but for those that only describe the file's format.
+func (s splitting) withTitle(h header) header {
+	for _, line := range s.lines[:h.line-1] {
 		h.annotated = h.annotated || isAnnotation(line.names)
-		h.title = append(h.title, strings.Join(line.names, ", "))
-		at := timeInRow(line.names)
-		switch {
-		case blank(line.names):
-			continue
-		case at < 0:
-			above, rows = line.names, 0
-			continue
-		case at != lastTime:
-			rows = 0
-		}
-		// A title names each statistic once, where a table of them would repeat it.
-		if name := line.names[0]; at == 0 || seen[name] || !statisticName().MatchString(name) {
-			rows++
-		}
-		seen[line.names[0]], lastTime = true, at
-		isHeaded := len(above) == len(line.names) && !slices.ContainsFunc(above, cell.IsNumber)
-		isOther := func(name string) bool { return !slices.Contains(h.names, name) }
-		hasClock := strings.Contains(strings.Join(line.names, ""), ":")
-		// The number of an account may look like a Unix time.
-		isTimed := !cell.IsNumber(line.names[at]) || isHeaded && (at == 0 || cell.NamesTime(above[at]))
-		if rows > 2 && isTimed ||
-			isHeaded && (rows > 1 && hasClock || !slices.ContainsFunc(above, isOther)) {
-			return h, fmt.Errorf("line %d: a second table begins here, with other columns than line %d has; "+
-				"save it as a file of its own", h.line, line.line)
+		text := strings.Join(slices.DeleteFunc(slices.Clone(line.names), func(text string) bool { return text == "" }), ", ")
+		if text != "" && !isAnnotation(line.names) && !strings.HasPrefix(text, "sep=") {
+			h.title = append(h.title, text)
 		}
 	}
-	return h, nil
+	return h
 }
 
-// timeInRow returns the first cell that is a time, if another is a number. Otherwise it returns -1.
-func timeInRow(cells []string) int {
-	at := slices.IndexFunc(cells, cell.IsTime)
-	if at < 0 || !slices.ContainsFunc(slices.Delete(slices.Clone(cells), at, at+1), cell.IsNumber) {
-		return -1
+func filled(cells []string) (count int) {
+	for _, text := range cells {
+		if text != "" {
+			count++
+		}
 	}
-	return at
+	return count
 }
 
 // splitLines reads each of the first lines as if it were the header.
@@ -151,33 +229,18 @@ func widest(lines []header) (width int) {
 	return width
 }
 
-// isNamedBy reports whether h names a column of times and one of values.
-func (o Options) isNamedBy(h header) bool {
-	has := func(given []string, usual ...string) bool {
-		if given != nil {
-			usual = given
-		}
-		return slices.ContainsFunc(h.names, func(name string) bool {
-			return slices.ContainsFunc(usual, func(want string) bool { return strings.EqualFold(name, want) })
-		})
-	}
-	return o.Header == nil && has(o.ValueColumns, table.Value) &&
-		has(o.TimeColumns, table.Timestamp, "datetime", "time", "date")
-}
-
 // datedLines returns the lines that look like data. They have a time in the column that
 // has most times, and the usual number of cells, unlike a title's "Exported,2027-01-03".
-func datedLines(lines []header) (most []int) {
-	const firstColumns = 32
+func datedLines(lines []header) (most []header) {
 	type place struct{ column, width int }
-	found := make(map[place][]int)
-	for i, h := range lines {
+	found := make(map[place][]header)
+	for _, h := range lines {
 		for column, text := range h.names[:min(len(h.names), firstColumns)] {
 			if len(h.names) < 2 || !cell.IsTime(text) {
 				continue
 			}
 			at := place{column, len(h.names)}
-			found[at] = append(found[at], i)
+			found[at] = append(found[at], h)
 			if len(found[at]) >= len(most) {
 				most = found[at]
 			}
@@ -186,36 +249,7 @@ func datedLines(lines []header) (most []int) {
 	return most
 }
 
-// headerAbove picks the header among the lines above the first row of data, which
-// may include titles and a row of units.
-func headerAbove(lines []header, data int) (header, error) {
-	best, bestScore := header{}, 0
-	for _, h := range lines[:data] {
-		if len(h.names) < len(lines[data].names)-1 || isAnnotation(h.names) {
-			continue
-		}
-		score := 0
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(h.names))) {
-			if name != "" && !cell.IsTime(name) {
-				score++
-			}
-		}
-		// A word for time outweighs all else, since a row of units may have more cells filled.
-		if slices.ContainsFunc(h.names, cell.NamesTime) && !slices.ContainsFunc(h.names, cell.IsTime) {
-			score += 1 << 20
-		}
-		if score > 0 && score >= bestScore && !isData(h.names) {
-			best, bestScore = h, score
-		}
-	}
-	if bestScore == 0 {
-		return best, fmt.Errorf("line %d is data, and no header precedes it; name its columns, as in --header %s",
-			lines[data].line, exampleHeader(lines[data].names))
-	}
-	return chooseOfTwo(lines, best, lines[data].names)
-}
-
-func exampleHeader(cells []string) string {
+func exampleHeader(cells []string) []string {
 	names := make([]string, len(cells))
 	for i, text := range cells {
 		switch {
@@ -227,15 +261,32 @@ func exampleHeader(cells []string) string {
 			names[i] = fmt.Sprint("column", i+1)
 		}
 	}
-	return strings.Join(names, ",")
+	return names
 }
 
-func isData(cells []string) bool {
-	isDate := func(text string) bool {
-		date, _, _ := strings.Cut(text, " ") // the row is data even if its time of day can't be read
+// firstColumns is how many cells of a line are searched for a time, so that a wide table takes no longer.
+const firstColumns = 32
+
+// hasDate recognises a date even if its time of day can't be read.
+func hasDate(cells []string) bool {
+	return slices.ContainsFunc(cells[:min(len(cells), firstColumns)], func(text string) bool {
+		date, _, _ := strings.Cut(text, " ")
 		return !cell.IsNumber(text) && (cell.IsTime(text) || !cell.IsNumber(date) && cell.IsTime(date))
-	}
-	return slices.ContainsFunc(cells, isDate) && slices.ContainsFunc(cells, cell.IsNumber)
+	})
+}
+
+// isData reports whether a line has a date and a number.
+func isData(cells []string) bool { return hasDate(cells) && slices.ContainsFunc(cells, cell.IsNumber) }
+
+// isTimedRow is isData for Unix times too.
+func isTimedRow(cells []string) bool {
+	return isRow(cells) && slices.ContainsFunc(cells[:min(len(cells), firstColumns)], cell.IsTime)
+}
+
+// isRow is isData for any spelling of a time, which may be a number too.
+func isRow(cells []string) bool {
+	at := slices.IndexFunc(cells, cell.IsNumber)
+	return at >= 0 && (hasDate(cells) || slices.ContainsFunc(cells[at+1:], cell.IsNumber))
 }
 
 // isAnnotation recognises the lines that InfluxDB writes above each of its tables.

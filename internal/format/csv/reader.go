@@ -35,12 +35,17 @@ type Options struct {
 	Encoding string
 	// Header names the columns of a file that has no header.
 	Header []string
-	// TimeColumns and ValueColumns are names by which to know the header.
-	TimeColumns, ValueColumns []string
+	// HeaderLine, if set, is the line that names the columns, counted from 1.
+	HeaderLine int
+	// IsHeader, if set, recognises the header by its names.
+	IsHeader func(cells []string) bool
 }
 
-// Validate reports an unknown encoding.
+// Validate reports an impossible value.
 func (o Options) Validate() error {
+	if o.HeaderLine < 0 || o.HeaderLine > headLines {
+		return fmt.Errorf("--header-line must be from 1 to %d", headLines)
+	}
 	_, err := o.decoder()
 	return err
 }

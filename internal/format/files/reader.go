@@ -204,7 +204,7 @@ func (r *Reader) openStream(stream io.Reader) error {
 		}
 		r.runs, r.exported = batches, batches.Exported()
 	default:
-		r.runs, r.exported = &csvRuns{text: in}, csv.BeginsExport(head)
+		r.runs, r.exported = csv.NewExportReader(in), csv.BeginsExport(head)
 	}
 	return nil
 }
@@ -259,7 +259,7 @@ func (r *Reader) IsLonePart() (bool, error) {
 
 // IsCSV reports whether the input is in none of the other formats.
 func (r *Reader) IsCSV() bool {
-	_, ok := r.runs.(*csvRuns)
+	_, ok := r.runs.(*csv.ExportReader)
 	return ok
 }
 

@@ -1,18 +1,14 @@
 package files
 
 import (
-	"context"
 	"errors"
 	"io"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
-	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
-	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // IsTable reports whether the input is CSV, Parquet or Arrow, or a folder of them.
@@ -32,8 +28,8 @@ func (r *Reader) Table(o csv.Options) (table.Source, error) {
 
 func (r *Reader) ownColumns(o csv.Options) (table.Source, error) {
 	switch runs := r.runs.(type) {
-	case *csvRuns:
-		return csv.NewTable(runs.text, o)
+	case *csv.ExportReader:
+		return runs.Table(o)
 	case *arrow.Reader:
 		return runs.Table(), nil
 	}
@@ -73,39 +69,4 @@ func isExportedParquet(at place) (bool, error) {
 	}
 	defer file.Close()
 	return t.Exported(), nil
-}
-
-// csvRuns reads a CSV export in the order of its rows.
-type csvRuns struct {
-	text io.Reader
-	rows *mapping.Reader // nil before the first call
-	keys []series.Key
-	rest []mapping.Sample
-	run  chunk.Samples
-}
-
-func (c *csvRuns) Next() (series.Key, chunk.Samples, error) {
-	c.run.Reset()
-	if c.rows == nil {
-		source, err := csv.NewTable(c.text, csv.Options{})
-		if err != nil {
-			return nil, c.run, err
-		}
-		if c.rows, err = mapping.NewReader(source, mapping.Options{}); err != nil {
-			return nil, c.run, err
-		}
-	}
-	for len(c.rest) == 0 {
-		samples, err := c.rows.Next(context.Background()) // without Reopen it reads only a few blocks
-		if err != nil {
-			return nil, c.run, err
-		}
-		c.keys, c.rest = samples.Keys, samples.List
-	}
-	index := c.rest[0].Series
-	for len(c.rest) > 0 && c.rest[0].Series == index {
-		c.run.Append(c.rest[0].Time, c.rest[0].Value)
-		c.rest = c.rest[1:]
-	}
-	return c.keys[index], c.run, nil
 }

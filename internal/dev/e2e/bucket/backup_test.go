@@ -33,7 +33,7 @@ func meterDays(first int64, days, meters, each int) e2e.Samples {
 	return samples
 }
 
-// save imports samples, which may be too many for one request.
+// save imports samples, which may be too many for one request. With --replace they may be late ones too, or of a day that is lost.
 func (r *rig) save(samples e2e.Samples, flags ...string) {
 	r.t.Helper()
 	var table strings.Builder
@@ -41,7 +41,7 @@ func (r *rig) save(samples e2e.Samples, flags ...string) {
 	for p, value := range samples {
 		fmt.Fprintf(&table, "%s,%d,%v\n", p.Name, p.Time, value)
 	}
-	cmd := r.command(append([]string{"import", "--time-unit", "ms", "-"}, flags...)...)
+	cmd := r.command(append([]string{"import", "--time-unit", "ms", "--new-series", "-"}, flags...)...)
 	cmd.Stdin = strings.NewReader(table.String())
 	e2e.Finish(r.t, cmd).Succeeded()
 }

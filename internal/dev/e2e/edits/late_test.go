@@ -170,7 +170,7 @@ func correctedCommands(t *testing.T) map[string]correctedCommand {
 			c.Sluice(deleteAll[0], deleteAll[1:]...).Succeeded()
 			return e2e.Samples{}
 		}},
-		"replace": {[]string{"import", "--replace", file}, func(t *testing.T, c *e2e.Cluster) e2e.Samples {
+		"replace": {[]string{"import", "--replace", "--new-series", file}, func(t *testing.T, c *e2e.Cluster) e2e.Samples {
 			replace(t, c, right)
 			return right
 		}},

@@ -226,7 +226,7 @@ func TestDeletingAndReplacing(t *testing.T) {
 	if len(want) != (24*3-4)*288 {
 		t.Fatalf("%d samples should be left", len(want))
 	}
-	const revised = "timestamp,feeder,meter,plan,region,grid_volts\n2025-10-25T01:00:00Z,f0,m00,p07,north,230.5\n"
+	const revised = "timestamp,__name__,feeder,meter,plan,region,value\n2025-10-25T01:00:00Z,grid_volts,f0,m00,p07,north,230.5\n"
 	check(t, os.WriteFile(filepath.Join(r.dir, "revised.csv"), []byte(revised), 0o666))
 	r.follow("docs/deleting.md", "--replace")
 	labels := map[string]string{"__name__": "grid_volts", "feeder": "f0", "meter": "m00", "plan": "p07", "region": "north"}
@@ -249,6 +249,21 @@ func TestImportsOtherExamples(t *testing.T) {
 	if got := e2e.Finish(t, dryRun("days.csv", tables[2])).Succeeded().Stdout; !strings.Contains(got, want) {
 		t.Errorf("a row for each day gives %s", got)
 	}
+}
+
+func TestKeepingAFeedsMapping(t *testing.T) {
+	t.Parallel()
+	r, want := newReader(t, e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")), samples{}
+	check(t, os.WriteFile(filepath.Join(r.dir, "north.csv"), []byte(e2e.Snippets(t, "docs/importing.md", "csv")[3].Text), 0o666))
+	if out := r.follow("docs/importing.md", "--draft"); !strings.Contains(out, "2 samples would be saved") {
+		t.Errorf("the draft's preview is %s", out)
+	}
+	check(t, os.WriteFile(filepath.Join(r.dir, "feed.json"), []byte(e2e.Snippets(t, "docs/importing.md", "json")[0].Text), 0o666))
+	r.follow("docs/importing.md", "--mapping")
+	first := time.Date(2027, 1, 13, 9, 0, 0, 0, time.UTC).UnixMilli()
+	labels := map[string]string{"__name__": "kw", "feeder": "7", "substation": "North"}
+	want.add(t, labels, []int64{first, first + time.Hour.Milliseconds()}, []float64{41.5, 40.2})
+	r.holds("*", 1, series.MaxTime).mustBe(t, want)
 }
 
 func TestImportingATableAndAnExport(t *testing.T) {

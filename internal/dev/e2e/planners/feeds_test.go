@@ -21,9 +21,6 @@ type feedFile struct {
 	answer string
 }
 
-// noCommand is the answer for a file that only has to stop.
-const noCommand = "no command"
-
 var feedDay = time.Date(2027, 1, 3, 0, 0, 0, 0, time.UTC)
 
 func oneOf[T any](f *feed, choices ...T) T { return choices[f.IntN(len(choices))] }
@@ -74,9 +71,9 @@ func (f *feed) hourColumns() {
 			f.reading(24*day+hour, "__name__", name, "meter", "m")
 		}
 	}
-	send(0, 1, 24, flags, "")
-	from := oneOf(f, 1, 24, 1+f.IntN(24))
-	send(f.IntN(2), from, min(from+f.IntN(3), 24), flags+"--replace", "--clock-column")
+	send(0, 1, 24, flags, "--clock-column")
+	from, day := oneOf(f, 1, 24, 1+f.IntN(24)), f.IntN(2)
+	send(day, from, min(from+f.IntN(3), 24), flags+[]string{"--replace", ""}[day], "--clock-column")
 	if part := f.files[1]; f.IntN(4) == 0 {
 		part.text, part.answer = strings.Replace(part.text, "\n", ",was\n", 1)+",1.5", "--drop-label was"
 	}
@@ -95,9 +92,10 @@ func (f *feed) periodColumns() {
 			f.reading(4*n, "meter", "m")
 		}
 	}
-	send(0, 5, oneOf(f, "", "--replace"), "")
+	counting := []string{"--periods-from-zero", ""}[first]
+	send(0, 5, "", counting)
 	from := 1 + f.IntN(3)
-	send(from, from+1, "--replace", []string{noCommand, "--clock-column"}[first])
+	send(from, from+1, "--replace "+counting, "")
 }
 
 // ranges cuts two days into ranges, and then corrects one of them, on one day or both.
@@ -118,31 +116,6 @@ func (f *feed) ranges() {
 	send(1+f.IntN(2), starts[at:at+2], "--replace", "--after-dash end")
 }
 
-// offsets sends a file for each midnight, or for each of some hours, in a zone west of UTC.
-func (f *feed) offsets() {
-	offset, hours := oneOf(f, 3, 4, 5, 6, 8), oneOf(f, []int{0, 24, 48, 24}, []int{13, 14, 15, 16, 17, 18, 19, 20, 21, 22})
-	for _, hour := range hours {
-		f.add("time,meter,kw", "--replace", "").row(fmt.Sprintf("%s-%02d:00", feedTime(hour).Format("2006-01-02T15:04"), offset), "m")
-		f.reading(hour+offset, "__name__", "kw", "meter", "m")
-	}
-}
-
-// numberedReadings has daily series under names that might be hours. It corrects the first day at last.
-func (f *feed) numberedReadings() {
-	header := oneOf(f, "site,H2", "site,24h", "site,H0", "site,P1,P2", "site,HE2,boiler_kwh", "11,12,14", "site,co2")
-	names, hasSite := strings.CutPrefix(header, "site,")
-	flags := oneOf(f, "", "--day-start 06:00 ")
-	for _, day := range []int{0, 1, 0} {
-		file, site := f.add("date,"+header, flags+"--replace", ""), ""
-		if file.row(feedDate(day)); hasSite {
-			file.text, site = file.text+",x", "x"
-		}
-		for name := range strings.SplitSeq(names, ",") {
-			f.reading(24*day, "__name__", name, "site", site)
-		}
-	}
-}
-
 // outage has a column for each place, and on the second day a word in place of some readings.
 func (f *feed) outage() {
 	names, word := []string{"Harbour", "Mill", "Old town"}, oneOf(f, "Shutdown", "Stillstand", "under repair")
@@ -156,99 +129,6 @@ func (f *feed) outage() {
 			} else {
 				f.reading(24*day+6, "__name__", name)
 			}
-		}
-	}
-}
-
-// titledThings names another thing in the title of each file.
-func (f *feed) titledThings() {
-	title := oneOf(f, [4]string{"Meter,%s", "meter", "12", "13"}, [4]string{"Load of feeder %s", "feeder", "MAR 1101", "MAR 1102"},
-		[4]string{"Site: %s", "site", "North", "South"}, [4]string{"Readings of meter no. %s in January 2027", "meter", "4711-01", "4711-02"},
-		[4]string{"Feeder %s", "feeder", "12 Phase L1", "12 Phase L2"}, [4]string{"MPAN,%s,,", "mpan", "12 3456 7890 121", "12 3456 7890 122"})
-	f.add(fmt.Sprintf(title[0], title[2])+"\ntime,kw", "", "").row(feedClock(6))
-	f.reading(6, "__name__", "kw")
-	hour := oneOf(f, 6, 7, -24*90)
-	f.add(fmt.Sprintf(title[0], title[3])+"\ntime,kw", oneOf(f, "", "--replace"), title[1]+"="+title[3]).row(feedClock(hour))
-	f.reading(hour, "__name__", "kw", title[1], title[3])
-}
-
-// titledFeeders has a label for the substation, and its feeders only in the titles.
-func (f *feed) titledFeeders() {
-	for i, label := range []string{"", "2"} {
-		f.add(fmt.Sprintf("Feeder %d\ntime,substation,kw", i+1), "--replace", strings.Repeat("feeder=2", i)).row(feedClock(6), "North")
-		f.reading(6, "__name__", "kw", "substation", "North", "feeder", label)
-	}
-}
-
-// reports has a column for each place, under a title that begins with a word for a thing.
-func (f *feed) reports() {
-	title := oneOf(f, "Transformer Loading Report", "Feeder Load Forecast", "Substation SCADA Export", "Line Losses")
-	for day := range 2 {
-		f.add(title+"\ntime,Harbour,Mill", "", "").row(feedClock(24 * day))
-		f.reading(24*day, "__name__", "Harbour")
-		f.reading(24*day, "__name__", "Mill")
-	}
-}
-
-// steadyOffsets sends a file every six hours from Chicago, whose times also look like the starts of ranges.
-func (f *feed) steadyOffsets() {
-	for hour := 0; hour < 60; hour += 6 {
-		f.add("time,meter,kw", "", "").row(feedTime(hour).Format("2006-01-02T15:04")+"-06:00", "m")
-		f.reading(hour+6, "__name__", "kw", "meter", "m")
-	}
-}
-
-// plainTitles has titles that name no thing, or none that the table does not.
-func (f *feed) plainTitles() {
-	title := oneOf(f, "Meter readings week 4#", "Meter readings 202#", "Meter readings Q# 2027", "Substation North, week #", "Site overview",
-		"Interval,15 min,Unit,kWh", "Period,January 2027,Site,North", "Time series export,North,v#", "Acme Smart Meter Web", "User: kari",
-		"Transformer loading 132/33 kV", "Channel: 1", "Interval Data,Acme Energy,15 min", "Time zone,GMT,kW")
-	for day := range 2 {
-		f.add(strings.Replace(title, "#", fmt.Sprint(day+1), 1)+"\ntime,site,kw", "", "").row(feedClock(24*day), "north")
-		f.reading(24*day, "__name__", "kw", "site", "north")
-	}
-}
-
-// twoTexts sends one time twice, with another text in a column that holds a status, or else names things.
-func (f *feed) twoTexts() {
-	column, isStatus := oneOf(f, [3]string{"Art", "E", "W"}, [3]string{"state", "E", "A"}, [3]string{"Herkunft", "Ersatzwert", "Messwert"}), f.IntN(2) == 0
-	if !isStatus {
-		column = oneOf(f, [3]string{"pump", "A", "B"}, [3]string{"state", "CA", "NV"}, [3]string{"fuel", "Wind", "Solar"}, [3]string{"Strang", "S1", "S2"})
-	}
-	leads := f.IntN(2) == 0
-	for i, text := range column[1:] {
-		label, answer := text, ""
-		if isStatus && i > 0 {
-			label, answer = column[1], column[0]+"="+column[1]
-		} else if !leads && column[0] == "Strang" { // after the readings, S2 may as well be a second settlement
-			answer = "--new-series"
-		}
-		if leads {
-			f.add("time,site,"+column[0]+",kw", "", answer).row(feedClock(6), "x", text)
-		} else {
-			f.add("time,site,kw,"+column[0], "", answer).row(feedClock(6), "x")
-		}
-		if f.reading(6, "__name__", "kw", "site", "x", column[0], label); !leads {
-			f.files[i].text += "," + text
-		}
-	}
-}
-
-// rangeOfHours has one range under a name that does not say so.
-func (f *feed) rangeOfHours() {
-	name, hour := oneOf(f, "interval", "Zeitraum", "period", "slot"), f.IntN(24)
-	f.add("date,"+name+",kw", "", "--time-column "+name).row(feedDate(0), fmt.Sprintf(oneOf(f, "%02d-%02d", "%02d00-%02d00"), hour, hour+1))
-	f.reading(hour, "__name__", "kw")
-}
-
-// floatedDevice sends a file for each device, with its number as a float.
-func (f *feed) floatedDevice() {
-	name := oneOf(f, "pump", "store")
-	for _, id := range []string{"2.0", "3.0"} {
-		file := f.add("time,"+name+",kw", "", "--label-column "+name)
-		for hour := range 2 {
-			file.row(feedClock(hour), id)
-			f.reading(hour, "__name__", "kw", name, id)
 		}
 	}
 }

@@ -27,7 +27,11 @@ func TestImportReadsWhatPlannersToolsWrite(t *testing.T) {
 	c := up(t, 1)
 	for _, table := range tables {
 		label := fmt.Sprintf("file=%q", table.Name())
-		saved := c.Sluice("import", filepath.Join(dir, table.Name()), "--tz", "Europe/Oslo", "--label", "file="+table.Name()).Succeeded()
+		args := []string{filepath.Join(dir, table.Name()), "--tz", "Europe/Oslo", "--label", "file=" + table.Name()}
+		if strings.HasPrefix(table.Name(), "date-time") { // no reserved name says that the column at is the time of day
+			args = append(args, "--time-column", "day", "--time-column", "at")
+		}
+		saved := c.Sluice("import", args...).Succeeded()
 		if saved.Stdout != "3 samples saved; skipped 1 empty cell\n" {
 			t.Errorf("%s: %s", table.Name(), saved.Stdout)
 		}

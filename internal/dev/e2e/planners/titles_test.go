@@ -6,95 +6,50 @@ import (
 	"testing"
 )
 
-func TestATitleNeedsNoKnownWordToKeepItsTableApart(t *testing.T) {
+func TestATitleNeverMergesSeries(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	for i, table := range []string{
-		"%s Substation|time,kw|T1,%d.5", "Umspannwerk %s|time,P,Q|T1,%d.5,", "%s|time,kw|T1,%d.5", "Scenario: %s|time,kw|T1,%d.5",
-		"%s Substation, Transformer 1|time,kw|T1,%d.5", "%s Substation|time,transformer,kw|T1,a,%d.5",
-		"Time zone: UTC|%s Substation|time,kw|T1,%d.5", "%s Substation|time,Feeder 1,Feeder 2|T1,%d.5,",
+		"%s Substation|time,kw|%s,%d.5", "%s|time,kw|%s,%d.5", "Scenario: %s|time,meter,kw|%s,m,%d.5", "Standort %s|time,kw,kvar|%s,%d.5,",
+		"%s Substation, Transformer 1|time,kw|%s,%d.5", "%s Substation|time,transformer,kw|%s,a,%d.5",
+		"Time zone: UTC|%s Substation|time,kw|%s,%d.5", "Load in %s|time,feeder,value|%s,1,%d.5",
 	} {
 		user := importer{t, c.URL, fmt.Sprint("s", i)}
-		for value, name := range []string{"Harbour", "Mill", "Quay"} {
-			command := fmt.Sprintf("import --server %s --label case=%s --replace %s", c.URL, user.label, sheet(t, fmt.Sprintf(table, name, value)))
-			if out, ok := user.run(command); !ok {
-				user.must(user.choose(out, name))
+		command := fmt.Sprintf("import --server %s --label case=%s ", c.URL, user.label)
+		first := sheet(t, fmt.Sprintf(table, "May", "T1", 1))
+		for _, other := range []string{fmt.Sprintf(table, "June", "T2", 2), fmt.Sprintf(table[strings.Index(table, "|time")+1:], "T2", 2)} {
+			if out, ok := user.run(command + first + " " + sheet(t, other)); ok || !strings.Contains(out, "their titles differ") {
+				t.Errorf("%s is joined with another file of its run: %s", other, out)
 			}
 		}
-		out := c.Sluice("export", "--match", fmt.Sprintf("{case=%q}", user.label), "--day", "2027-01-03", "--format", "ndjson").Succeeded()
-		if strings.Count(out.Stdout, `"values"`) != 3 {
-			t.Errorf("three tables like %s leave %s", table, out.Stdout)
-		}
-	}
-}
-
-func TestThePrintedLabelDiffersWhereTitlesDo(t *testing.T) {
-	t.Parallel()
-	c := up(t, 1)
-	user := importer{T: t}
-	titles := []string{
-		"Load forecast 2030", "Load forecast 2035", "Load forecast 2040", "Bay Q2", "Bay Q3", "Quay (MW)", "Quay (MVAr)",
-		"Peak load forecast 2035", "Peak load forecast 2040",
-	}
-	for i, title := range titles {
-		if out, ok := user.run("import --replace --server " + c.URL + " " + sheet(t, fmt.Sprintf("%s|time,kw|T1,%d.5", title, i))); !ok {
+		user.must(command + first)
+		user.must(command + first) // running it again is harmless
+		// The others have the same times, another time of the day, another year, and the same times as a correction.
+		for name, other := range map[string]struct{ at, flags string }{
+			"June": {"T1", ""}, "Mill": {"T2", ""}, "2030": {"2030-01-03 10:00", ""}, "Quay": {"T1", "--replace "},
+		} {
+			out, ok := user.run(command + other.flags + sheet(t, fmt.Sprintf(table, name, other.at, 2)))
+			if ok {
+				t.Fatalf("a second table like %s is saved unasked", table)
+			}
 			user.must(user.choose(out, "title="))
 		}
-	}
-	out := c.Sluice("export", "--match", "kw", "--day", "2027-01-03", "--format", "ndjson").Succeeded()
-	if strings.Count(out.Stdout, `"values"`) != len(titles) {
-		t.Errorf("%d tables leave %s", len(titles), out.Stdout)
-	}
-}
-
-func TestATitledSecondFileIsOfferedTheLikelyCommandFirst(t *testing.T) {
-	t.Parallel()
-	c, user := up(t, 1), importer{T: t}
-	for i, test := range []struct{ first, second, flags, offered string }{
-		{"Turbine 1|time,plant,kw|T1,Harbour,1.5", "Turbine 2|time,plant,kw|T2,Harbour,2.5", "", "--label turbine=2"},
-		{"Phase A|time,kw|T1,1.5", "Phase B|time,kw|T2,2.5", "", "--label phase=B"},
-		{"Substation 2|time,feeder,kw|T1,1,1.5|T1,2,1.5", "Substation 1|time,feeder,kw|T1,1,2.5|T1,2,2.5", "--replace", "title=Substation 1"},
-		{"Acme Energy|time,feeder,kw|T1,F1,1.5", "Acme Energy|time,feeder,kw|T1,F1,2.5", "--replace", "--drop-label title"},
-	} {
-		command := fmt.Sprintf("import --server %s --label case=s%d %s ", c.URL, i, test.flags)
-		user.must(command + sheet(t, test.first))
-		if out, ok := user.run(command + sheet(t, test.second)); ok || !strings.Contains(user.working(out, 1)[0], test.offered) {
-			t.Errorf("%s is not offered %s first: %s", test.second, test.offered, out)
+		out := c.Sluice("export", "--match", fmt.Sprintf("{case=%q}", user.label), "--all-time", "--format", "ndjson").Succeeded()
+		if strings.Count(out.Stdout, `"values":[2.5]`) != 4 || strings.Count(out.Stdout, `"values":[1.5]`) != 1 {
+			t.Errorf("five tables like %s leave %s", table, out.Stdout)
 		}
 	}
 }
 
-func TestADailyFileUnderAPlainTitleNeedsNoFlag(t *testing.T) {
-	t.Parallel()
-	c := up(t, 1)
-	for i, table := range []string{
-		"Active power|time,kw|%s,1.5", "Half-hourly demand|time,kw|%s,1.5", "Load forecast|time,kw|%s,1.5",
-		"Channel: 1|time,site,kw|%s,north,1.5", "Acme Smart Meter Web|time,site,kw|%s,north,1.5",
-	} {
-		for _, at := range []string{"T1", "T2"} {
-			c.Sluice("import", fmt.Sprint("--label=case=s", i), sheet(t, fmt.Sprintf(table, at))).Succeeded()
-		}
-	}
-}
-
-func TestPassingATitleOverKeepsTheColumnOfItsKind(t *testing.T) {
+func TestOneFlagSettlesAFeedsTitles(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
-	out, _ := user.run(fmt.Sprintf("import --server %s %s %s", c.URL,
-		sheet(t, "Site load report|Exported by kari|time,site,kw|T1,North,1.5"), sheet(t, "Site load report|Exported by ola|time,site,kw|T2,North,2.5")))
-	user.must(user.choose(out, "--drop-label"))
-	if got := c.Sluice("export", "--match", "kw", "--all-time", "--format", "ndjson").Succeeded().Stdout; !strings.Contains(got, "North") {
-		t.Errorf("the site is gone from %s", got)
+	c.Sluice("import", sheet(t, "Line Losses|time,site,kw|T1,North,1.5")).Succeeded()
+	c.Sluice("import", sheet(t, "Acme Energy|time,site,kw|T1,South,1.5")).Succeeded() // other series need none
+	out, _ := user.run(fmt.Sprintf("import --server %s %s", c.URL, sheet(t, "Line Losses|time,site,kw|T2,North,2.5")))
+	user.must(user.choose(out, "--drop-label title"))
+	c.Sluice("import", "--drop-label=title", "--replace", sheet(t, "Corrected|time,site,kw|T2,North,3.5")).Succeeded()
+	if got := c.Sluice("export", "--match", `{site="North"}`, "--all-time", "--format", "ndjson").Succeeded().Stdout; !strings.Contains(got, "[1.5,3.5]") {
+		t.Errorf("the cluster holds %s", got)
 	}
-}
-
-func TestASavedDayShowsWhatItsPartIs(t *testing.T) {
-	t.Parallel()
-	c := up(t, 1)
-	c.Sluice("import", "--label=__name__=kwh", "--period=8h", sheet(t, "date,meter,SP1,SP2,SP3|2027-01-04,m,1.5,1.5,1.5")).Succeeded()
-	c.Sluice("import", "--label=__name__=kwh", "--replace", sheet(t, "date,meter,SP2|2027-01-04,m,9.5")).Exited(1, "may be some times of day")
-
-	c.Sluice("import", sheet(t, "time,mw|2027-01-04T00:00-08:00,1.5|2027-01-04T08:00-20:00,1.5")).Succeeded()
-	c.Sluice("import", sheet(t, "time,mw|2027-01-04 20:00,1.5")).Succeeded()
-	c.Sluice("import", sheet(t, "time,mw|2027-01-05T00:00-08:00,4.5")).Exited(1, "--after-dash end")
 }

@@ -1,0 +1,258 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/importer/mapping"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// These bound what one query compares. The bytes keep its selectors within a server's limit.
+const batchSeries, batchSamples, batchBytes = 1 << 14, 1 << 20, 128 << 10
+
+const newSeriesFlag = "--new-series"
+
+// A comparison checks the series of the tables against the cluster, some at a time. It never changes how a table is read.
+// It refuses the import if
+//
+//   - the cluster has another value for a sample, and Replace is not set;
+//   - Replace is set, and a series has no saved sample at any of its times, as when a correction spells a label otherwise;
+//   - a table's title was left out, and its samples would join a series that the cluster already has.
+type comparison struct {
+	*importJob
+	resolver  *resolver
+	batch     []*comparedSeries
+	samples   int
+	selection selection
+	// unmatched has the first of the series in which Replace finds nothing to replace, and unmatchedCount counts them all.
+	unmatched      []string
+	unmatchedCount int
+}
+
+// A comparedSeries is a series of the input, and what the cluster has at its times.
+type comparedSeries struct {
+	key   series.Key
+	table *origin
+	// samples are those in the present batch. A long series goes on in the next.
+	samples chunk.Samples
+	// total counts the samples so far, and found those of them at whose times the cluster has one.
+	total, found int
+}
+
+// checkAgainstCluster fails if the cluster would refuse some of the tables' samples, or might count them twice.
+func (j *importJob) checkAgainstCluster(ctx context.Context) error {
+	if j.tables.count == 0 || j.Replace && j.NewSeries && j.tables.titled == 0 {
+		return nil
+	}
+	c := &comparison{importJob: j}
+	c.resolver = j.newResolver(func(key series.Key, samples chunk.Samples) error { return c.add(ctx, key, samples) })
+	err := j.checkSpelling(ctx)
+	if err == nil {
+		_, err = c.resolver.run(ctx)
+	}
+	if err == nil {
+		err = c.compare(ctx, true)
+	}
+	switch {
+	case fault.Is(err, fault.Unauthorized):
+		return j.checkUnseen("the token may not read")
+	case isUnreadable(err) && j.Replace:
+		return j.checkUnseen(fmt.Sprintf("a sample cannot be read (%v)", err))
+	case err == nil && c.unmatchedCount > 0:
+		return c.askAboutUnmatched()
+	}
+	return err
+}
+
+// isUnreadable reports whether a read has failed at a sample that no retry would get.
+func isUnreadable(err error) bool {
+	return slices.Contains([]fault.Reason{fault.Contested, fault.ArchiveUnreadable}, fault.ReasonOf(err))
+}
+
+// checkUnseen is for a cluster that cannot be read. The cluster refuses conflicts itself, but makes none of the other checks.
+func (j *importJob) checkUnseen(cause string) error {
+	if at := slices.IndexFunc(j.origins, func(file origin) bool { return file.title != "" }); at >= 0 {
+		return askAboutTitle(&j.origins[at], cause+" to find out whether the cluster has their series", len(j.inputs) == 1, j.Replace)
+	}
+	switch respelt := j.respellings(); {
+	case j.NewSeries:
+	case j.Replace:
+		return &mapping.Question{
+			Reason:  "--replace checks that each series has a sample to replace, and " + cause,
+			Choices: []mapping.Choice{{Meaning: "without that check", Flags: []string{newSeriesFlag}}},
+		}
+	case len(respelt) > 0:
+		return j.askAboutSpelling(respelt[0], cause+" to find out whether the cluster has it in the header's spelling")
+	}
+	j.Note(cause + ", so the table is not compared with what the cluster holds")
+	return nil
+}
+
+func (c *comparison) add(ctx context.Context, key series.Key, samples chunk.Samples) error {
+	if len(c.batch) == 0 || !bytes.Equal(key, c.batch[len(c.batch)-1].key) {
+		c.batch = append(c.batch, &comparedSeries{key: bytes.Clone(key)})
+	}
+	s := c.batch[len(c.batch)-1]
+	if s.samples.Len() == 0 {
+		c.selection.add(key)
+	}
+	s.samples.Times, s.samples.Values = append(s.samples.Times, samples.Times...), append(s.samples.Values, samples.Values...)
+	s.table, s.total = c.resolver.table, s.total+samples.Len()
+	if c.samples += samples.Len(); c.samples < batchSamples && len(c.batch) < batchSeries && c.selection.bytes < batchBytes {
+		return nil
+	}
+	return c.compare(ctx, false)
+}
+
+// compare asks the cluster about the batch, and empties that. Its last series stays unless the input has ended.
+func (c *comparison) compare(ctx context.Context, hasEnded bool) error {
+	if err := c.compareSamples(ctx); err != nil {
+		return err
+	}
+	whole := c.batch
+	if c.batch, c.samples, c.selection = nil, 0, (selection{}); !hasEnded {
+		last := whole[len(whole)-1]
+		whole, c.batch, last.samples = whole[:len(whole)-1], []*comparedSeries{last}, chunk.Samples{}
+	}
+	for _, s := range whole {
+		if c.Replace && !c.NewSeries && s.table != nil && s.found == 0 {
+			const listed = 10
+			if c.unmatchedCount++; len(c.unmatched) < listed {
+				c.unmatched = append(c.unmatched, fmt.Sprintf("%.300v", s.key))
+			}
+		}
+	}
+	return c.checkTitles(ctx, whole)
+}
+
+func (c *comparison) compareSamples(ctx context.Context) error {
+	if c.samples == 0 {
+		return nil
+	}
+	query := fetch.Query{Written: true, Match: c.selection.selectors(), Start: series.MaxTime, End: series.MinTime}
+	byKey := make(map[string]*comparedSeries, len(c.batch))
+	for _, s := range c.batch {
+		if n := s.samples.Len(); n > 0 {
+			byKey[string(s.key)] = s
+			query.Start, query.End = min(query.Start, s.samples.Times[0]), max(query.End, s.samples.Times[n-1])
+		}
+	}
+	return c.readSaved(ctx, query, func(key series.Key, saved chunk.Samples) error {
+		if s := byKey[string(key)]; s != nil {
+			return c.match(s, saved)
+		}
+		return nil
+	})
+}
+
+// match counts the times that s shares with saved samples of its series.
+func (c *comparison) match(s *comparedSeries, saved chunk.Samples) error {
+	for i, t := range saved.Times {
+		at, ok := slices.BinarySearch(s.samples.Times, t)
+		if !ok {
+			continue
+		}
+		s.found++
+		switch {
+		case series.Bits(saved.Values[i]) == series.Bits(s.samples.Values[at]):
+		case s.table != nil && s.table.title != "":
+			return c.askAboutJoin(s)
+		case !c.Replace:
+			return fmt.Errorf("%v has %v at %s, but another value is already saved, %v; check --tz and the other flags. "+
+				"Where the cluster has another value, --replace overwrites it", s.key, s.samples.Values[at], result.FormatTime(t), saved.Values[i])
+		}
+	}
+	return nil
+}
+
+// checkTitles looks for the series of titled tables that the cluster has at any time, unless it has all their samples.
+func (c *comparison) checkTitles(ctx context.Context, some []*comparedSeries) error {
+	var selected selection
+	unsaved := make(map[string]*comparedSeries)
+	for _, s := range some {
+		if s.table != nil && s.table.title != "" && s.found < s.total {
+			unsaved[string(s.key)] = s
+			selected.add(s.key)
+		}
+	}
+	if len(unsaved) == 0 {
+		return nil
+	}
+	query := fetch.Query{Written: true, Match: selected.selectors(), Start: series.MinTime, End: series.MaxTime}
+	return c.listSaved(ctx, query, func(key series.Key) error {
+		if s := unsaved[string(key)]; s != nil {
+			return c.askAboutJoin(s)
+		}
+		return nil
+	})
+}
+
+func (c *comparison) askAboutJoin(s *comparedSeries) error {
+	return askAboutTitle(s.table, fmt.Sprintf("the cluster has other readings in %.300v", s.key), len(c.inputs) == 1, c.Replace)
+}
+
+func (c *comparison) askAboutUnmatched() error {
+	if more := c.unmatchedCount - len(c.unmatched); more > 0 {
+		c.unmatched = append(c.unmatched, fmt.Sprintf("and %d more", more))
+	}
+	return &mapping.Question{
+		Reason: "--replace finds no saved sample at any of the times of these series, so their labels or times may be " +
+			"spelt otherwise than in the readings that they correct:\n    " + strings.Join(c.unmatched, "\n    "),
+		Choices: []mapping.Choice{{Meaning: "those are new, and count beside any others", Flags: []string{newSeriesFlag}}},
+		Hint:    "To correct saved series, give the table their labels, with --label, --drop-label or a mapping file, and their --tz.",
+	}
+}
+
+// checkSpelling fails if a header such as Meter is saved as meter, and the cluster has it as it is written.
+func (j *importJob) checkSpelling(ctx context.Context) error {
+	if j.NewSeries {
+		return nil
+	}
+	const perQuery = 256
+	for some := range slices.Chunk(j.respellings(), perQuery) {
+		query := fetch.Query{Written: true, Start: series.MinTime, End: series.MaxTime}
+		for _, r := range some {
+			matcher := `!=""`
+			if r.Value != "" {
+				matcher = "=" + strconv.Quote(r.Value)
+			}
+			query.Match = append(query.Match, "{"+series.QuoteName(r.Label)+matcher+"}")
+		}
+		if err := j.listSaved(ctx, query, func(key series.Key) error {
+			at := slices.IndexFunc(some, func(r mapping.Respelling) bool {
+				return key.Get(r.Label) != nil && (r.Value == "" || string(key.Get(r.Label)) == r.Value)
+			})
+			return j.askAboutSpelling(some[max(at, 0)], fmt.Sprintf("the cluster has it in the header's spelling, in %.300v", key))
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *importJob) respellings() []mapping.Respelling {
+	return slices.SortedFunc(maps.Keys(j.tables.respelt), func(a, b mapping.Respelling) int {
+		return cmp.Or(cmp.Compare(a.Header, b.Header), cmp.Compare(a.Label, b.Label))
+	})
+}
+
+func (j *importJob) askAboutSpelling(r mapping.Respelling, cause string) error {
+	return &mapping.Question{
+		Reason: fmt.Sprintf("the name %.60q would be saved in another letter case, and %s", r.Header, cause),
+		Choices: []mapping.Choice{
+			{Meaning: "with the names as the header spells them", Flags: j.tables.respelt[r]},
+			{Meaning: "in the other letter case, beside any series in that spelling", Flags: []string{newSeriesFlag}},
+		},
+	}
+}

@@ -1,0 +1,115 @@
+package mapping
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// learnDash decides whether cells like 04:00-08:00 are ranges, or times with an offset. It tries both on the first rows,
+// and asks if both fit.
+func (l *layout) learnDash(c *column) error {
+	if !c.most(isSpeltAsRange) {
+		return nil
+	}
+	cells := slices.DeleteFunc(slices.Clone(c.sample), func(text string) bool { return !isSpeltAsRange(text) })
+	ranges, offsets := fitRanges(cells), fitOffsets(cells)
+	switch {
+	case !slices.ContainsFunc(cells, mayEndInOffset):
+		c.ranges = true
+	case l.AfterDash == "" && ranges && offsets:
+		return &Question{
+			Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges", list(c), cells[0]),
+			Choices: []Choice{
+				{"ranges, each read as its start", []string{dashFlag, dashEnd}},
+				{"times with an offset from UTC", []string{dashFlag, dashOffset}},
+			},
+		}
+	case l.AfterDash != "" && l.AmongOthers && ranges != offsets && ranges != (l.AfterDash == dashEnd):
+		return fmt.Errorf("the column %s has cells like %.40q, which speak against %s; if the flag is for another table, "+
+			"import this one by itself", list(c), cells[0], dashFlag)
+	default:
+		allMayBeOffsets := !slices.ContainsFunc(cells, func(text string) bool { return !mayEndInOffset(text) })
+		c.ranges = l.AfterDash == dashEnd || !allMayBeOffsets || l.AfterDash == "" && ranges
+	}
+	return nil
+}
+
+// cutRange returns the two times of day of a cell that ends like 08:00-09:00, 0800-0900 or 08-09, in milliseconds.
+func cutRange(text string) (from, to int64, ok bool) {
+	if !strings.Contains(text, "-") {
+		return 0, 0, false
+	}
+	m := spellings().timeRange.FindStringSubmatch(text)
+	if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") || (len(m[1]) > 2) != (len(m[2]) > 2) {
+		return 0, 0, false
+	}
+	start, startErr := cell.Clock(m[1])
+	end, endErr := cell.Clock(m[2])
+	return start.Millis, end.Millis, startErr == nil && endErr == nil
+}
+
+func isSpeltAsRange(text string) bool {
+	_, _, ok := cutRange(text)
+	return ok && (!cell.IsTime(text) || cell.IsTime(rangeStart(text)))
+}
+
+func rangeStart(text string) string { return text[:strings.LastIndexByte(text, '-')] }
+
+// mayEndInOffset is true for 08:00-05:00, and false for 08:00-17:00 and 07-08.
+func mayEndInOffset(text string) bool {
+	_, to, _ := cutRange(text)
+	return to <= 12*hourMillis && (cell.IsTime(text) || cell.IsClock(text))
+}
+
+// fitRanges reports whether the cells may be parts of a day. Those have up to 12 hours, and do not overlap.
+func fitRanges(cells []string) bool {
+	lengths := make(map[int64]int64)
+	for _, text := range cells {
+		from, to, _ := cutRange(text)
+		length := sinceMidnight(to - from)
+		if length == 0 || length > 12*hourMillis || lengths[from] != 0 && lengths[from] != length {
+			return false
+		}
+		lengths[from] = length
+	}
+	starts := slices.Sorted(maps.Keys(lengths))
+	for i, from := range starts {
+		if next := starts[(i+1)%len(starts)]; next != from && sinceMidnight(next-from) < lengths[from] {
+			return false
+		}
+	}
+	return true
+}
+
+// fitOffsets reports whether the cells may be the times of one zone, which has two offsets at most, an hour apart.
+func fitOffsets(cells []string) bool {
+	var offsets []int64
+	for _, text := range cells {
+		if !mayEndInOffset(text) {
+			return false
+		}
+		_, to, _ := cutRange(text)
+		offsets = append(offsets, to)
+	}
+	offsets = slices.Compact(slices.Sorted(slices.Values(offsets)))
+	return len(offsets) == 1 || len(offsets) == 2 && offsets[1]-offsets[0] == hourMillis
+}
+
+// timeText returns a cell with its range in a form that can't be taken for an offset.
+func (c *column) timeText(text string) string {
+	if c.placeholder != 0 {
+		return c.withoutPlaceholder(text)
+	}
+	at := strings.LastIndexByte(text, '-')
+	switch {
+	case !c.ranges || at <= 0 || !strings.Contains(text[:at], ":") && !spellings().timeRange.MatchString(text):
+		return text
+	case strings.Trim(text[at+1:], "0123456789:") == "":
+		return text[:at]
+	}
+	return text[:at] + " - " + text[at+1:] // a zone follows
+}

@@ -1,0 +1,95 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// A skippedRow is a row without a time.
+type skippedRow struct {
+	line int64
+	text string
+}
+
+// skipUntimed skips a row of units, totals or remarks, if the user allows that. It never skips a reading whose time
+// may only be misspelt, nor another table's header, nor a line that may put the times in another zone.
+func (m *mapper) skipUntimed(row int, cause error) error {
+	var cells, timeCells []string
+	for _, c := range m.columns {
+		if text := m.text(c, row); text != "" && !c.folder {
+			if cells = append(cells, text); c.role.isTime() {
+				timeCells = append(timeCells, text)
+			}
+		}
+	}
+	line, timeText := strings.Join(cells, ", "), strings.Join(timeCells, " ")
+	hasNumber := slices.ContainsFunc(m.values, func(c *column) bool { return cell.IsNumber(m.text(c, row)) })
+	isTimeHeader := func(text string) bool { return strings.EqualFold(text, m.times.all()[0].header) }
+	offset, _ := offsetInName(timeText)
+	switch {
+	case m.schema.HeaderLine > 0 && slices.ContainsFunc(cells, isTimeHeader):
+		return errors.New("a second table begins here, with other columns; save it as a file of its own")
+	case hasNumber && mayBeMisspeltTime(timeText):
+		return fmt.Errorf("%w; the row has readings, so --skip-untimed does not skip it", cause)
+	case !m.SkipUntimed:
+		return &Question{
+			Reason:  cause.Error(),
+			Choices: []Choice{{"without the rows that have no time, such as units, totals and remarks", []string{"--skip-untimed"}}},
+		}
+	case m.times.hasZone || m.times.namedOffset != nil || m.times.zone != nil || hasNumber:
+	case m.Zone == nil && namesOtherZone(line):
+		return askForZone(fmt.Sprintf("the times name no zone, and %.80q seems to name one", line), line)
+	case m.Zone != nil && m.Zone.String() != "UTC" && !m.FromFile && offset != nil && *offset == 0 && !namesOtherZone(timeText):
+		return &Question{
+			Reason:  fmt.Sprintf("%.60q may say that the times are in UTC, and --tz says %v", timeText, m.Zone),
+			Choices: []Choice{{"times in UTC", []string{zoneFlag, "UTC"}}},
+			Hint:    "If they are not, state their zone in a mapping file.",
+		}
+	}
+	if m.out.Untimed++; m.out.Untimed == 1 {
+		m.out.firstUntimed = rowError{cause, row}
+	}
+	m.out.skipped = append(m.out.skipped, skippedRow{m.batch.Lines[row], line})
+	return nil
+}
+
+// mayBeMisspeltTime is true for "14 Mai 2027", and false for "Total 2027" and "TOA5", with which loggers begin a file.
+func mayBeMisspeltTime(text string) bool {
+	digits := len(slices.DeleteFunc([]rune(text), func(r rune) bool { return !unicode.IsDigit(r) }))
+	return digits > 1 && !strings.HasPrefix(strings.ToLower(text), "total")
+}
+
+// checkHeadings refuses a skipped row between rows of readings, which may be the title of those below it.
+func (r *Reader) checkHeadings(samples *Samples) error {
+	if r.layout.drops(TitleLabel) || r.layout.Title == anyText {
+		return nil
+	}
+	skipped := samples.skipped
+	for _, s := range samples.List {
+		if len(skipped) == 0 && r.heading == nil {
+			break
+		}
+		for ; len(skipped) > 0 && skipped[0].line < s.Line; skipped = skipped[1:] {
+			if r.hasReadings && r.heading == nil {
+				r.heading = &skipped[0]
+			}
+		}
+		if r.hasReadings = true; r.heading != nil {
+			return &Question{
+				Reason: fmt.Sprintf("%s: %.60q stands between rows of readings, and may say whose the next ones are; "+
+					"if so, put that in a column, or import each part with its own --label", Place("", r.heading.line, r.IsCSV()), r.heading.text),
+				Choices: []Choice{{"such lines say nothing about the readings", []string{dropFlag, TitleLabel}}},
+			}
+		}
+	}
+	r.hasReadings = r.hasReadings || len(samples.List) > 0
+	if len(skipped) > 0 && r.hasReadings && r.heading == nil {
+		r.heading = &skipped[0]
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package importer
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
+
+// TestRestoresCatchMutants takes out each rule by which a restore tells lost samples from deleted ones.
+func TestRestoresCatchMutants(t *testing.T) {
+	const (
+		here, status = "importer", "httpapi/status"
+		asks         = "TestARestoreAsksAboutWhatMayHaveBeenLost"
+		guesses      = "TestARestoreNeverGuesses"
+		gathers      = "TestTheLatestLineageComesInTimeDespiteFrozenNodes"
+	)
+	plant(t, map[string]mutation{
+		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
+		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
+		"a stated order is assumed":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "!j.InOrder && !isRecorded", "false"},
+		"a backup needs no history":        {here, "TestAWrongClockDoesNotOrderBackupsOfEarlierReleases", here + "/order.go", "case !isRecorded:\n\t\ts.doubt =", "case !isRecorded:\n\t\t_ ="},
+		"a backup needs no logs":           {here, "TestALossIsNoDeletionBesideABackupThatCannotShowIt", here + "/order.go", "earlier.hidesLosses() || later.hidesLosses()", "false"},
+		"the logs order nothing":           {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
+		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forks > earlier.forks", "false"},
+		"another value is a correction":    {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},
+		"a restore of nothing succeeds":    {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
+		"any disk speaks for all":          {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
+		"one replica speaks for its shard": {status, gathers, status + "/lineage.go", "< 2", "< 1"},
+	})
+}
+
+// TestTablesCatchMutants takes out the rules by which import refuses a table.
+func TestTablesCatchMutants(t *testing.T) {
+	const (
+		here, mapping, planners = "importer", "importer/mapping", "dev/e2e/planners"
+		madeUp, scripts         = "TestAMadeUpTableIsReadExactlyOrAskedAbout", "TestImportScripts"
+		corrections, titles     = "TestACorrectionReplacesWhatItCorrectsOrStops", "TestATitleNeverMergesSeries"
+	)
+	plant(t, map[string]mutation{
+		"an id is a reading":         {here, madeUp, mapping + "/refusals.go", "return v.hasOther && v.hasFraction", "return true"},
+		"a lone range is an offset":  {here, madeUp, mapping + "/dash.go", `l.AfterDash == "" && ranges && offsets`, "false"},
+		"units have no zone":         {here, madeUp, mapping + "/untimed.go", "offset != nil && *offset == 0", "offset != nil && false"},
+		"hours are series":           {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/refusals.go", "if clockNames[c] {", "if clockNames[c] && false {"},
+		"no read waits for a shard":  {here, "TestTheComparisonIsRetried", here + "/saved.go", "< j.Cluster.RetryFor()", "< 0"},
+		"a refusal is success":       {planners, "TestTheClusterRefusesAConflictThatIsNotCompared", "cli/import.go", "err = fault.New(fault.BadRequest, \"the cluster", "err, _ = nil, fault.New(fault.BadRequest, \"the cluster"},
+		"commands are not tried":     {"cli", scripts, "cli/importask.go", "err = importer.Try(cmd.Context(), cfg)", "_ = cfg"},
+		"a sort swaps no hours":      {"cli", scripts, here + "/repeatedhour.go", "ok && mayBeSwapped", "false && mayBeSwapped"},
+		"nothing need be replaced":   {planners, corrections, here + "/compare.go", "s.found == 0", "false"},
+		"a conflict is sent":         {planners, corrections, here + "/compare.go", "case !c.Replace:", "case false:"},
+		"a title hides no series":    {planners, titles, here + "/compare.go", "s.found < s.total", "false"},
+		"titles in one run are same": {planners, titles, here + "/duplicates.go", "file.title != r.table.title", "false"},
+		"no spelling is looked for":  {planners, "TestAHeaderKeepsTheSpellingThatTheClusterHas", here + "/compare.go", "err := j.checkSpelling(ctx)", "var err error"},
+		"sums are raw samples":       {planners, "TestComputedValuesStayOutOfTheRawSamples", here + "/derived.go", "case m == nil:", "case true:"},
+	})
+}
+
+// A mutation replaces old in a file, which a test of a package must notice. Paths are below internal.
+type mutation struct{ pkg, test, file, old, broken string }
+
+func plant(t *testing.T, mutations map[string]mutation) {
+	for name, m := range mutations {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, "../"+m.file, m.old, m.broken).In("../" + m.pkg)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Parallel()
+			t.Logf("%.300s", planted.Failures(t, m.test, "_test.go", "-failfast")[0])
+		})
+	}
+}

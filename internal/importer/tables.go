@@ -1,0 +1,126 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/importer/mapping"
+)
+
+// spoolTables reads an input by its columns. Each part of an export is a table of its own.
+func (j *importJob) spoolTables(ctx context.Context, in *input) error {
+	if !in.isFolder {
+		return j.spoolTable(ctx, in)
+	}
+	parts, err := in.Parts()
+	for _, part := range parts {
+		if err == nil {
+			err = j.spoolTable(ctx, &input{Input: part})
+		}
+	}
+	return err
+}
+
+func (j *importJob) spoolTable(ctx context.Context, in *input) error {
+	r, err := in.open()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if in.isPipe && r.IsCSV() {
+		j.notes.add(r.Name, "CSV has no trailer, so a pipe that was cut short looks whole")
+	}
+	switch err := j.spoolRows(ctx, in, r); {
+	case errors.Is(err, mapping.ErrNoRows) && len(j.inputs) > 1: // as Spark writes for an empty partition
+		j.notes.add(r.Name, mapping.ErrNoRows.Error())
+	case err != nil:
+		return fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return nil
+}
+
+func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
+	source, err := j.table(r)
+	if err != nil {
+		return err
+	}
+	rows, err := mapping.NewReader(source, j.Mapping)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for _, note := range rows.Notes() {
+			j.notes.add(r.Name, note)
+		}
+	}()
+	facts := rows.Facts()
+	if err := j.tables.add(r.Name, facts); err != nil {
+		return err
+	}
+	if facts.Title != "" {
+		j.notes.add(r.Name, fmt.Sprintf("the title %.200q is left out; a later file with these series needs "+
+			"--drop-label title, a --label title=… of its own, or a mapping", facts.Title))
+	}
+	if !in.isPipe {
+		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
+	}
+	from := origin{name: r.Name, isText: rows.IsCSV(), hasClocks: rows.HasClocks(), isTable: !facts.ListsLabels, title: facts.Title}
+	for ctx.Err() == nil {
+		samples, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, key := range samples.Keys {
+			if err := checkWritable(key); err != nil {
+				return err
+			}
+		}
+		j.report.Absent += samples.Absent
+		j.report.Untimed += samples.Untimed
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || j.isTrial {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// table opens a file by its columns, and asks if its header is unclear.
+func (j *importJob) table(r *files.Reader) (table.Source, error) {
+	source, err := r.Table(j.Mapping.CSVOptions())
+	unclear, ok := errors.AsType[*csv.HeaderError](err)
+	if !ok {
+		return source, err
+	}
+	q := &mapping.Question{Reason: err.Error()}
+	for _, line := range unclear.Lines {
+		q.Choices = append(q.Choices, mapping.Choice{
+			Meaning: fmt.Sprintf("line %d as the header, and any above it as a title", line), Flags: []string{"--header-line", strconv.Itoa(line)},
+		})
+	}
+	if unclear.Names != nil {
+		q.Choices = []mapping.Choice{{Meaning: "with these names, which you can change", Flags: []string{"--header", strings.Join(unclear.Names, ",")}}}
+	}
+	return nil, q
+}
+
+func (j *importJob) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
+	r, err := in.open()
+	if err != nil {
+		return nil, nil, err
+	}
+	source, err := j.table(r)
+	if err != nil {
+		r.Close()
+		return nil, nil, err
+	}
+	return source, r.Close, nil
+}

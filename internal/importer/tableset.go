@@ -1,0 +1,113 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/importer/mapping"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A tableSet gathers the facts about an import's tables, and makes sure that they agree. Its zero value has none.
+type tableSet struct {
+	// all counts the tables, count those whose series follow from their columns, and titled those with a title that is not settled.
+	all, count, titled int
+	// missing has, by the lower case of a stated header, the error of each table that lacks it.
+	missing map[string][]error
+	// readIn and unreadableIn have, by a header, a table in which the column is read, and one in which its type can't be.
+	readIn, unreadableIn map[string]string
+	// withColumnLabel and withoutColumnLabel are the last tables whose named series come from several columns, and from one.
+	withColumnLabel, withoutColumnLabel string
+
+	// respelt has the names that are saved in another letter case, with the flags that undo that for the table.
+	respelt map[mapping.Respelling][]string
+	// asLabels has the ways to tell two rows of one time apart.
+	asLabels []mapping.Choice
+}
+
+func (s *tableSet) add(name string, facts mapping.Facts) error {
+	if s.all++; s.all == 1 {
+		s.missing, s.respelt, s.asLabels = make(map[string][]error), make(map[mapping.Respelling][]string), facts.AsLabels
+		s.readIn, s.unreadableIn = make(map[string]string), make(map[string]string)
+	}
+	if !facts.ListsLabels {
+		s.count++
+	}
+	if facts.Title != "" {
+		s.titled++
+	}
+	for header, err := range facts.Missing {
+		s.missing[strings.ToLower(header)] = append(s.missing[strings.ToLower(header)], fmt.Errorf("%s: %w", name, err))
+	}
+	for _, header := range facts.Read {
+		s.readIn[header] = name
+	}
+	for _, header := range facts.Unreadable {
+		s.unreadableIn[header] = name
+	}
+	for header, table := range s.unreadableIn {
+		if other := s.readIn[header]; other != "" {
+			return &mapping.Question{
+				Reason:  fmt.Sprintf("the column %.60q is read in %s, but holds lists or another type that can't be read in %s", header, other, table),
+				Choices: []mapping.Choice{{Meaning: "without that column", Flags: []string{"--drop-label", header}}},
+			}
+		}
+	}
+	for _, respelling := range facts.Respelt {
+		s.respelt[respelling] = facts.AsHeaders
+	}
+	if facts.HasColumnLabel {
+		s.withColumnLabel = name
+	} else if facts.LacksColumnLabel {
+		s.withoutColumnLabel = name
+	}
+	if s.withColumnLabel != "" && s.withoutColumnLabel != "" {
+		return fmt.Errorf("%s has several columns of readings, which the label %q tells apart, and %s has one, whose series would lack it; "+
+			"import that one by itself, with --label %[2]s=NAME, or list the columns in a mapping file", s.withColumnLabel, mapping.ColumnLabel, s.withoutColumnLabel)
+	}
+	return nil
+}
+
+// checkStated fails if a flag names a column that none of the tables has.
+func (s *tableSet) checkStated() error {
+	for _, header := range slices.Sorted(maps.Keys(s.missing)) {
+		if errs := s.missing[header]; len(errs) >= s.all {
+			return errs[0]
+		}
+	}
+	return nil
+}
+
+var dropTitle = []string{"--drop-label", mapping.TitleLabel}
+
+// askAboutTitles is for two tables that give the same series, and differ in their titles.
+func askAboutTitles(key series.Key, a, b *origin) error {
+	describe := func(file *origin) string {
+		return cmp.Or(strings.TrimPrefix(fmt.Sprintf("%.100q", file.title), `""`), "none")
+	}
+	return &mapping.Question{
+		Reason:  fmt.Sprintf("%s and %s both give %.300v, and their titles differ: %s and %s", a.name, b.name, key, describe(a), describe(b)),
+		Choices: []mapping.Choice{{Meaning: "the titles do not say whose the readings are", Flags: dropTitle}},
+		Hint:    `If they do, import each file with its own --label, or give a mapping file a pattern like "title": "Substation {substation}, *".`,
+	}
+}
+
+// askAboutTitle is for a table that would join saved series, although its title may say that it is another's.
+func askAboutTitle(file *origin, cause string, alone, replaces bool) error {
+	q := &mapping.Question{
+		Reason:  fmt.Sprintf("%s: the title %.200q may say whose the readings are, and %s", file.name, file.title, cause),
+		Choices: []mapping.Choice{{Meaning: "without the title, into the saved series", Flags: dropTitle}},
+		Hint:    `A mapping file can take labels from titles, by a pattern like "title": "Substation {substation}, *".`,
+	}
+	if alone { // a label would hold for the other inputs too
+		own := mapping.Choice{Meaning: "as series of their own", Flags: []string{"--label", mapping.TitleLabel + "=" + file.title}}
+		if replaces {
+			own.Flags = append(own.Flags, newSeriesFlag)
+		}
+		q.Choices = append(q.Choices, own)
+	}
+	return q
+}
