@@ -176,6 +176,8 @@ func (h *healing) counted() (counted [][]int, ok bool) {
 				seat := slices.Index(r.Nodes[:], raft.NodeID(m.node.ID()))
 				return seat >= 0 && seat != r.Out() || r.Term == 0 && m.node.Shard == shard
 			})
+			// A map that has gone back may have no roster at all of a shard that was split off.
+			votes = votes || mark.Term == 0 && slices.Contains(holders, i)
 			return !votes && (m.isGone || !m.node.Is(learner) && !slices.Contains(holders, i))
 		}))
 	}
