@@ -44,7 +44,7 @@ Two releases later, the code still ran beside fd531f7c and cbf88cf3, though only
 
 A test starts 94bc2de8 on the disks of fd531f7c, holds it at version 4 with a stopped leaf, and upgrades it node by node under checked traffic.
 
-**cbf88cf3 cannot be refused.** It greets exactly as 94bc2de8 does. Probing each new link with a call that it lacks would cost a round trip, and a node that is starting lacks that call too. So its nodes just fail the calls that they do not know. Link version 5 changes no message, and lets the next release refuse both. A release should always raise that version.
+**cbf88cf3 cannot be refused.** It greets exactly as 94bc2de8 does. Probing each new link with a call that it lacks would cost a round trip, and a node that is starting lacks that call too. So its nodes just fail the calls that they do not know. In one trial of upgrading it node by node, reads failed until two replicas were new, and writes while one or two were. Every error was explicit, and afterwards every confirmed sample was there. Link version 5 changes no message, and lets the next release refuse both. A release should always raise that version.
 
 **What stayed for 94bc2de8,** and can go with it: `Standing.GuardsCopy`, the `Layout` of a task's outcome and `roll_call` in an override, which its nodes or clients still read or send, and the refusal in `Reply.MayUpgrade`. The user's operator token stays for good, since that release's manual offers it to scripts.
 
