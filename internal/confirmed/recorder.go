@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 const (
@@ -83,22 +85,27 @@ func (r *recorder) start() context.Context {
 	if r.running == nil {
 		var end context.CancelFunc
 		r.running, end = context.WithCancel(context.Background())
-		go r.save(end)
+		go r.save(r.running, end)
 	}
 	return r.running
 }
 
-func (r *recorder) save(end context.CancelFunc) {
+func (r *recorder) save(running context.Context, end context.CancelFunc) {
 	defer end()
 	time.Sleep(time.Until(r.restUntil))
 	content, version := r.snapshot()
 	r.restUntil = time.Now().Add(time.Duration(len(content)) * restPerByte)
-	overdue := time.AfterFunc(maxSaveTime, func() {
+	go func() {
+		// It waits in two halves, so that a pause of the whole process does not pass for a hung disk.
+		for range 2 {
+			if !timing.Sleep(running, maxSaveTime/2) {
+				return
+			}
+		}
 		r.log.Warn("the server confirms writes without recording them, because its disk hangs; check the disk of --state-dir")
 		end()
-	})
+	}()
 	err := r.write(content)
-	overdue.Stop()
 	if err != nil && !r.isFailing {
 		r.log.Warn("the server confirms writes without recording them; give it a folder that it can write with --state-dir", "error", err)
 	} else if err == nil && r.isFailing {
