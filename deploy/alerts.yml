@@ -131,6 +131,15 @@ groups:
           summary: "{{ $labels.instance }} and a peer hold different samples. `sluice status` says where."
           runbook_url: docs/runbooks.md#sluicereplicasdiffer
 
+      - alert: SluiceRetentionDiffers
+        # It differs for as long as a rolling restart takes, too.
+        expr: max by (job, cluster) (sluice_retention_seconds) != min by (job, cluster) (sluice_retention_seconds)
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: Replicas run with different retentions, so old days may not expire. "sluice status" names one of each.
+          runbook_url: docs/runbooks.md#sluiceretentiondiffers
+
       - alert: SluiceWritesFailing
         expr: rate(sluice_refused_writes_total{code="503"}[5m]) > 0
         for: 10m

@@ -145,6 +145,23 @@ tests:
               summary: Exports ended as rejected. Each has a line in its server's log.
               runbook_url: docs/runbooks.md#sluiceexportsfailing
 
+  - name: a retention that differs is an alert, but not during a rolling restart, nor between clusters
+    interval: 5m
+    input_series:
+      - {series: 'sluice_retention_seconds{cluster="stuck", instance="a"}', values: 86400x100}
+      - {series: 'sluice_retention_seconds{cluster="stuck", instance="b"}', values: 0x100}
+      - {series: 'sluice_retention_seconds{cluster="rolling", instance="a"}', values: 3600x100}
+      - {series: 'sluice_retention_seconds{cluster="rolling", instance="b"}', values: 7200x24 3600x75}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: SluiceRetentionDiffers}
+      - eval_time: 7h
+        alertname: SluiceRetentionDiffers
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: stuck}
+            exp_annotations:
+              summary: Replicas run with different retentions, so old days may not expire. "sluice status" names one of each.
+              runbook_url: docs/runbooks.md#sluiceretentiondiffers
+
   - name: a job is overdue only if no root has seen it succeed, also one that has restarted since
     interval: 1h
     input_series:

@@ -96,7 +96,7 @@ func newTokenListCommand() *cobra.Command {
 		Short: "List the named tokens that are not revoked",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			tokens, err := postAdmin[[]token.Token](cmd, &servers, admin.ListTokensPath, struct{}{})
+			tokens, err := postAdmin[[]admin.ListedToken](cmd, &servers, admin.ListTokensPath, struct{}{})
 			if err != nil {
 				return err
 			}
@@ -104,10 +104,10 @@ func newTokenListCommand() *cobra.Command {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(tokens)
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tCAN\tMAX NEW SERIES\tMAX EXPORTS\tADDED")
+			fmt.Fprintln(table, "NAME\tCAN\tMAX NEW SERIES\tMAX EXPORTS\tADDED\tID")
 			for _, t := range tokens {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", t.Name, t.Rights,
-					(*limitFlag)(&t.MaxNewSeries), (*limitFlag)(&t.MaxExports), t.Added.Format(time.RFC3339))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.Rights,
+					(*limitFlag)(&t.MaxNewSeries), (*limitFlag)(&t.MaxExports), t.Added.Format(time.RFC3339), t.ID)
 			}
 			return table.Flush()
 		},

@@ -101,9 +101,12 @@ func (n *node) followTokens(ctx context.Context, p *placer.Placer) {
 	}
 }
 
+// tokenLabel has the name of a token. A scrape that may not read sees its ID there.
+const tokenLabel = "token"
+
 func newTokenMetrics(tokens *token.Registry) prometheus.Collector {
 	describe := func(name, help string) *prometheus.Desc {
-		return prometheus.NewDesc("sluice_token_"+name, help, []string{"token"}, nil)
+		return prometheus.NewDesc("sluice_token_"+name, help, []string{tokenLabel}, nil)
 	}
 	var (
 		exports        = describe("exports_total", "Requests for exports, and for tasks of in-cluster exports.")

@@ -72,6 +72,8 @@ func (s *storageNode) registerDiskMetrics(n *node) {
 		func(d *status.Disk) int64 { return unixOrZero(d.OldestSample) })
 	gauge("retention_cutoff_timestamp_seconds", "Retention has deleted the samples before this time. 0 if it has not.",
 		func(d *status.Disk) int64 { return unixOrZero(d.RetentionCutoff) })
+	n.gauge("retention_seconds", "The retention that this replica runs with, which may be longer than its topology file's. 0 means for ever.",
+		func() int64 { return int64(n.topology.Snapshot().Retention.Seconds()) })
 	gauge("excerpt_bytes", "Size of the excerpts that this replica keeps for daily jobs.",
 		func(d *status.Disk) int64 { return d.ExcerptBytes })
 	gauge("excerpts_due", "Excerpts that this replica has yet to write, or has no room for.",

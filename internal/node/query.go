@@ -64,7 +64,7 @@ func newQueryServer(n *node) (*queryServer, error) {
 	cancelled := new(export.Cancellations)
 	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
-		OnDaily: recorder.Hear,
+		OnDaily: recorder.Hear, Tokens: n.guard.Tokens,
 	})
 	task.Register(n.mux, task.Config{
 		Open: backend.EngineOpener(q.engine), Topology: n.topology, Self: n.Self, Network: n.network, Ledger: n.ledger,

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -30,19 +28,11 @@ const (
 	metricsPath = "/metrics"
 )
 
-// scrapeTime, Prometheus's own default, keeps clients that never read from holding the few places of scrapes.
-const scrapeTime = 10 * time.Second
-
 func (n *node) registerRoutes() {
 	n.mux.Handle(transport.Path, n.network)
 	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
 	n.mux.HandleFunc("GET "+healthyPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
-	// A compressor takes more memory than a scrape has bytes.
-	metrics := promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16})
-	n.mux.HandleFunc("GET "+metricsPath, func(w http.ResponseWriter, r *http.Request) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTime)) // a closed connection fails the write
-		metrics.ServeHTTP(w, r)
-	})
+	n.mux.HandleFunc("GET "+metricsPath, n.newScrapeHandler())
 	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

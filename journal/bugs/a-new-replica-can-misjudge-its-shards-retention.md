@@ -1,6 +1,6 @@
 # A new replica can misjudge its shard's retention
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** closed as a stated limit, with an alert.
 
 **Found by** the model that fixed the rest.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Only a cutoff that is not yet final shows what two replicas agree on.
 
-**Fix.** None. Two peers that differ look the same whichever is stale, and the longer retention is the safe choice. The log would have to record the retention itself. The case that lost samples [is fixed](heirs-took-their-settings-from-each-other.md).
+**Fix.** None, but `SluiceRetentionDiffers` now reports it, and its runbook ends it. Two peers that differ look the same whichever is stale, and the longer retention is the safe choice. The log would have to record the retention itself. The case that lost samples [is fixed](heirs-took-their-settings-from-each-other.md).
 
-**Test.** `TestANewDiskKeepsARetentionWhoseCutoffIsFinal`, expected to fail.
+**Test.** `TestANewDiskKeepsTheLongerRetentionOfTwoPeersUnlessThatIsOutvoted` has the choice, and `TestTheStatusAndAMetricNameAReplicaThatKeepsALongerRetention` what an operator sees.

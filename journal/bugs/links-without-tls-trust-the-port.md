@@ -1,6 +1,6 @@
 # Links without TLS trust whoever has the port
 
-**Class:** security. **State:** open.
+**Class:** security. **State:** closed as a stated limit.
 
 **Found by** a developer (a model), by reading, while fixing [the operator's token](strangers-can-pass-for-the-operator-or-a-node.md).
 
@@ -18,4 +18,6 @@
 | `sluice topology` writes the file | The machine on which it ran would have it, and refuse those that got only the topology. |
 | Take links only from the topology's hosts | That refuses added machines, roots that are only in their own file, and machines with two addresses. |
 
-**Test.** None yet.
+Mutual proof would take two releases, since a stranger can pose as the last one, which gives none. The README's limits and [the manual](../../docs/operating.md#without-credentials) say what a cluster without credentials trusts.
+
+**Test.** None.

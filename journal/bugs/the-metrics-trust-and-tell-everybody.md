@@ -1,19 +1,23 @@
-# The metrics name tokens to anybody, and believe any reader
+# The metrics named tokens to anybody, and believed any reader
 
-**Class:** security. **State:** open.
+**Class:** security. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
-**How it shows.** `/metrics` needs no token, and has the name and the counts of each token that has been used, though no secret. And a reader can report any job's name as complete, which silences `SluiceExportOverdue`. The log then names that reader's token.
+**How it showed.** `/metrics` needs no token, and had the name and the counts of each token that had been used, though no secret. And a reader could report any job's name as complete, which silenced `SluiceExportOverdue`.
 
 **Cause.** The metrics are public so that a scraper needs no secret. A job ends in its client, so a server can only take its word.
 
-**Fix.** None. These were weighed on paper:
+**Fix.** A scrape that cannot read sees an ID in place of each token's name. The ID derives from the secret's hash, so it is the same on all roots and cannot be found by guessing names. A bad token never fails a scrape.
+A job belongs to the token whose name it begins with. That puts tokens' names into those of jobs, so a stranger sees IDs there too.
 
-| Option | Why not |
+| Rejected | Why |
 |---|---|
-| Show `sluice_token_…` only to a scrape with a token | The manual's scrape sends none. After an upgrade `SluiceSenderAtLimit` would go quiet, and that alert tells of dropped samples. |
-| Show a stranger numbers in place of names | The alert would fire, but the dashboards and routes that select `token="NAME"`, as the manual of cbf88cf3 offers, would find nothing. |
-| A job's name belongs to the first token that reports it | A colleague's run by hand, or a new token, would raise a false alarm. After each restart of a root, anybody could be the first. |
+| Show `sluice_token_…` only to a scrape with a token | After an upgrade `SluiceSenderAtLimit` would go quiet, and that alert tells of dropped samples. |
+| A job's name belongs to the first token that reports it | After each restart of a root, anybody could be the first. |
+| A label with the reporting token, or a prefix that the server adds | A colleague's one run by hand would begin a series that is overdue a day later. |
 
-**Test.** `TestMetricsNameNoTokenToAStranger` in `internal/dev/e2e/teams` and `TestAReaderCannotCompleteAnothersJob` in `internal/httpapi/export` are expected to fail.
+**Cost.** Dashboards that select `token="NAME"` need a token in their scrape. Jobs of named tokens may need a new name; until then each run warns.
+Holders of the one read token in `grants` can still report each other's jobs, and any job that is not named after a token: nothing tells them apart.
+
+**Test.** `TestMetricsNameNoTokenToAStranger` and `TestAReaderCannotCompleteAnothersJob` in `internal/dev/e2e/teams`, and `TestATokenReportsOnlyItsOwnJobs`.

@@ -22,8 +22,15 @@ const (
 	AddTokenPath    = "/api/v1/admin/tokens/add"    // token.Token → nothing
 	LimitTokenPath  = "/api/v1/admin/tokens/limit"  // TokenLimits → nothing
 	RevokeTokenPath = "/api/v1/admin/tokens/revoke" // Revocation → Unconfirmed
-	ListTokensPath  = "/api/v1/admin/tokens/list"   // nothing → []token.Token, those in use and without their hashes
+	ListTokensPath  = "/api/v1/admin/tokens/list"   // nothing → []ListedToken, those in use and without their hashes
 )
+
+// A ListedToken is a token without its hash.
+type ListedToken struct {
+	token.Token
+	// ID stands for its name in the metrics that a stranger sees.
+	ID string `json:"id,omitempty"`
+}
 
 // TokenLimits changes the limits that are set.
 type TokenLimits struct {
@@ -186,7 +193,7 @@ func (cfg Config) undecidedShards(ctx context.Context, servers []*topology.Node)
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lines...))))
 }
 
-func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]token.Token, error) {
+func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]ListedToken, error) {
 	if cfg.Placer.Tokens == nil {
 		return nil, errNoCredentials
 	}
@@ -194,10 +201,12 @@ func (cfg Config) listTokens(ctx context.Context, _ struct{}) ([]token.Token, er
 		return nil, fault.New(fault.Unavailable, "%v", err).Because(fault.MapWaits)
 	}
 	known, _ := cfg.Placer.Tokens.Known()
-	list := append([]token.Token{}, known.Active()...)
-	for i := range list {
-		list[i].Hash = ""
+	list := []ListedToken{}
+	for _, t := range known.Active() {
+		listed := ListedToken{t, t.ID()}
+		listed.Hash = ""
+		list = append(list, listed)
 	}
-	slices.SortFunc(list, func(a, b token.Token) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(list, func(a, b ListedToken) int { return cmp.Compare(a.Name, b.Name) })
 	return list, nil
 }

@@ -16,6 +16,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/token"
 )
 
+// LastSuccessMetric is the gauge whose one label is the name of a job.
+const LastSuccessMetric = "sluice_export_job_last_success_timestamp_seconds"
+
 // maxJobNames is how many named jobs a server shows. Beyond that, it forgets the oldest of the token that has the most.
 const maxJobNames = 256
 
@@ -38,7 +41,7 @@ func newJobMetrics(registerer prometheus.Registerer) *jobMetrics {
 			Help: "Runs of sluice export that have reported their end, by outcome: complete, partial, rejected, or an error's code.",
 		}, []string{"outcome"}),
 		lastSuccess: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "sluice_export_job_last_success_timestamp_seconds",
+			Name: LastSuccessMetric,
 			Help: "When a job of this --name last reported a complete export to this server, or 0 if it has only failed.",
 		}, []string{"name"}),
 	}
@@ -72,7 +75,7 @@ func (m *jobMetrics) forgetOne() {
 	m.names = slices.DeleteFunc(m.names, func(r reportedName) bool { return r == gone })
 }
 
-// serveJob logs and counts a job that has ended.
+// serveJob logs and counts a job that has ended. If its name is not its sender's to report, it counts as a job without a name, and the sender is told.
 func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
@@ -92,15 +95,24 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
 	case len(job.Name) > result.MaxJobName:
 		return fault.New(fault.BadRequest, "the job's name has %d bytes; the limit is %d", len(job.Name), result.MaxJobName)
 	}
-	s.jobs.add(job, token.NameOf(r.Context()))
+	counted, refusal := job, s.Tokens.CheckJob(token.SenderOf(r.Context()).Account, job.Name)
+	if refusal != nil {
+		counted.Name = ""
+	}
+	s.jobs.add(counted, token.NameOf(r.Context()))
 	detail := []any{"series", job.Series, "samples", job.Samples}
 	if job.Error != "" {
 		detail = []any{"error", fmt.Sprintf("%.1000s", job.Error)}
+	}
+	if refusal != nil {
+		detail = append(detail, "name_refused", refusal)
 	}
 	s.Log.Info("export job", append([]any{
 		"outcome", job.Outcome, "name", job.Name, "client", r.RemoteAddr, "token", token.NameOf(r.Context()), "out", fmt.Sprintf("%.300s", job.Out),
 		"seconds", job.Seconds,
 	}, detail...)...)
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	if refusal == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return refusal
 }

@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/daily"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
@@ -33,6 +34,8 @@ type Config struct {
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Tokens is nil on a node without credentials.
+	Tokens *token.Registry
 	// Cancelled may be nil.
 	Cancelled *Cancellations
 	// OnDaily, if set, is given the reads of each daily job that has ended well. It must not block.

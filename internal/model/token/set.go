@@ -76,3 +76,14 @@ func (s Set) Add(t Token) (Set, error) {
 	}
 	return s.Union(Set{t}), nil
 }
+
+// IDs returns, for each name, the ID of the token that has it now, or had it last.
+func (s Set) IDs() map[string]string {
+	ids, latest := map[string]string{}, map[string]Token{}
+	for _, t := range s {
+		if other, ok := latest[t.Name]; !ok || other.IsRevoked() && (!t.IsRevoked() || t.Revoked.After(other.Revoked)) {
+			ids[t.Name], latest[t.Name] = t.ID(), t
+		}
+	}
+	return ids
+}

@@ -89,6 +89,10 @@ type Token struct {
 	Revoked  time.Time `json:"revoked,omitzero"`
 }
 
+// ID returns a short text that stands for the token where its name must not show. It is the same on all nodes,
+// and it derives from the secret, so that guessing names does not reveal it.
+func (t Token) ID() string { return "id" + string(HashOf(string(t.Hash))[:12]) }
+
 // IsRevoked reports whether the token has been revoked, which is for good.
 func (t Token) IsRevoked() bool { return !t.Revoked.IsZero() }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -67,11 +66,12 @@ func TestAReplicaThatAbstainsOutvotesNobody(t *testing.T) {
 	}
 }
 
-func TestANewDiskKeepsARetentionWhoseCutoffIsFinal(t *testing.T) {
-	knownbug.Expect(t, "it runs with", func(t *testing.T) {
-		short := settings{Retention: time.Hour}
-		if got := short.joining([]peerSettings{{}, {settings: short}}); got != short {
-			t.Errorf("it runs with %v", got)
+// Two peers that differ look the same whichever is stale, and to keep too much loses nothing.
+func TestANewDiskKeepsTheLongerRetentionOfTwoPeersUnlessThatIsOutvoted(t *testing.T) {
+	short := settings{Retention: time.Hour}
+	for isOutvoted, want := range map[bool]settings{false: {}, true: short} {
+		if got := short.joining([]peerSettings{{IsOutvoted: isOutvoted}, {settings: short}}); got != want {
+			t.Errorf("outvoted: %t; it runs with %v", isOutvoted, got)
 		}
-	})
+	}
 }

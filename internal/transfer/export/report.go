@@ -34,7 +34,11 @@ func (j Job) reportEnd(ctx context.Context, began time.Time, trailer result.Trai
 	if err != nil {
 		ended.Outcome, ended.Error = outcomeOf(err), fmt.Sprintf("%.1000v", err)
 	}
-	if unheard := j.Client.Report(ctx, ended); unheard != nil && err == nil && j.Name != "" {
+	j = j.withDefaults()
+	switch unheard := j.Client.Report(ctx, ended); {
+	case fault.Is(unheard, fault.BadRequest): // every run will be refused, so even a quiet one says so
+		j.Warn(fmt.Sprintf("warning: no alert follows this job: %v", unheard))
+	case unheard != nil && err == nil && j.Name != "":
 		j.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
 	}
 }

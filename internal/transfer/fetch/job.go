@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
@@ -32,7 +33,7 @@ func (c *Client) ReportDaily(ctx context.Context, query Query, zone string, days
 
 func (c *Client) tellAny(ctx context.Context, request Request) (err error) {
 	for i := range c.config.Servers {
-		if err = c.tell(ctx, c.newAttempts(i).server(), request); err == nil {
+		if err = c.tell(ctx, c.newAttempts(i).server(), request); err == nil || fault.Is(err, fault.BadRequest) { // any other would refuse it too
 			break
 		}
 	}

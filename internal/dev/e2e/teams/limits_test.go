@@ -48,7 +48,7 @@ func TestRightsAndNames(t *testing.T) {
 		}
 	}
 	r.requireIn(r.as(r.admin, "status").Succeeded().Stdout, "may-write 0 0 3 3", "may-correct 0 1 0 0", "may-read 1 0 0 0")
-	r.requireIn(r.send("", r.URL+"/metrics", nil).Text, `sluice_token_new_series_total{token="may-write"} 3`,
+	r.requireIn(r.send(r.admin, r.URL+"/metrics", nil).Text, `sluice_token_new_series_total{token="may-write"} 3`,
 		`sluice_token_edits_total{token="may-admin"} 2`, `sluice_token_exports_total{token="may-read"} 1`)
 	for _, line := range []string{`replaces samples.* token=may-correct`, `deletes samples.* token=may-admin`, `msg=export .* token=may-read`} {
 		if !regexp.MustCompile(line).MatchString(r.Log("root-0")) {
@@ -97,9 +97,10 @@ func TestAFloodOfSeriesIsStoppedAndNamed(t *testing.T) {
 	r.requireIn(r.send(r.admin, r.URL+`/api/v1/count?start=0&end=1&match[]={__name__=~"known.*"}`, nil).Text, `"series":100,"samples":400,`)
 	r.requireIn(r.send(r.admin, r.URL+`/api/v1/status/tsdb?match[]={__name__=~"flood.*"}`, nil).Text, `"numSeries":900,`)
 
+	id := r.idOf("flooder") // this Prometheus scrapes without a token
 	e2e.Eventually(t, func() error {
 		firing := r.result(sender.url, `count by (token) (ALERTS{alertname="SluiceSenderAtLimit",alertstate="firing"})`, time.Now())
-		if !strings.Contains(firing, "token:flooder") || strings.Count(firing, "token:") > 1 {
+		if !strings.Contains(firing, "token:"+id) || strings.Count(firing, "token:") > 1 {
 			return fmt.Errorf("the alert fires for %s", firing)
 		}
 		return nil
