@@ -77,3 +77,5 @@ At first every order voided all other tickets, and we guessed that this would on
 | **The map keeps its last 128 orders, each with checksums of its subjects** | Kept. The ticket's format is unchanged. If the list does not reach back to the ticket, because it is full or an older node has dropped it, the ticket is void as before. |
 
 Orders about one subject must still go one at a time. The server marks that refusal with `X-Sluice-Overtaken`. The client then pauses for a random, growing time, and does not count it against `--retry-for`, since another order has succeeded.
+
+On one busy machine, 200 `machine add` at once now took 6 to 8 s in two runs. 150 `machine hold` of one host took 35 s in one. None failed.

@@ -25,7 +25,8 @@ This fix was built, taken out, and put back. A confirmed write looks just the sa
 At first that outage seemed worse than a wrong sample after the same two faults and bad memory. But a shard in that state has no quorum and takes no writes anyway, and Sluice promises a right answer or an error.
 To avoid both, a replica would have to show the log entry that brought the sample.
 
-**Cost.** With one replica away, a read of a new sample waits until the other has applied it. While only one reachable replica has the newest writes, their reads wait for `shard_wait`, and fail.
+**Cost.** With one replica away, a read of a new sample waits until the other has applied it. On one shard with a dead replica, 60 exports of the newest samples of 1,200 series that were being written had medians of 45, 49 and 36 ms, against 42, 42 and 40 ms before. None failed. Those were alternating runs on one busy machine.
+While only one reachable replica has the newest writes, their reads wait for `shard_wait`, and fail.
 Bad memory on a leader, before it has replicated a write, or on a query server is still not caught: all replicas then agree.
 
 **Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported`, `TestAnOddSampleIsLeftOutWhileAReplicaIsDown` and the others in `internal/dev/treesim/third_test.go`, with mutants, and those in `internal/dev/e2e/replicas/odd_test.go`.
