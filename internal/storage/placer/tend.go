@@ -54,7 +54,11 @@ type tender struct {
 	// rivals are those that the first placer has last found, while this node is a placer.
 	rivals []string
 	// isSettled says that the node has been found to be no placer, or has accepted a value since its start.
+	// It has been so since settledAt.
 	isSettled bool
+	settledAt time.Time
+	// beganEmpty says that it had accepted no value before its start.
+	beganEmpty bool
 	// keepsMap and lacksQuorum are the outcome of the last round of calls.
 	keepsMap, lacksQuorum bool
 	// waitsForNodes says that its last canvass has reached too few, and that it has accepted no value since.
@@ -68,8 +72,9 @@ type silence struct {
 }
 
 func newTender(p *Placer) tender {
+	accepted, _ := p.member.Accepted()
 	return tender{
-		Placer: p, silent: map[string]silence{},
+		Placer: p, silent: map[string]silence{}, beganEmpty: accepted.Ballot == register.Ballot{},
 		wake: make(chan struct{}, 1), cameToLead: make(chan struct{}, 1), mayWatch: make(chan struct{}, 1),
 	}
 }
@@ -126,7 +131,7 @@ func (t *tender) hear(name string) {
 func (t *tender) noteMembers(placers []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.isSettled, t.waitsForNodes = true, false
+	t.isSettled, t.settledAt, t.waitsForNodes = true, cmp.Or(t.settledAt, time.Now()), false
 	if !slices.Equal(placers, t.placers) {
 		t.placers = placers
 		flow.Signal(t.wake)
@@ -181,12 +186,13 @@ func (p *Placer) IsSettled() bool {
 
 // LacksMap reports whether the node may be a placer with an old or lost copy of the map. One whose copy is
 // not known to be lost does not wait for a map that has no quorum, or no shard could then be restarted in turn.
+// A founder also lacks the map until that has made its first move.
 func (p *Placer) LacksMap() bool {
 	promise, err := members{p}.prepareHere(register.Ballot{}, noValue)
 	p.tender.mu.Lock()
 	defer p.tender.mu.Unlock()
 	isUnsure := !p.tender.isSettled && (promise.Memory == register.Lost || !p.tender.lacksQuorum)
-	return err == nil && (isUnsure || p.tender.isLeftOut.Load())
+	return err == nil && (isUnsure || p.tender.isLeftOut.Load() || p.tender.awaitsFirstMove())
 }
 
 // Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.
@@ -246,7 +252,9 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 		if err != nil {
 			return true
 		}
-		v.Members = o.placers
+		if v.Members = o.placers; v.Former != nil { // a move that another placer began takes two rounds to end
+			flow.Signal(t.wake)
+		}
 	}
 	if !isLeaving && v.HasQuorum(promises) {
 		t.recordSites(ctx, v.Members)
