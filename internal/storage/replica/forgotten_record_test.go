@@ -181,6 +181,14 @@ func TestTheLayoutFollowsAShardWhoseOverrideWasForgotten(t *testing.T) {
 			c.crash(A, B, G)
 			c.start(A, B)
 			c.pass(time.Minute)
+			for _, i := range []int{A, B} { // or either may hear of the record before its disk hangs
+				for ownLoop(c.shard, i, func(s *session) (wasAsking bool) {
+					wasAsking, s.liaison.isAsking = s.liaison.isAsking, true
+					return wasAsking
+				}) {
+					c.pass(100 * time.Millisecond)
+				}
+			}
 			c.mustOverride()
 			c.machines[A].hang()
 			c.machines[B].hang()
