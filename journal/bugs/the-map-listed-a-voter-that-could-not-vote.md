@@ -12,7 +12,7 @@
 
 I first thought of having the query server ask each voter. That costs a call to each shard for every request, and would show every restart as a new learner.
 
-A death in that moment, which no operator has chosen, [still stops the shard](a-death-just-after-an-addition-stops-a-shard.md).
+A death in that moment, which no operator has chosen, [stopped the shard too, until a later fix](a-death-just-after-an-addition-stops-a-shard.md).
 
 **Cost.** Writers and readers hear of the new voter a few round trips later.
 

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// addUnrecovered gives G the seat of C, which is dead. G cannot recover until its calls to the follower are let through.
-func (c *cluster) addUnrecovered() (leader, follower int, letThrough func()) {
+// addUnrecovered gives G the seat of C, which is dead. G's calls to the follower are lost until letThrough. From the
+// addition on, so are its calls to the leader, until letFetch.
+func (c *cluster) addUnrecovered() (leader, follower int, letFetch, letThrough func()) {
 	c.crash(G)
 	c.kill(C)
 	c.await("a pair", func() bool { return c.status(A).Fenced != "" && c.status(B).Fenced != "" })
@@ -21,12 +21,16 @@ func (c *cluster) addUnrecovered() (leader, follower int, letThrough func()) {
 	letThrough = c.impose(false, func(r route) bool {
 		return r.method == wire.Raft && r.from == c.machines[G].node && r.to == c.machines[follower].node
 	})
+	letFetch = c.impose(false, func(r route) bool {
+		isAdded := c.machines[leader].replica.session.Load().view.Load().LastRoster.Full
+		return isAdded && r.method == wire.Raft && r.from == c.machines[G].node
+	})
 	c.start(G)
 	c.awaitMoves("added", func() bool {
 		roster := c.live(leader).session.Load().view.Load().Roster
 		return roster.Out() == raft.None && roster.Nodes[C] == raft.NodeID(c.machines[G].node.ID())
 	})
-	return leader, follower, letThrough
+	return leader, follower, letFetch, letThrough
 }
 
 func (c *cluster) mapHasThreeVoters() bool {
@@ -36,10 +40,11 @@ func (c *cluster) mapHasThreeVoters() bool {
 
 func TestAShardSurvivesADeathOnceTheMapListsItsNewVoter(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		leader, follower, letThrough := c.addUnrecovered()
+		leader, follower, letFetch, letThrough := c.addUnrecovered()
 		if c.pass(5 * time.Second); c.mapHasThreeVoters() {
 			c.t.Error("the map lists a voter that cannot vote")
 		}
+		letFetch()
 		letThrough()
 		c.awaitEvery(time.Millisecond, "listed", c.mapHasThreeVoters)
 		c.kill(leader)
@@ -48,16 +53,25 @@ func TestAShardSurvivesADeathOnceTheMapListsItsNewVoter(t *testing.T) {
 }
 
 func TestAShardSurvivesADeathBeforeItsNewVoterHasRecovered(t *testing.T) {
-	knownbug.Expect(t, "the new voter waits for the dead leader", func(t *testing.T) {
-		inCluster(t, func(c *cluster) {
-			leader, follower, letThrough := c.addUnrecovered()
-			c.pass(time.Second)
-			c.kill(leader)
-			letThrough()
-			if c.pass(time.Minute); c.status(G).Blocked {
-				c.t.Fatal("the new voter waits for the dead leader")
-			}
-			c.expect(c.want, follower, G)
+	for _, dies := range []string{"the leader", "the follower"} {
+		t.Run(dies, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				dead, survivor, letFetch, letThrough := c.addUnrecovered()
+				if dies == "the follower" {
+					dead, survivor = survivor, dead
+				}
+				if c.pass(time.Second); c.status(G).Voting {
+					c.t.Fatal("the new voter has recovered before the death")
+				}
+				c.kill(dead)
+				letFetch()
+				letThrough()
+				if c.pass(time.Minute); c.status(G).Blocked {
+					c.t.Fatal("the new voter waits for the dead one")
+				}
+				c.expect(c.want, survivor, G)
+				c.requireWritable()
+			})
 		})
-	})
+	}
 }

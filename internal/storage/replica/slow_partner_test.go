@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -22,21 +21,19 @@ func (s *shard) saveWithRetries(batch ...write.Series) {
 	}
 }
 
-// The follower answers every call too late. Its own calls arrive, and each restarts the leader's wait before a reseed.
+// The follower answers every call too late. Its own calls arrive, and must not restart the leader's wait for a reseed.
 func TestASlowLinkBesideAFenceAndASlowDiskStopsNoWrites(t *testing.T) {
-	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
-		for seed := range uint64(3) {
-			inShard(t, options{seed: seed}, func(s *shard) {
-				s.save(x.with(1))
-				leader, slow, paused := s.leader()
-				s.isolate(paused)
-				s.awaitFence(paused)
-				s.machines[leader].faults.slowSync.Store(int64(300 * time.Millisecond))
-				s.setDistance(s.machines[slow].node, callTimeout/2+100*time.Millisecond)
-				s.healAll()
-				s.saveWithRetries(y.with(2))
-				s.saveWithRetries(point{"z", y.time}.with(3))
-			})
-		}
-	})
+	for seed := range uint64(3) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			s.save(x.with(1))
+			leader, slow, paused := s.leader()
+			s.isolate(paused)
+			s.awaitFence(paused)
+			s.machines[leader].faults.slowSync.Store(int64(300 * time.Millisecond))
+			s.setDistance(s.machines[slow].node, callTimeout/2+100*time.Millisecond)
+			s.healAll()
+			s.saveWithRetries(y.with(2))
+			s.saveWithRetries(point{"z", y.time}.with(3))
+		})
+	}
 }

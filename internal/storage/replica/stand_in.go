@@ -66,7 +66,9 @@ func (s *standIn) step(syncTime time.Duration, isUrgent bool) {
 		s.node.Greet(learner)
 		s.loop.due(s.urged.Add(urgentGreetEvery))
 	}
-	isStuck := isUrgent || s.node.Leader() == raft.None || s.contacts[partner].isAway() || status.Commit.Index < status.Last.Index
+	// A partner that answers every call too late commits nothing, though its own calls arrive.
+	isSilent := s.contacts[partner].isAway() || s.contacts[partner].unanswered && s.node.Leader() == s.self
+	isStuck := isUrgent || s.node.Leader() == raft.None || isSilent || status.Commit.Index < status.Last.Index
 	switch {
 	case !isStuck:
 		s.stuck = time.Time{}

@@ -42,6 +42,8 @@ func TestWalksCatchMutants(t *testing.T) {
 			" || n.log.last.Less(r.target) ||", " ||"},
 		"recovery needs one peer": {"recovery.go",
 			"\t\t\treturn nil, PeerAway\n", "\t\t\tcontinue\n"},
+		"any voter that was added is new": {"new_voter.go",
+			" && w.roster < last.Index && w.roster <= committed.Index", ""},
 		"recovery ends no term": {"recovery.go",
 			"n.enterTerm(next)", "_ = next"},
 		"a recovered replica is readable at once": {"recovery.go",
@@ -127,6 +129,10 @@ func TestTheCheckOfLogsCatchesMutants(t *testing.T) {
 func TestScriptsCatchMutants(t *testing.T) {
 	// Each begins with the script that fails.
 	for name, m := range map[string][]string{
+		"a new voter needs both peers": {"new_voter", "recovery.go",
+			"case !r.heard[peer] && n.isNewVoter(", "case false && n.isNewVoter("},
+		"an old disk passes for a new voter": {"new_voter", "new_voter.go",
+			" && w.roster < last.Index && w.roster <= committed.Index", ""},
 		"an old term's entry is committed by counting": {"old_term", "replication.go",
 			"matched.Term == n.state.Term && n.Excluded()", "n.Excluded()"},
 		"a dead tail contradicts a short batch": {"short_batch", "replication.go",

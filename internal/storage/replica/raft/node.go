@@ -185,6 +185,7 @@ func (n *Node) Step(m Message) (progress bool) {
 	}
 	n.recovery.replies[m.From], n.recovery.heard[m.From] = m.Status, !m.Guest && !m.Frozen
 	n.recovery.tried[m.From] = true
+	n.noteWitness(m)
 	n.reseat()
 	n.plan()
 	n.recover()

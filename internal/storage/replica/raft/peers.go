@@ -20,6 +20,8 @@ type peer struct {
 	reachable bool
 	// answered is true from a reply of the peer's until a call to it fails, or it is fenced.
 	answered bool
+	// witness is from its first reply in which it had recovered.
+	witness witness
 	// greeted is the incarnation for which this replica has already left a term.
 	greeted uint64
 	// hello, vote and takeOver are requests that the peer is owed.

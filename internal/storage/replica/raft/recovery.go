@@ -18,6 +18,8 @@ import (
 //  3. It takes the best of the members' logs as its target, and fetches until its own is as good.
 //     Only then does it vote and acknowledge.
 //
+// A replica that has been added since its start needs only one of the members. See new_voter.go.
+//
 // If this replica's disk is bad, then the other members' disks are good, by the one assumption that a shard makes.
 // Each of its promises was made to one of them, so the steps above restore or void it. If its disk is good,
 // the steps do no harm, whatever the peers' disks are.
@@ -148,6 +150,8 @@ func (n *Node) chooseSources() (sources []Status, _ Obstacle) {
 		reply := r.replies[peer]
 		switch {
 		case peer == committed.Out() && peer == last.Out():
+			continue
+		case !r.heard[peer] && n.isNewVoter(committed, last, Third(n.self, peer)):
 			continue
 		case !r.heard[peer]:
 			return nil, PeerAway
