@@ -78,6 +78,8 @@ func New(cfg Config) *Service {
 type question struct {
 	// Below asks about the node's descendants instead of the node.
 	Below bool `json:"below,omitempty"`
+	// Nodes asks about those nodes instead. Release 94bc2de8 ignores it, and reports on itself.
+	Nodes []string `json:"nodes,omitempty"`
 	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`
 	// Seeking says that no server is known to run that query, so its id is not yet worth remembering.
@@ -101,7 +103,9 @@ func (s *Service) Gather(ctx context.Context) *Cluster {
 	)
 	looking.Go(func() { view, err = s.cfg.LookAtMap(ctx) })
 	t := s.cfg.Topology.Snapshot()
-	c := s.gatherNodes(ctx, t)
+	reports, added := s.gatherAll(ctx, t, question{})
+	s.askOtherRoots(ctx, t, reports)
+	c := summarise(t, added, s.cfg.Self, reports)
 	if looking.Wait(); err == nil {
 		c.Map = new(stateOf(view))
 	} else if fork, ok := errors.AsType[*placer.ForkError](err); ok {
@@ -242,6 +246,9 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 	if q.Below {
 		t := s.cfg.Topology.Snapshot()
 		return s.gather(ctx, t, children(t, s.cfg.Self), q)
+	}
+	if len(q.Nodes) > 0 {
+		return s.askNamed(ctx, q.Nodes)
 	}
 	var r Report
 	switch {

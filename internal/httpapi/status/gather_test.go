@@ -25,6 +25,8 @@ type fakeCluster struct {
 	view     placer.View
 	// cutOff names a server that reaches no node below its tier.
 	cutOff string
+	// isCut, if set, reports whether the link between two nodes is cut.
+	isCut func(from, to *topology.Node) bool
 
 	mu      sync.Mutex
 	reports map[string]Report
@@ -44,7 +46,7 @@ func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, requ
 	n.mu.Lock()
 	n.peers[n.self.Name][to.Name] = true
 	n.mu.Unlock()
-	if n.frozen[to.Name] || n.cutOff == n.self.Name && to.Tier < n.self.Tier {
+	if n.frozen[to.Name] || n.cutOff == n.self.Name && to.Tier < n.self.Tier || n.isCut != nil && n.isCut(n.self, to) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

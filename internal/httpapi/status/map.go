@@ -120,6 +120,9 @@ func (c *Cluster) remedy() string {
 		return "Keep the line of the map that the cluster has been using, and not that of nodes which have returned. " +
 			"Name its node: sluice override --server URL --all --accept-data-loss --keep-map NODE"
 	}
+	if c.mayBeCutOff() {
+		return "Most roots do not answer, so " + c.Server + " may be the one that is cut off. Ask another root for the status first."
+	}
 	var gone, freed []string
 	byShard := make([][]Node, c.Shards)
 	for _, n := range c.Nodes {

@@ -222,6 +222,7 @@ func summarise(t *topology.Topology, added []*topology.Node, server *topology.No
 			byName[child.Name] = node
 		}
 	}
+	dropNeedlessAdvice(t, byName, c.Suspects)
 	for _, n := range nodes {
 		c.Nodes = append(c.Nodes, byName[n.Name])
 	}
