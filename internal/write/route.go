@@ -24,8 +24,8 @@ const (
 	// relayAfter is how long a leader may give no sign of life, while a follower still follows it, before
 	// writes go through that follower. A follower would have noticed a dead leader by then. See maxSilence.
 	relayAfter = 500 * time.Millisecond
-	// relayFor is how long they do, before the leader is tried again.
-	relayFor = 30 * time.Second
+	// retryLeaderEvery is how often the leader is then probed. Writes keep to the follower until a probe is answered.
+	retryLeaderEvery = 10 * time.Second
 	// electionTime is how long a shard counts as led after a replica has last named a leader. Followers may take
 	// seconds to give up one whose links flap, and the election that follows must not fail the writes that waited.
 	electionTime = time.Second
@@ -53,14 +53,14 @@ type route struct {
 	replica  int // the one to call, or wire.NoLeader
 	term     uint64
 	lastEdit wire.Edit
-	// relayUntil is set if the replica is a follower that passes calls on.
-	relayUntil time.Time
+	// retryLeaderAt is set if the replica is a follower that passes calls on.
+	retryLeaderAt time.Time
 }
 
 func noRoute() route { return route{replica: wire.NoLeader} }
 
 func (r route) isKnown() bool   { return r.replica != wire.NoLeader }
-func (r route) isRelayed() bool { return !r.relayUntil.IsZero() }
+func (r route) isRelayed() bool { return !r.retryLeaderAt.IsZero() }
 
 func (r route) sameWay(other route) bool {
 	return r.replica == other.replica && r.isRelayed() == other.isRelayed()
@@ -166,12 +166,29 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), reason == fault.AttemptsNeeded, reason == fault.Split, refusesItem:
 	case err == nil && hasMoved && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
-	case err != nil, hasMoved, to.isRelayed() && time.Now().After(to.relayUntil):
+	case err != nil, hasMoved:
 		c.shard.route = noRoute()
 	default:
-		c.shard.route.term, c.shard.route.lastEdit = reply.Term, reply.LastEdit
+		known := &c.shard.route
+		known.term, known.lastEdit = reply.Term, reply.LastEdit
+		if known.isRelayed() && reply.Leader != wire.NoLeader && time.Now().After(known.retryLeaderAt) {
+			known.retryLeaderAt = time.Now().Add(retryLeaderEvery)
+			go c.retryLeader(reply.Leader)
+		}
 	}
 	return reply, err
+}
+
+// retryLeader ends a relay if the leader answers this server again. No write waits for it.
+func (c *call) retryLeader(leader int) {
+	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.maxSilence())
+	defer cancel()
+	reply, err := c.locate(ctx, leader)
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
+	if known := &c.shard.route; err == nil && reply.Outcome == wire.Leading && known.isRelayed() && reply.Term == known.term {
+		known.replica, known.retryLeaderAt = leader, time.Time{}
+	}
 }
 
 // hasMissedEdit reports whether the shard has had an edit that the attempt in flight does not name.
@@ -251,7 +268,7 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 		return false
 	case reply.Outcome == wire.Leading && old.isRelayed() && reply.Term == old.term: // the relay may be what has failed
 	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
-		found.relayUntil = time.Now().Add(relayFor)
+		found.retryLeaderAt = time.Now().Add(retryLeaderEvery)
 	default:
 		return false
 	}

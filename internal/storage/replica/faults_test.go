@@ -68,8 +68,13 @@ func TestAFollowerAloneDeposesNoLeader(t *testing.T) {
 		s.save(x.with(1))
 		leader, second, _ := s.leader()
 		term := s.status(leader).Term
-		s.cut(s.machines[leader].node, s.machines[second].node)
-		time.Sleep(time.Minute)
+		// The leader's own calls get through, or it would hand over to the replica that reaches both.
+		from, to := s.machines[second].node, s.machines[leader].node
+		s.impose(false, func(r route) bool { return r.from == from && r.to == to && !r.isReply() })
+		for range 600 {
+			s.live(second).session.Load().pinger.checkLeader()
+			time.Sleep(100 * time.Millisecond)
+		}
 		if s.leading() != leader || s.status(leader).Term != term {
 			s.t.Errorf("from term %d, the shard has gone to\n%s", term, s.describe())
 		}

@@ -35,6 +35,9 @@ func (s *session) lead() {
 			FailingSince: c.failingSince, Failed: c.failed, Failures: c.failures,
 			Unanswered: c.unanswered, Voting: c.calling && (c.latest.kind == raft.Vote || isOnlyVoter),
 		}
+		if c.calling {
+			shard.Peers[peer].Called = c.called
+		}
 	}
 	s.decided = s.leadership.Tick(s.now, shard)
 	s.act(&s.decided)
@@ -50,6 +53,9 @@ func (s *session) act(do *leadership.Actions) {
 		}
 		if do.Greet[peer] {
 			s.node.Greet(peer)
+		}
+		if do.Probe[peer] {
+			prober{s.messenger, s.leadership}.start(peer)
 		}
 		if do.Greet[peer] && do.Hurry {
 			s.contacts[peer].notBefore = time.Time{}

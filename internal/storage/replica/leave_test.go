@@ -55,8 +55,7 @@ func TestAStopWaitsForTheLiftOfAFence(t *testing.T) {
 		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
 			s.save(x.with(1))
 			leader, stopped, fenced := s.leader()
-			heal := s.cut(s.machines[leader].node, s.machines[fenced].node)
-			s.awaitFence(fenced)
+			heal := s.fenceBehindACut(leader, fenced)
 			s.machines[fenced].faults.slowSync.Store(int64(20 * time.Millisecond))
 			s.await("calling it", func() bool { return s.live(leader).session.Load().view.Load().away[fenced] != nil })
 			heal()

@@ -29,7 +29,7 @@ func (s *schedule) chooseMoves() []func() {
 		"editBehindARetry": s.editBehindARetry, "returnUnderAFence": s.returnUnderAFence,
 		"endureASlowDisk": s.endureASlowDisk, "fillBesideAnAbsence": s.fillBesideAnAbsence,
 		"replaceDisksInTurn": s.replaceDisksInTurn, "rollBackTwo": s.rollBackTwo, "fork": s.fork, "loseASample": s.loseASample,
-		"overrideAfterARefill": s.overrideAfterARefill, "standIn": s.standIn, "contend": s.contend,
+		"overrideAfterARefill": s.overrideAfterARefill, "standIn": s.standIn, "contend": s.contend, "cutOneLink": s.cutOneLink,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
 		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {

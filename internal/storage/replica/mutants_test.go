@@ -19,8 +19,9 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a verdict is not rechecked": "contend", "a verdict outlasts an edit": "contend", "a verdict outlasts its term": "contend",
 		"two verdicts number one series": "contend", "a verdict is told before its commit": "contend",
 		"a log is kept on a full disk": "fillBesideAnAbsence", "a log waits for a seal on a full disk": "fillBesideAnAbsence",
-		"copied damage is ready":    "replaceDisksInTurn",
-		"the map's mark is ignored": "fork", "rosters are not reported": "fork", "nobody stands in": "standIn",
+		"a cut link passes for a death": "cutOneLink",
+		"copied damage is ready":        "replaceDisksInTurn",
+		"the map's mark is ignored":     "fork", "rosters are not reported": "fork", "nobody stands in": "standIn",
 		"a seed's old disk asks no map":                     "standIn",
 		"a seed drops damage before it has applied its log": "loseASample",
 		"terms do not leap":                                 "fork", "a fork halts one replica": "fork",
@@ -30,6 +31,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 	}
 	// Each is a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
+		"a cut link passes for a death": {"leadership/election.go",
+			"wanted && m.isBeyondReach(peer)", "wanted"},
 		"a leader commits alone": {"raft/replication.go",
 			"	n.add(e)\n}", "	n.add(e)\n	n.commitTo(e.Index)\n}"},
 		"entries are not synced": {"wal/segment.go",
@@ -211,6 +214,12 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			" && sites.Allow(n, peers)", ""},
 		"two heirs share a site": {"TestGrowingInSites", "../heal/grow.go",
 			" && s.sites.Allow(m.spares[0], nodes)", ""},
+		"a leader fences a peer that the third replica reaches": {"TestABadLinkMovesTheLeadOnceAndFencesNobody", "leadership/election.go",
+			"wanted && m.isBeyondReach(peer)", "wanted"},
+		"the lead returns over a link that flaps": {"TestABadLinkMovesTheLeadOnceAndFencesNobody", "leadership/cut.go",
+			"= time.Minute", "= time.Second"},
+		"a replica that restarts behind a cut stays out": {"TestAReplicaRestartsBehindACutLink", "leadership/election.go",
+			" || m.isStrandedByCut(peer)", ""},
 		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leadership/leave.go",
 			" && m.fenceAbsent()", ""},
 		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",

@@ -62,7 +62,9 @@ type contact struct {
 	err                  error
 	// unanswered says that the last call has failed, whatever the peer has sent since.
 	unanswered bool
-	greeted    time.Time
+	// ignoresPings says that the last ping has got neither an answer nor a receipt, and no call has been answered since.
+	ignoresPings bool
+	greeted      time.Time
 	// halvings keep the calls to a slow peer small enough to arrive.
 	halvings int
 	middling int // the calls of that size that were neither quick nor slow
@@ -241,7 +243,7 @@ func (m *messenger) endCall(peer int, reply envelope, err error) {
 	progress := false
 	switch {
 	case err == nil:
-		c.answered, c.unanswered = c.called, false
+		c.answered, c.unanswered, c.ignoresPings = c.called, false, false
 		m.hear(&reply)
 		if progress = m.node.Step(reply.Message); m.node.IsStranger(peer) {
 			m.miss(peer, c.called, errStranger)

@@ -125,9 +125,11 @@ func (p *pinger) pingLeader(leader int) {
 	watch.Stop()
 	took := time.Since(began)
 	stall, _ := binary.Uvarint(reply) // 0 from version 2
+	isReading := p.peers.lastReceipt(leader).After(began)
 	p.loop.tell(func() {
 		switch {
 		case err == nil, fault.Is(err, fault.MemoryBudget):
+			p.contacts[leader].ignoresPings = false
 			p.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
 			p.leadership.WasLate(p.loop.now, min(took-timeout, timeout))
@@ -138,6 +140,7 @@ func (p *pinger) pingLeader(leader int) {
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
 				p.leadership.TimedOut(began.Add(took), leader, took)
 			}
+			p.contacts[leader].ignoresPings = !isReading
 			if p.contacts[leader].heard.Before(began) {
 				p.miss(leader, began, err)
 			}

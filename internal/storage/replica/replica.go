@@ -177,6 +177,9 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Ping, func(s *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return s.pinger.answer(request)
 	})
+	r.handlePeer(probeCall, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
+		return prober{s.messenger, s.leadership}.answer(ctx, from, request), nil
+	})
 	r.handlePeer(wire.Echo, func(_ *session, _ context.Context, _ int, request []byte) ([]byte, error) {
 		return request, nil
 	})

@@ -43,7 +43,7 @@ func TestSimulation(t *testing.T) {
 		"outlasts an absence on tight disks", "refill has copied damage",
 		"withdrawn", "refused as withdrawn", "refused for its epoch",
 		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
-		"read of a stale pair", "the map shows a loss", "contend", "has stood in", "the seed goes back",
+		"read of a stale pair", "the map shows a loss", "contend", "has stood in", "the seed goes back", "one link fails",
 	})
 }
 

@@ -53,6 +53,8 @@ type view struct {
 	// away holds the error of each peer whose last call failed, and lost says which disks are known to be lost.
 	away [raft.Size]error
 	lost [raft.Size]bool
+	// cannotCall marks the peers to which a writer's request could not be passed on, even if their own calls arrive.
+	cannotCall [raft.Size]bool
 	// mayStandIn says that a peer has all that the pair has saved, and so could go on with this replica.
 	mayStandIn bool
 	// neverUsed says that all three disks are blank.
@@ -101,6 +103,7 @@ func (s *session) publish() {
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.occupants[peer] = s.node.Occupant(peer)
+		v.cannotCall[peer] = s.contacts[peer].isAway() || s.contacts[peer].ignoresPings
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
 		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0 && status.Ahead == 0
 		v.mayStandIn = v.mayStandIn || reachable && status.Vouches == s.self && !status.Roster.IsFixed()

@@ -51,7 +51,7 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 		if reply, err = s.saveInTurn(ctx, writer{from.Name, req.Kind}, req); err != nil {
 			return nil, err
 		}
-	case v.leader != raft.None && req.Relay:
+	case v.leader != raft.None && req.Relay && !v.cannotCall[v.leader]:
 		s.pinger.checkLeaderFor(from)
 		return s.relay(ctx, v.leader, req)
 	default:
@@ -59,18 +59,22 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.edit(s.store.Load().LastEdit())
+	if v.leader != raft.None && v.cannotCall[v.leader] { // or a server that misses the leader too would choose this relay
+		reply.Leader = wire.NoLeader
+	}
 	return reply.Append(nil), nil
 }
 
-// relay passes a request on. It gives up when another replica leads, since a dead leader's link stays open for seconds.
+// relay passes a request on. It gives up when another replica leads, or this one misses the leader too, since a link to a
+// leader that is dead or cut off stays open for seconds.
 func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	go func() {
 		defer cancel()
 		_ = s.await(ctx, func() bool { // whatever ends the wait ends the call
-			now := s.view.Load().leader
-			return now != leader && now != raft.None
+			v := s.view.Load()
+			return v.leader != leader && v.leader != raft.None || v.cannotCall[leader]
 		})
 	}()
 	req.Relay = false

@@ -132,8 +132,8 @@ func (m *Machine) awaitsVote() bool {
 	return false
 }
 
-// fence makes a leader fence a peer that is away. Before a stop, both other replicas must have found it absent,
-// unless the third is one that never says so.
+// fence makes a leader fence a peer that is away, and that no other leader would reach. Before a stop, both other
+// replicas must have found it absent, unless the third is one that never says so.
 func (m *Machine) fence() {
 	if m.shard.Excluded != raft.None {
 		return
@@ -147,6 +147,7 @@ func (m *Machine) fence() {
 			if wanted && third.Answered.Before(at) { // a fence that it cannot commit would leave no quorum
 				wanted, m.actions.Greet[raft.Third(m.Self, peer)] = false, true
 			}
+			wanted = wanted && m.isBeyondReach(peer) || m.isStrandedByCut(peer)
 		}
 		if third.Reachable && !third.Unanswered && wanted {
 			m.actions.Fence = peer

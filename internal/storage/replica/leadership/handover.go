@@ -35,6 +35,7 @@ const (
 	forMoving
 	forSlowness
 	forLink
+	forCut
 	forDamage
 	forUnfitness
 	forLeaving
@@ -43,8 +44,8 @@ const (
 func (m motive) String() string {
 	return [...]string{
 		"", "to spread the leaders evenly", "since its seat goes to another node", "since it is much slower than a follower",
-		"since it cannot reach the archive or a spare that copies the shard", "since it has no room to mend its store",
-		"since it cannot take samples", "since it is stopping",
+		"since it cannot reach the archive or a spare that copies the shard", "since it is cut off from a replica that its successor reaches",
+		"since it has no room to mend its store", "since it cannot take samples", "since it is stopping",
 	}[m]
 }
 
@@ -119,6 +120,8 @@ func (m *Machine) findMotive() motive {
 		return forUnfitness
 	case m.shard.Unmended && m.successor(forDamage) != raft.None:
 		return forDamage
+	case m.isCutFromAPeer() && m.successor(forCut) != raft.None:
+		return forCut
 	case m.lacksLinkAlone():
 		return forLink
 	case m.pace.lost > m.pace.bearable:
@@ -163,7 +166,7 @@ func (m *Machine) isTimeToReturn() bool {
 	if h.returnAt.IsZero() { // each attempt that has failed has held up the writers
 		h.returnAt = m.now.Add(m.jitter(min(returnAfter<<min(h.returns, 8), maxBench)))
 	}
-	return m.due(h.returnAt)
+	return m.due(h.returnAt) && m.hasLinkHeld()
 }
 
 // maySucceed reports whether a peer would be an improvement, given the motive.
@@ -178,7 +181,9 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return p.exceeds(m.shard.Fitness)
 	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness:
 		return false
-	case (p.LacksLink || m.shard.Moving[peer]) && (motive == forLink || motive == forBalance):
+	case (p.LacksLink || m.shard.Moving[peer]) && (motive == forLink || motive == forCut || motive == forBalance):
+		return false
+	case motive == forCut && p.Unanswered:
 		return false
 	default:
 		return motive == forDamage || motive == forMoving || !p.Benched && (motive != forBalance || peer == m.Preferred)

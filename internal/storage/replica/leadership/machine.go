@@ -1,5 +1,5 @@
 // Package leadership decides who should lead a shard, and when: it times elections, fences and hand-overs, moves
-// the lead away from a slow replica and back to the preferred one, and prepares a stop in good order.
+// the lead away from a slow replica or a cut link and back to the preferred one, and prepares a stop in good order.
 //
 // A Machine has no clock, disk or network. Its caller reports what it measures, and after every event calls Tick
 // and carries out the Actions. None of them bears on safety, which is package raft's: a wrong one only costs time.
@@ -48,6 +48,8 @@ type Peer struct {
 	// since it was last heard, of which the first began at FailingSince, and the last at Failed.
 	Answered, FailingSince, Failed time.Time
 	Failures                       int
+	// Called is when the call that is in flight began, or zero.
+	Called time.Time
 	// Unanswered says that the last call to it has failed, even if it has been heard since.
 	Unanswered bool
 	// Voting says that it has yet to answer a request for its vote.
@@ -96,7 +98,9 @@ type Actions struct {
 	Fence, HandOver int
 	// Greet asks for an exchange with a peer, and Miss counts a peer as away until it is heard.
 	Greet, Miss [raft.Size]bool
-	// Hurry says that those exchanges must not wait for the pause after an earlier one.
+	// Probe asks a peer whether it reaches the third replica. The caller reports the outcome to Probed.
+	Probe [raft.Size]bool
+	// Hurry says that the greetings must not wait for the pause after an earlier one.
 	Hurry bool
 	// StandIn says that a pair's learner should take the partner's place without any more waiting.
 	StandIn bool
@@ -120,6 +124,7 @@ type Machine struct {
 	seconding rollCall
 	pace      pace
 	watch     watch
+	cuts      cuts
 
 	// These belong to the latest Tick.
 	now     time.Time
@@ -147,6 +152,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 		m.fence()
 		m.retract()
 		m.passLead()
+		m.probeLinks()
 	}
 	m.actions.Pause = !m.due(m.handOver.until)
 	m.actions.MayStop = m.leaving.done

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,8 @@ import (
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            damaged, unmended, archiveless, away, recovering, leaving, fenced or complains, or whom it finds absent
+//	                            damaged, unmended, archiveless, away, recovering, leaving, fenced, old or complains, or whom it finds absent
+//	cut A C                     calls between two replicas fail from now on, each after 2 s; "mend A C" ends that
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -47,11 +49,15 @@ func TestScripts(t *testing.T) {
 }
 
 type script struct {
-	machine    *Machine
-	shard      Shard
-	times      [raft.Size]map[string]time.Duration
-	applied    uint64
-	stuck      bool
+	machine *Machine
+	shard   Shard
+	times   [raft.Size]map[string]time.Duration
+	applied uint64
+	stuck   bool
+	// cut holds the links that are, isOld marks the replicas that take no probes, and probeEnds is when a probe times out.
+	cut        [raft.Size][raft.Size]bool
+	isOld      [raft.Size]bool
+	probeEnds  [raft.Size]time.Time
 	now, began time.Time
 	latest     Actions
 	// done holds what the Machine has done, and said the same without times.
@@ -80,6 +86,9 @@ func (s *script) step(verb string, args []string) {
 			name, value, _ := strings.Cut(setting, "=")
 			s.set(replicaOf(args[0]), name, value)
 		}
+	case "cut", "mend":
+		a, b := replicaOf(args[0]), replicaOf(args[1])
+		s.cut[a][b], s.cut[b][a] = verb == "cut", verb == "cut"
 	case "write":
 		for end := s.now.Add(duration(args[0])); s.now.Before(end); {
 			if !s.round() {
@@ -145,7 +154,7 @@ func (s *script) set(replica int, name, value string) {
 		p.Benched = on
 	case "away":
 		p.Reachable, p.Failures, p.FailingSince, p.Failed = !on, map[bool]int{true: 2}[on], s.now, s.now
-		p.Answered = time.Time{}
+		p.Answered, p.Unanswered = time.Time{}, on
 	case "fenced":
 		s.shard.Excluded = map[bool]int{true: replica, false: raft.None}[on]
 	case "complains":
@@ -155,6 +164,8 @@ func (s *script) set(replica int, name, value string) {
 		p.Absent = replicaOf(value)
 	case "recovering":
 		p.Role = map[bool]raft.Role{true: raft.Recovering, false: raft.Follower}[on]
+	case "old":
+		s.isOld[replica] = on
 	case "leaving":
 		p.Leaving = on
 	default:
@@ -166,7 +177,7 @@ func (s *script) set(replica int, name, value string) {
 
 // hear has a peer answer, unless it is away.
 func (s *script) hear(peer int) {
-	if p, times := &s.shard.Peers[peer], s.times[peer]; p.Reachable {
+	if p, times := &s.shard.Peers[peer], s.times[peer]; p.Reachable && !s.cut[0][peer] {
 		p.Heard, p.Answered = s.now, s.now
 		p.Sync, p.Apply = Delay{times["sync"], times["sync"]}, Delay{times["apply"], times["apply"]}
 	}
@@ -198,11 +209,8 @@ func (s *script) round() bool {
 // pass lets time go by, and reports whether it all did.
 func (s *script) pass(d time.Duration) bool {
 	for end := s.now.Add(d); s.now.Before(end); {
-		if wake := s.latest.WakeAt; !wake.IsZero() && wake.Before(end) {
-			s.now = wake
-		} else {
-			s.now = end
-		}
+		wakes := append(s.probeEnds[:], s.latest.WakeAt, s.shard.Peers[1].Called.Add(callTimeout), s.shard.Peers[2].Called.Add(callTimeout))
+		s.now = slices.MinFunc(append(slices.DeleteFunc(wakes, func(t time.Time) bool { return !t.After(s.now) }), end), time.Time.Compare)
 		if s.tick(); s.latest.HandOver != raft.None || s.latest.Campaign {
 			return false
 		}
@@ -228,7 +236,52 @@ func (s *script) ping(count int, stall time.Duration) {
 	}
 }
 
+// callTimeout is how long a call over a cut link takes to fail.
+const callTimeout = 2 * time.Second
+
+// callOverCuts keeps a call in flight to each peer that A is cut off from, and ends the calls and probes whose time is up.
+func (s *script) callOverCuts() {
+	for _, peer := range raft.Peers(0) {
+		p := &s.shard.Peers[peer]
+		if !p.Called.IsZero() && !s.now.Before(p.Called.Add(callTimeout)) {
+			if p.Failures++; p.Failures == 1 {
+				p.FailingSince = p.Called
+			}
+			p.Reachable, p.Unanswered, p.Failed, p.Called = false, true, p.Called, time.Time{}
+		}
+		switch {
+		case s.cut[0][peer]:
+			p.Called = cmp.Or(p.Called, s.now)
+		case !p.Called.IsZero():
+			p.Reachable, p.Unanswered, p.Failures, p.Called = true, false, 0, time.Time{}
+			s.hear(peer)
+		}
+		if end := s.probeEnds[peer]; !end.IsZero() && !s.now.Before(end) {
+			s.probeEnds[peer] = time.Time{}
+			s.machine.Probed(s.now, peer, Missed)
+		}
+	}
+}
+
+// probe answers a probe at once, unless the followers' link is cut. A replica that is "away" refuses its calls.
+func (s *script) probe(via int) {
+	target := raft.Third(0, via)
+	switch p := &s.shard.Peers[target]; {
+	case s.isOld[via]:
+		s.machine.Probed(s.now, via, Unsupported)
+	case s.cut[via][target]:
+		s.probeEnds[via] = s.now.Add(ProbeTimeout)
+		return
+	case !p.Reachable && !s.cut[0][target]:
+		s.machine.Probed(s.now, via, Missed)
+	default:
+		s.machine.Probed(s.now, via, Reached)
+	}
+	s.tick()
+}
+
 func (s *script) tick() {
+	s.callOverCuts()
 	at := Progress{Last: s.shard.Last.Index, Commit: s.shard.Commit.Index, Applied: s.applied}
 	for i, p := range s.shard.Peers {
 		at.Held[i] = p.Last.Index
@@ -241,8 +294,13 @@ func (s *script) tick() {
 		s.now = s.now.Add(s.times[0]["sync"])
 		s.machine.Synced(s.now, s.times[0]["sync"])
 	}
+	for via, isProbed := range do.Probe {
+		if isProbed {
+			s.probe(via)
+		}
+	}
 	for peer, greeted := range do.Greet {
-		if greeted && s.shard.Peers[peer].Heard != s.now && s.shard.Peers[peer].Reachable {
+		if greeted && s.shard.Peers[peer].Heard != s.now && s.shard.Peers[peer].Reachable && !s.cut[0][peer] {
 			s.hear(peer)
 			s.tick()
 		}
