@@ -37,10 +37,7 @@ func TestImportScripts(t *testing.T) {
 				}
 			}
 			for path, text := range texts {
-				_ = os.MkdirAll(filepath.Dir(path), 0o777) // or the next line fails
-				if err := os.WriteFile(path, []byte(text), 0o666); err != nil {
-					t.Fatal(err)
-				}
+				writeTable(t, path, text)
 			}
 			out := followImport(t, fmt.Sprintf("sluice import --dry-run %s '%s'", flags, dir), "")
 			return strings.NewReplacer(" "+dir+"\n", "\n", dir+"/", "", os.Args[0]+" import", "$", " --dry-run", "").Replace(out)
@@ -54,9 +51,7 @@ func TestThePrintedCommandsFitEveryTableOfAFolder(t *testing.T) {
 		"1.csv": "time,kw\n2027-05-14T06:00:00Z,1.5\n",
 		"2.csv": "time,kw,pump\n2027-05-15T06:00:00Z,2.5,1\n",
 	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o666); err != nil {
-			t.Fatal(err)
-		}
+		writeTable(t, filepath.Join(dir, name), text)
 	}
 	const commands = 3
 	if out := followImport(t, fmt.Sprintf("sluice import --dry-run '%s'", dir), ""); strings.Count(out, "would be saved") != commands {
@@ -64,16 +59,30 @@ func TestThePrintedCommandsFitEveryTableOfAFolder(t *testing.T) {
 	}
 }
 
-// followImport runs a command line, and then those that it offers.
-func followImport(t *testing.T, line, indent string) string {
+func writeTable(t *testing.T, path, text string) {
+	_ = os.MkdirAll(filepath.Dir(path), 0o777) // or the next line fails
+	if err := os.WriteFile(path, []byte(text), 0o666); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// runInShell runs a command line in this process, with the words that a shell makes of it.
+func runInShell(t *testing.T, line string) (status int, output string) {
 	words, err := exec.CommandContext(t.Context(), "sh", "-c", `printf '%s\0' `+line).Output()
 	if err != nil {
 		t.Fatalf("%s: %v", line, err)
 	}
-	var printed, out strings.Builder
-	Run(t.Context(), strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:], &printed, &printed)
+	var printed strings.Builder
+	status = Run(t.Context(), strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:], &printed, &printed)
+	return status, printed.String()
+}
+
+// followImport runs a command line, and then those that it offers.
+func followImport(t *testing.T, line, indent string) string {
+	var out strings.Builder
+	_, printed := runInShell(t, line)
 	routine := regexp.MustCompile(`: times from |: times without a zone|^0 samples|^Run the command|^  # |^To state each`)
-	for text := range strings.Lines(printed.String()) {
+	for text := range strings.Lines(printed) {
 		if command, ok := strings.CutPrefix(text, "  "); ok && strings.HasPrefix(command, os.Args[0]) {
 			out.WriteString(indent + command + followImport(t, command, indent+"    "))
 		} else if !routine.MatchString(text) && (indent == "" || !strings.Contains(text, " starts at ")) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -36,7 +35,7 @@ func (f *tableFlags) register(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.labels, "label-column", nil, "`name` of a column of labels, and no others are; may repeat")
 	flags.StringArrayVar(&f.clocks, "clock-column", nil,
 		"`name` of a column like 12:00 or H17 that holds one time of a row's day, as do those named like it; may repeat")
-	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
+	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo or +05:30 (default UTC)")
 	flags.StringVar(&o.Duplicates, "duplicates", mapping.Fail, "for two values at one time in the input: `fail`, first or last")
 	flags.StringVar(&o.RepeatedHour, "repeated-hour", mapping.Fail,
 		"for a local time that happens twice, unless the rows show which is meant: `fail`, rows (by their order), first or last")
@@ -70,7 +69,7 @@ func (f *tableFlags) options() (o mapping.Options, err error) {
 		}
 	}
 	if f.zone != "" {
-		if o.Zone, err = time.LoadLocation(f.zone); err != nil {
+		if o.Zone, err = mapping.ParseZone(f.zone); err != nil {
 			return o, usagef("--tz: %v; names look like Europe/Oslo", err)
 		}
 	}
@@ -131,8 +130,11 @@ func (f *importFlags) writeDraft(cmd *cobra.Command, cfg importer.Config) error 
 	if err := os.WriteFile(f.draft, draft.Text, 0o666); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%s has %s, marked with \"?\". Check each and remove its mark, then import with %s. It would read:\n",
-		f.draft, english.Plural(draft.Guesses, "guess", "guesses"), mapping.ShellLine("--mapping", f.draft))
+	advice := "Import"
+	if draft.Guesses > 0 {
+		advice = fmt.Sprintf(`It has %s, marked with "?". Check each and remove its mark, then import`, english.Plural(draft.Guesses, "guess", "guesses"))
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "%s is written. %s with %s. It would give:\n", f.draft, advice, mapping.ShellLine("--mapping", f.draft))
 	cfg.Mapping = draft.Options
 	return f.preview(cmd, cfg)
 }

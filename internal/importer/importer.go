@@ -223,6 +223,7 @@ func (j *importJob) readExport(ctx context.Context, in *input, visit files.Visit
 		return fmt.Errorf("%s is a partial export, with %d shards missing; --allow-partial accepts that",
 			verified.Name, len(verified.Trailer.Missing))
 	}
+	in.computed = cmp.Or(in.computed, verified.Trailer.Computed)
 	j.report.Partial = j.report.Partial || verified.Trailer.Partial()
 	return nil
 }

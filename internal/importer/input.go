@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,8 +23,8 @@ type input struct {
 	// held has the samples of an export from a pipe, once it has been read.
 	held   *held
 	backup *backup // nil for any other input
-	// derived says how an export's values were computed from samples, unless they are raw or may pass for that.
-	derived string
+	// computed says how an export's values were computed from samples, once its manifest or trailer has told that.
+	computed string
 	// hasManifest is known once an export has been inspected.
 	hasManifest bool
 }
@@ -85,8 +86,12 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 		return err
 	}
 	in.unread, in.isPipe, in.isFolder = r, r.IsPipe(), r.IsFolder()
-	if in.derived = derivation(r.Manifest); j.AsRaw {
-		in.derived = ""
+	if r.Manifest != nil {
+		in.computed = r.Manifest.Query.Computed()
+	}
+	// An export that is verified gets a stricter check, of each series.
+	if err := j.checkComputed(r.Name, in.computed, !addsLabel(j.Mapping.Labels, nil)); err != nil {
+		return err
 	}
 	if isLone, err := r.IsLonePart(); err != nil {
 		return err
@@ -96,8 +101,6 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 		j.report.Partial = true
 	}
 	switch remapped := j.Mapping.NamesColumns(); {
-	case in.derived != "" && j.Unchecked && !j.setsLabel(): // or else each series is checked as it is read
-		return fmt.Errorf("%s: %w", r.Name, askAboutDerived(in))
 	case r.IsTable() && (!r.Exported() || j.Unchecked):
 		in.spool = j.spoolTables
 	case r.IsCSV() && r.Manifest == nil:
@@ -121,7 +124,7 @@ func (j *importJob) inspect(ctx context.Context, in *input) error {
 func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, times := in.unread.Manifest, span{oldest: series.MaxTime, newest: series.MinTime}
 	in.hasManifest = manifest != nil
-	labels := relabeler{labels: j.Mapping.Labels, check: j.derivedCheck(in)}
+	labels := relabeler{labels: j.Mapping.Labels}
 	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
 		times = span{min(times.oldest, samples.Times[0]), max(times.newest, samples.Times[samples.Len()-1])}
 		return nil
@@ -131,7 +134,7 @@ func (j *importJob) inspectExport(ctx context.Context, in *input) (err error) {
 	} else {
 		err = j.readExport(ctx, in, visit)
 	}
-	switch {
+	switch err = cmp.Or(err, j.checkComputed(in.Name, in.computed, labels.keepsSome)); {
 	case err != nil:
 		return err
 	case j.Mapping.NamesColumns():

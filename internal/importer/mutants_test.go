@@ -53,7 +53,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		"a title hides no series":    {planners, titles, here + "/compare.go", "s.found < s.total", "false"},
 		"titles in one run are same": {planners, titles, here + "/duplicates.go", "file.title != r.table.title", "false"},
 		"no spelling is looked for":  {planners, "TestAHeaderKeepsTheSpellingThatTheClusterHas", here + "/compare.go", "err := j.checkSpelling(ctx)", "var err error"},
-		"sums are raw samples":       {planners, "TestComputedValuesStayOutOfTheRawSamples", here + "/derived.go", "case m == nil:", "case true:"},
+		"sums are raw samples":       {planners, "TestComputedValuesStayOutOfTheRawSamples", here + "/computed.go", `computed == ""`, "true"},
 	})
 }
 

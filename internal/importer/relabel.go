@@ -16,8 +16,8 @@ type relabeler struct {
 	from, to series.Key // the last of each
 	// mayJoin says that two series differed in a label that is changed, so they may now be one.
 	mayJoin bool
-	// check, if set, may refuse a series by its key in the export.
-	check func(series.Key) error
+	// keepsSome says that some series has got no label that it lacked.
+	keepsSome bool
 }
 
 // before returns a Visitor that shows visit the new keys.
@@ -36,11 +36,7 @@ func (r *relabeler) change(key series.Key) (err error) {
 	for name := range r.labels {
 		r.mayJoin = r.mayJoin || r.from != nil && !bytes.Equal(key.Get(name), r.from.Get(name))
 	}
-	if r.check != nil {
-		if err := r.check(key); err != nil {
-			return err
-		}
-	}
+	r.keepsSome = r.keepsSome || !addsLabel(r.labels, key)
 	r.from = append(r.from[:0], key...)
 	r.to = r.from
 	if len(r.labels) > 0 {

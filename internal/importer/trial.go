@@ -14,7 +14,7 @@ import (
 const trialTables = 32
 
 // ErrNoTable says that an import's inputs are all exports, or pipes that cannot be read again.
-var ErrNoTable = errors.New("none of the inputs is a table that can be read twice")
+var ErrNoTable = errors.New("--draft needs a table in a file or on standard input; an export needs no mapping")
 
 // Try reads the first rows of the first tables, and returns the error that an import would stop at there.
 // It takes little time however large the input is, so that a command can be tried before it is offered.

@@ -72,7 +72,7 @@ func (r *ExportReader) readHeader() error {
 	indexIn := func(names []string, name string) int {
 		return slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
 	}
-	source, err := r.Table(Options{IsHeader: func(names []string) bool { return indexIn(names, table.Timestamp) >= 0 }})
+	source, err := r.Table(Options{KnownNames: func(names []string) int { return min(indexIn(names, table.Timestamp)+1, 1) }})
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type header struct {
 	bytes     int // up to the end of its line
 	delimiter rune
 	names     []string
+	// known is the result of Options.KnownNames.
+	known int
 	// title has the lines above it.
 	title []string
 	// annotated says that InfluxDB's annotations precede it, and so may come again before its next table.
@@ -85,7 +87,7 @@ func findHeader(head []byte, o Options) (header, error) {
 // A splitting is the first lines of a file, cut at one delimiter.
 type splitting struct {
 	lines []header
-	// named has the lines that Options.IsHeader recognises, and dated those that look like the table's rows.
+	// named has the lines that have known names, and dated those that look like the table's rows.
 	named, dated []header
 }
 
@@ -98,7 +100,10 @@ func splitBest(head []byte, o Options) (best splitting) {
 		s := splitting{lines: splitLines(head, delimiter)}
 		s.dated = datedLines(s.lines)
 		for _, h := range s.lines {
-			if o.IsHeader != nil && o.Header == nil && len(h.names) > 1 && !hasDate(h.names) && o.IsHeader(h.names) {
+			if o.KnownNames == nil || o.Header != nil || len(h.names) < 2 || hasDate(h.names) {
+				continue
+			}
+			if h.known = o.KnownNames(h.names); h.known > 0 {
 				s.named = append(s.named, h)
 			}
 		}
@@ -127,7 +132,8 @@ func (s splitting) candidates() (found []header, _ error) {
 	}
 	switch {
 	case found != nil:
-		return found, nil
+		most := slices.MaxFunc(found, func(a, b header) int { return a.known - b.known }).known
+		return slices.DeleteFunc(found, func(h header) bool { return h.known < most }), nil
 	case len(s.dated) == 0 && s.named != nil:
 		return s.named[:1], nil
 	case len(s.dated) == 0: // the mapping will find the times, or ask for them

@@ -37,8 +37,8 @@ type Options struct {
 	Header []string
 	// HeaderLine, if set, is the line that names the columns, counted from 1.
 	HeaderLine int
-	// IsHeader, if set, recognises the header by its names.
-	IsHeader func(cells []string) bool
+	// KnownNames, if set, counts the cells of a line that the caller expects in the header.
+	KnownNames func(cells []string) int
 }
 
 // Validate reports an impossible value.

@@ -23,6 +23,8 @@ type Trailer struct {
 	Warnings []string
 	// NaNSum is a State's. Only the answer to a request for nothing but the trailer has it.
 	NaNSum uint64
+	// Computed is a files.Query's word for values that are no raw samples. Only a stream without a manifest has it.
+	Computed string
 }
 
 // A MissingShard is a stretch of a result that lacks all of a shard's data.
@@ -143,13 +145,14 @@ type trailerJSON struct {
 	Missing  []MissingShard `json:"missing_shards"`
 	Warnings []string       `json:"warnings,omitempty"`
 	NaNSum   uint64         `json:"nan_sum,omitempty,string"`
+	Computed string         `json:"computed,omitempty"`
 }
 
 // MarshalJSON writes the public form of a trailer.
 func (t Trailer) MarshalJSON() ([]byte, error) {
 	missing := append([]MissingShard{}, t.Missing...) // [] and not null
 	checksum := fmt.Sprintf("%016x", t.Checksum)
-	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings, t.NaNSum})
+	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings, t.NaNSum, t.Computed})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -163,7 +166,7 @@ func (t *Trailer) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("the checksum %.40q is not 16 hex digits", j.Checksum)
 	}
 	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}, Warnings: j.Warnings}
-	t.Missing, t.NaNSum = append(t.Missing, j.Missing...), j.NaNSum
+	t.Missing, t.NaNSum, t.Computed = append(t.Missing, j.Missing...), j.NaNSum, j.Computed
 	if j.Status != t.Status() {
 		return fmt.Errorf("the status is %.40q, but %d shards are missing", j.Status, len(t.Missing))
 	}

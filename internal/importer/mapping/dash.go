@@ -11,7 +11,7 @@ import (
 
 // learnDash decides whether cells like 04:00-08:00 are ranges, or times with an offset. It tries both on the first rows,
 // and asks if both fit.
-func (l *layout) learnDash(c *column) error {
+func (l *layout) learnDash(c *column, first head) error {
 	if !c.most(isSpeltAsRange) {
 		return nil
 	}
@@ -22,7 +22,7 @@ func (l *layout) learnDash(c *column) error {
 		c.ranges = true
 	case l.AfterDash == "" && ranges && offsets:
 		return &Question{
-			Reason: fmt.Sprintf("the column %s has cells like %.40q, which may end in an offset or be ranges", list(c), cells[0]),
+			Reason: fmt.Sprintf("the column %s %swhich may end in an offset or be a range", list(c), l.cite(c, cells[0], first)),
 			Choices: []Choice{
 				{"ranges, each read as its start", []string{dashFlag, dashEnd}},
 				{"times with an offset from UTC", []string{dashFlag, dashOffset}},

@@ -28,13 +28,17 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	sure := sureRoles(source.Schema(), first, stated)
 	f, given := fileOf(guessed), fileOf(stated)
 	if f.Zone == "" {
-		f.Zone = cmp.Or(likelyZone(strings.Join(source.Schema().Title, " ")), "UTC")
+		var texts []string
+		for _, c := range l.times.all() {
+			texts = append(texts, c.header)
+		}
+		f.Zone = cmp.Or(likelyZone(strings.Join(texts, " ")), likelyZone(strings.Join(source.Schema().Title, " ")), "UTC")
 	}
 	if _, ok := f.Labels[TitleLabel]; !ok && len(source.Schema().Title) > 0 && f.Title == "" {
 		f.Title = quoteTitle(strings.Join(source.Schema().Title, " / "))
 	}
 	for _, c := range l.times.all() {
-		if offset, _ := offsetInName(c.header); offset != nil && *offset == 0 { // the header overrules --tz, but not a file
+		if offset, _ := offsetInName(c.header); offset != nil && *offset == 0 && c != l.times.zone { // the header overrules --tz, but not a file
 			f.Zone, given.Zone = "UTC", "UTC"
 		}
 	}

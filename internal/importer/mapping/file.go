@@ -144,7 +144,7 @@ func (f *file) options() (o Options, err error) {
 		Dialect: cell.Dialect{Decimal: f.Decimal, DateOrder: f.DateOrder, TimeUnit: f.TimeUnit},
 		CSV:     csv.Options{Encoding: f.Encoding, Header: f.Header, HeaderLine: f.HeaderLine},
 	}
-	if o.Zone, err = time.LoadLocation(f.Zone); err != nil || f.Zone == "" {
+	if o.Zone, err = ParseZone(f.Zone); err != nil || f.Zone == "" {
 		return o, errors.New(`"zone" must name the zone of the times, such as "Europe/Oslo" or "UTC"`)
 	}
 	if o.Period, err = time.ParseDuration(cmp.Or(f.Period, "0")); err != nil {

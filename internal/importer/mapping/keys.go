@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func (m *mapper) sameLabels(a, b int) bool {
 
 // makeKeys returns the keys of a row's series.
 func (m *mapper) makeKeys(row int) (keys []series.Key, _ error) {
-	if err := m.gatherLabels(row); err != nil {
+	if err := cmp.Or(m.checkGuards(m.labelGuards, row), m.gatherLabels(row)); err != nil {
 		return nil, err
 	}
 	hasName := m.label(metricName) != "" || m.drops(metricName)

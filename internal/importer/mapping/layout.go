@@ -31,8 +31,8 @@ type layout struct {
 	namesColumns bool
 	// missing has the statements about columns that the table lacks.
 	missing []Statement
-	// guards refuse the cells that contradict a role.
-	guards []guard
+	// guards refuse the cells that contradict a role. labelGuards need only see each new set of labels.
+	guards, labelGuards []guard
 	// unproven are the presumed readings that the first rows have not borne out. Later rows may.
 	unproven []variety
 
@@ -52,7 +52,7 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 	if err := l.checkRoles(first, isWhole); err != nil {
 		return nil, err
 	}
-	if err := l.learnSpelling(); err != nil {
+	if err := l.learnSpelling(first); err != nil {
 		return nil, err
 	}
 	for _, text := range o.Absent {

@@ -26,7 +26,7 @@ var (
 	// remarkNames are left out.
 	remarkNames = strings.Fields("note notes comment comments remark remarks")
 	// indexNames are left out if they number the rows. pandas writes the last two.
-	indexNames = strings.Fields("index unnamed0 indexlevel0")
+	indexNames = strings.Fields("index idx row unnamed0 indexlevel0")
 	// folderDateNames are those of folders like dt=20270113. They give the date to a table that has none.
 	folderDateNames = strings.Fields("dt ds")
 	// folderTimeNames are those of other folders that say when. They are left out.
@@ -35,7 +35,8 @@ var (
 
 // These names never get the role of a reading unasked, since their numbers say when or whose a row is.
 var (
-	calendarNames = strings.Fields("year quarter month week weekday day hour minute second millisecond ms period")
+	calendarNames = strings.Fields("year quarter month week weekday dayofweek dayofyear day hour minute second " +
+		"millisecond ms period")
 	// zoneNames are a part of the time if they hold offsets or abbreviations.
 	zoneNames  = strings.Fields("tz timezone offset utcoffset")
 	idSuffixes = strings.Fields("id no nr num number code key")
@@ -103,18 +104,21 @@ func (n name) timeRole() Role {
 	return Time
 }
 
-// CSVOptions returns the options for a table in CSV. Its header is the line that has a name which the user has stated,
-// or else the reserved name of a time.
+// CSVOptions returns the options for a table in CSV. Its header is the line with the most names that the user has stated,
+// or that are reserved for the time.
 func (o Options) CSVOptions() csv.Options {
 	stated := make(map[string]bool)
 	for _, s := range o.Columns {
 		stated[strings.ToLower(s.Header)] = s.Header != "" && s.Role != Drop
 	}
 	statesTime := o.states(Role.isTime)
-	o.CSV.IsHeader = func(cells []string) bool {
-		return slices.ContainsFunc(cells, func(text string) bool {
-			return stated[strings.ToLower(text)] || !statesTime && (nameOf(text).isTime() || strings.EqualFold(text, string(Year)))
-		})
+	o.CSV.KnownNames = func(cells []string) (count int) {
+		for _, text := range cells {
+			if stated[strings.ToLower(text)] || !statesTime && (nameOf(text).isTime() || strings.EqualFold(text, string(Year))) {
+				count++
+			}
+		}
+		return count
 	}
 	return o.CSV
 }

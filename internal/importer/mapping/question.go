@@ -107,7 +107,7 @@ func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
 		return []Role{Time, Drop, Label}
 	case !c.isNumeric():
 		return []Role{Drop, Label}
-	case mayRefine && c.words.is(calendarNames):
+	case mayRefine && (c.words.is(calendarNames) || mayCountHours(c)):
 		return []Role{Time, Drop, Label, Reading}
 	case c.isIndex() || c.words.is(calendarNames) || c.words.is(remarkNames):
 		return []Role{Drop, Label, Reading}
@@ -117,6 +117,12 @@ func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
 		return []Role{Reading, Label, Drop}
 	}
 	return []Role{Label, Reading, Drop}
+}
+
+// mayCountHours tells the hours of a day from the numbers of a few devices.
+func mayCountHours(c *column) bool {
+	least, greatest := c.bounds()
+	return least < greatest && greatest >= 10 && greatest <= 25
 }
 
 // mayStandForReadings recognises true and false, and a single word, as for an outage.

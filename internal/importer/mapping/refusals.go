@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -48,26 +50,56 @@ func (l *layout) checkRoles(first head, isWhole bool) error {
 
 func (l *layout) findDoubts(first head) (doubts []doubt) {
 	clockNames, statesLabels := l.mayBeTimesOfDay(), l.states(Role.isLabel) && l.newRules().mayOmit
+	rowSeries := sync.OnceValue(func() []string { return l.seriesOfRows(first) })
 	for _, c := range filter(l.columns, func(c *column) bool { return !c.stated && !c.role.isTime() }) {
 		why := l.objection(c, first)
 		if clockNames[c] {
 			why = "is named like a time of day, or a period, and the rows may each be a day"
 		}
 		if g, ok := l.guardFor(c); ok && why == "" {
-			l.guards = append(l.guards, g)
+			if c.role.isLabel() {
+				l.labelGuards = append(l.labelGuards, g)
+			} else {
+				l.guards = append(l.guards, g)
+			}
 			if at := slices.IndexFunc(c.sample, g.refuses); at >= 0 {
 				why = l.cite(c, c.sample[at], first) + g.why
 			}
 		}
 		if why != "" {
 			doubts = append(doubts, doubt{c, why})
-		} else if c.presumed && c.role == Reading && (!statesLabels || c.content() == code) { // or else it can be no id
-			if v := varietyOf(c, first); !v.showsReadings() {
+		} else if c.presumed && c.role == Reading {
+			// Once the labels are named, whole numbers are readings too, unless they may be another id of each series.
+			if v := varietyOf(c, first); !v.showsReadings() && (!statesLabels || l.mayTellTime(c) || !changesWithin(c, rowSeries(), first)) {
 				l.unproven = append(l.unproven, v)
 			}
 		}
 	}
 	return doubts
+}
+
+// seriesOfRows returns the labels of each of the first rows, as one text.
+func (l *layout) seriesOfRows(first head) (rows []string) {
+	first.each(l.columns[0], func(string, int64) bool { rows = append(rows, ""); return true })
+	for _, c := range l.labels {
+		row := 0
+		first.each(c, func(text string, _ int64) bool { rows[row], row = rows[row]+"\x00"+text, row+1; return true })
+	}
+	return rows
+}
+
+// changesWithin reports whether two of the first rows have the same labels, and other numbers in c.
+func changesWithin(c *column, seriesOfRows []string, first head) (changes bool) {
+	numbers, row := make(map[string]string), 0
+	first.each(c, func(text string, _ int64) bool {
+		if hasDigit(text) {
+			earlier, ok := numbers[seriesOfRows[row]]
+			numbers[seriesOfRows[row]], changes = text, ok && earlier != text
+		}
+		row++
+		return !changes
+	})
+	return changes
 }
 
 func (l *layout) guardFor(c *column) (guard, bool) {
@@ -107,6 +139,8 @@ func (l *layout) objection(c *column, first head) string {
 		why = "which may be a label or not"
 	case c.presumed && !c.most(cell.IsNumber):
 		why = "and its name gives it no role"
+	case c.presumed && c.role == Reading && c.mayHoldTimes() && (!isDayNumber(c.sample[0]) || saysWhen(c.header)):
+		why = "which may be a time"
 	case c.presumed && c.role == Drop && !varietyOf(c, first).showsReadings():
 		why = "which may be an id or a status"
 	case isOmitted && l.mayTellTime(c):
@@ -122,6 +156,10 @@ func (l *layout) objection(c *column, first head) string {
 // cite quotes a cell of the first rows, with its line.
 func (l *layout) cite(c *column, text string, first head) string {
 	return fmt.Sprintf("has %.40q in %s, ", text, Place("", first.lineOf(c, text), l.isCSV()))
+}
+
+func saysWhen(header string) bool {
+	return slices.ContainsFunc(timeNames, func(word string) bool { return strings.Contains(strings.ToLower(header), word) })
 }
 
 // mayTellTime reports whether a column's cells could refine the time that the columns of times give.
@@ -213,8 +251,8 @@ func (l *layout) unprovenDoubts(columns []variety) (doubts []doubt) {
 	return doubts
 }
 
-func (m *mapper) checkGuards(row int) error {
-	for _, g := range m.guards {
+func (m *mapper) checkGuards(guards []guard, row int) error {
+	for _, g := range guards {
 		if text := m.text(g.column, row); g.refuses(text) {
 			return m.askAboutRoles([]doubt{{g.showing(text), fmt.Sprintf("has %.40q, %s", text, g.why)}})
 		}

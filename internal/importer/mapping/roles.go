@@ -109,7 +109,7 @@ func (l *layout) takeExportColumns() {
 	for _, c := range l.free() {
 		isInfluxDetail := isFromInflux && slices.Contains([]string{"result", "table", "_start", "_stop"}, c.header)
 		if isInfluxDetail || l.allLabels != nil && strings.EqualFold(c.header, table.SeriesID) {
-			c.role = Drop
+			c.role, c.stated = Drop, true
 		}
 	}
 }
@@ -197,7 +197,9 @@ func (r rules) unlessOmitted(role Role, isOmitted bool) Role {
 }
 
 // isIndex recognises the header of a column that numbers the rows. pandas leaves it empty.
-func (c *column) isIndex() bool { return c.unnamed && c.index == 0 || c.words.is(indexNames) }
+func (c *column) isIndex() bool {
+	return c.unnamed && c.index == 0 || c.header == "#" || c.words.is(indexNames)
+}
 
 // defaultName spells a name that the user has not stated. A reserved name gets lower case, so that Meter and meter
 // are one label. So does every name of a header in capitals, which is how databases write any name.

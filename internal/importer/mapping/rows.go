@@ -130,7 +130,7 @@ func (m *mapper) mapRow(row int) error {
 	case timeErr != nil && !cell.IsAmbiguity(timeErr):
 		return timeErr
 	}
-	if err := m.checkGuards(row); err != nil {
+	if err := m.checkGuards(m.guards, row); err != nil {
 		return err
 	}
 	first, err := m.seriesOf(row)

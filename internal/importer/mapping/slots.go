@@ -200,7 +200,7 @@ func (l *layout) checkSlotOrder() error {
 	}
 	reason := fmt.Sprintf("the columns %s are not in the order of time, so some may belong to the next day", list(l.values...))
 	switch first, last := l.slots[0].clock.Millis, l.slots[len(l.slots)-1].clock.Millis; {
-	case l.DayStart != nil || drops == 0:
+	case l.DayStart != nil || drops == 0 || drops > 1 && drops == len(l.slots)-1: // they rise, or fall throughout
 	case drops == 1 && last <= first && first < cell.DayMillis: // they go once round the clock
 		return AskForDayStart(reason, time.Duration(first)*time.Millisecond)
 	case slices.ContainsFunc(l.slots, func(s slot) bool { return s.clock.Millis == 0 }):

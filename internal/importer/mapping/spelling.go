@@ -9,10 +9,10 @@ import (
 )
 
 // learnSpelling works out from the first rows how the columns of times are written, or asks where two ways fit.
-func (l *layout) learnSpelling() error {
+func (l *layout) learnSpelling(first head) error {
 	t := &l.times
 	for _, c := range present(t.main, t.clock) {
-		if err := l.learnDash(c); err != nil {
+		if err := l.learnDash(c, first); err != nil {
 			return err
 		}
 	}
@@ -98,6 +98,9 @@ func (c *column) packedDigits() int {
 
 // askAboutTime offers the settings under which a cell that is no time would be one.
 func (l *layout) askAboutTime(text string, cause error) error {
+	if _, err := new(cell.Parser).Time(text); err == nil { // it is sound by itself, and unlike the other rows
+		return cause
+	}
 	q := &Question{Reason: cause.Error()}
 	offer := func(meaning string, dialect cell.Dialect, flags ...string) {
 		if _, err := (&cell.Parser{Told: dialect, Known: dialect}).Time(text); err == nil {

@@ -78,17 +78,30 @@ func (l *layout) takeTimes() error {
 	if t.main != nil {
 		t.spelling = t.main.spelling(l.Dialect.TimeUnit)
 	}
-	if l.holdsPlainDates() && (t.main == nil || !t.main.stated || l.Period != 0) && l.allLabels == nil {
+	if l.holdsPlainDates() && (t.main == nil || !t.main.stated || l.Period != 0) && !l.isExport() {
 		l.takeReservedClock()
 	}
-	if t.zone == nil && !t.hasZone && !l.FromFile && l.allLabels == nil {
+	if t.zone == nil && !t.hasZone && !l.FromFile && !l.isExport() {
 		isZoneColumn := func(c *column) bool { return c.words.is(zoneNames) && c.most(isZone) }
 		if t.zone = cmp.Or(filter(l.free(), isZoneColumn)...); t.zone != nil {
 			t.zone.role = Time
 		}
 	}
-	if t.month != nil && t.day == nil && t.clock != nil {
-		return fmt.Errorf("%s give a month, and the rows have times of day, but no column is called \"day\"", list(t.year, t.month))
+	if l.Period != 0 && t.clock == nil { // a column named minute may number periods too
+		t.clock, t.minute = t.minute, nil
+	}
+	return t.check()
+}
+
+// check fails if some part would be passed over, or has nothing to count from.
+func (t *timeColumns) check() error {
+	switch calendar := present(t.year, t.month, t.day); {
+	case t.main != nil && calendar != nil:
+		return fmt.Errorf("the columns %s both give the date; name only one of them as the time", list(t.main, calendar[0]))
+	case t.month != nil && t.day == nil && t.clock != nil:
+		return fmt.Errorf("%s give a month, and the rows have times of day, but no column gives the day", list(t.year, t.month))
+	case t.clock == nil && (t.minute != nil || t.second != nil):
+		return fmt.Errorf("%s has minutes or seconds, and no column gives the hour", list(cmp.Or(t.minute, t.second)))
 	}
 	return nil
 }
@@ -112,7 +125,7 @@ func (l *layout) placeParts(columns []*column) error {
 		case part != nil:
 		case c.content() == half:
 			part = &t.half
-		case c.content() == offset, c.content() == text && isZone(c.sample[0]):
+		case c.content() == offset, c.most(isZone):
 			part = &t.zone
 		case hasDates && placeholderOf(c) != 0:
 			part, c.placeholder = &t.clock, placeholderOf(c)
@@ -128,9 +141,6 @@ func (l *layout) placeParts(columns []*column) error {
 		}
 		*part = c
 	}
-	if t.main != nil && t.year != nil {
-		return fmt.Errorf("the columns %s both give the date; name only one of them as the time", list(t.main, t.year))
-	}
 	return nil
 }
 
@@ -145,8 +155,9 @@ func (l *layout) takeReservedDate() error {
 			named = filter(named, isTimestamp)
 		}
 		// Beside another, a name like time may have only times of day.
-		dates := filter(named, func(c *column) bool { return c.mayHoldTimes() && (len(named) == 1 || placeholderOf(c) == 0) })
 		year, month, day := withTimeRole(free, Year), withTimeRole(free, Month), withTimeRole(free, Day)
+		isAlone := len(named) == 1 && day == nil
+		dates := filter(named, func(c *column) bool { return c.mayHoldTimes() && (isAlone || placeholderOf(c) == 0) })
 		switch {
 		case len(dates) > 1:
 			return l.askForTime(fmt.Sprintf("the columns %s may each give the time", list(dates...)))
@@ -173,6 +184,11 @@ func (l *layout) takeReservedDate() error {
 	return nil
 }
 
+// isExport reports whether the table has an export's columns. Its others are then labels, whatever their names.
+func (l *layout) isExport() bool {
+	return l.allLabels != nil && l.times.main != nil && isTimestamp(l.times.main)
+}
+
 func isTimestamp(c *column) bool { return c.words.joined() == "timestamp" }
 func isFolderOfDates(c *column) bool {
 	return c.folder && (c.mayHoldTimes() || c.words.timeRole() == Year || c.words.timeRole() == Day)
@@ -190,7 +206,7 @@ func withTimeRole(columns []*column, role Role) *column {
 func (l *layout) takeOnlyDate() error {
 	candidates := l.possibleTimes()
 	hasOthers := slices.ContainsFunc(l.free(), func(c *column) bool { return !c.folder && c.words.isTime() && c.content() != clock })
-	if len(candidates) != 1 || hasOthers || l.FromFile || candidates[0].words.isLabel() {
+	if len(candidates) != 1 || hasOthers || l.FromFile {
 		return l.askForTime(fmt.Sprintf("the header does not say which of the columns %s gives the time", list(l.columns...)))
 	}
 	l.times.main, candidates[0].role = candidates[0], Time
@@ -199,7 +215,8 @@ func (l *layout) takeOnlyDate() error {
 
 func (l *layout) possibleTimes() []*column {
 	return filter(l.free(), func(c *column) bool {
-		return !c.folder && c.mayHoldTimes() && (!c.isNumeric() || !c.words.endsIn(unitNames) && !c.words.isValue() && !c.words.isLabel())
+		isClock := placeholderOf(c) != 0 && c.words.isTime()
+		return !c.folder && c.mayHoldTimes() && !isClock && !c.words.isLabel() && (!c.isNumeric() || !c.words.endsIn(unitNames) && !c.words.isValue())
 	})
 }
 

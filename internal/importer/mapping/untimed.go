@@ -3,6 +3,7 @@ package mapping
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,6 +16,9 @@ type skippedRow struct {
 	line int64
 	text string
 }
+
+// ownClock matches a time of day that is no offset. A zone beside it, as in "Exported 08:00 UTC", is not that of the rows.
+var ownClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
 
 // skipUntimed skips a row of units, totals or remarks, if the user allows that. It never skips a reading whose time
 // may only be misspelt, nor another table's header, nor a line that may put the times in another zone.
@@ -44,7 +48,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 	case m.times.hasZone || m.times.namedOffset != nil || m.times.zone != nil || hasNumber:
 	case m.Zone == nil && namesOtherZone(line):
 		return askForZone(fmt.Sprintf("the times name no zone, and %.80q seems to name one", line), line)
-	case m.Zone != nil && m.Zone.String() != "UTC" && !m.FromFile && offset != nil && *offset == 0 && !namesOtherZone(timeText):
+	case m.Zone != nil && m.Zone.String() != "UTC" && !m.FromFile && offset != nil && *offset == 0 && !namesOtherZone(timeText) && !ownClock.MatchString(timeText):
 		return &Question{
 			Reason:  fmt.Sprintf("%.60q may say that the times are in UTC, and --tz says %v", timeText, m.Zone),
 			Choices: []Choice{{"times in UTC", []string{zoneFlag, "UTC"}}},

@@ -20,7 +20,7 @@ func (l *layout) findZone() {
 		offset, unclear := offsetInName(c.header)
 		isReserved := c.words.isTime() || c.words.timeRole() != Time || c.unnamed
 		switch {
-		case l.FromFile && !isReserved:
+		case l.FromFile && !c.words.isTime(), c == t.zone: // utc_offset says nothing about the times
 		case offset != nil && (*offset == 0 || l.Zone == nil):
 			// Files that say UTC+1 often follow summer time all the same, so a stated zone overrules that.
 			t.namedOffset = offset
@@ -60,6 +60,17 @@ func askForZone(reason, text string) *Question {
 	return q
 }
 
+const offsetLayout = "-07:00"
+
+// ParseZone reads a value for Options.Zone: a name like Europe/Oslo, or an offset like +05:30 that holds all year.
+func ParseZone(name string) (*time.Location, error) {
+	if t, err := time.Parse(offsetLayout, name); err == nil {
+		_, offset := t.Zone()
+		return time.FixedZone(name, offset), nil
+	}
+	return time.LoadLocation(name)
+}
+
 // likelyZone returns the name of a zone that fits a text, or "".
 func likelyZone(text string) string {
 	if zone := zoneNamed(zoneInText().FindString(text)); zone != nil {
@@ -70,6 +81,8 @@ func likelyZone(text string) string {
 	}
 	if offset, _ := offsetInName(text); offset != nil && *offset != 0 && *offset%hourMillis == 0 {
 		return fmt.Sprintf("Etc/GMT%+d", -*offset/hourMillis)
+	} else if offset != nil && *offset != 0 {
+		return time.Time{}.In(time.FixedZone("", int(*offset/1000))).Format(offsetLayout)
 	}
 	for _, word := range nameOf(text) {
 		if zone, ok := cell.ZoneWith(strings.ToUpper(word)); ok && slices.Contains(zoneWords, word) {
@@ -136,15 +149,15 @@ func isZoneOffset(millis int64) bool {
 	return size <= 14*hourMillis && (size%hourMillis == 0 || size > 2*hourMillis && size%(15*minuteMillis) == 0)
 }
 
-// parseZone reads an offset or an abbreviation, as midnight in that zone.
-func parseZone(text string) (_ cell.Time, ok bool) {
+// parseRowZone reads an offset or an abbreviation, as midnight in that zone.
+func parseRowZone(text string) (_ cell.Time, ok bool) {
 	zone, err := cell.Clock("00:00:00 " + text)
 	return zone, err == nil && text != "" && isZoneOffset(zone.Millis)
 }
 
 // isZone recognises an offset, or an abbreviation that is known to be a zone's.
 func isZone(text string) bool {
-	zone, ok := parseZone(text)
+	zone, ok := parseRowZone(text)
 	return ok && (!zone.Local || slices.Contains(zoneWords, strings.ToLower(text)))
 }
 
@@ -171,7 +184,7 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 	if c == nil {
 		return t, m.times.needsZone
 	}
-	zone, ok := parseZone(m.text(c, row))
+	zone, ok := parseRowZone(m.text(c, row))
 	if !ok {
 		return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00", list(c), m.text(c, row))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -70,6 +71,16 @@ func newFormat(job Job) (format, error) {
 		f.folder, f.blocks = true, encode.Parquet(columns, job.PlainValues, job.Layout)
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
+	}
+
+	// A stream has no manifest to tell import that its values are computed. The trailer of NDJSON stays as it is,
+	// since users compare that line with the reference's.
+	if footer := f.footer; job.streams() && name != "ndjson" {
+		computed := files.Query{PromQL: job.Query.PromQL, Step: job.Query.Step, Agg: job.Query.Agg}.Computed()
+		f.footer = func(t result.Trailer) []byte {
+			t.Computed = computed
+			return footer(t)
+		}
 	}
 
 	switch {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -125,6 +127,12 @@ func TestComputedValuesStayOutOfTheRawSamples(t *testing.T) {
 			}
 			c.Sluice("import", "--dry-run", "--label", "derived="+word, path).Succeeded()
 			c.Sluice("import", "--dry-run", "--as-raw", path).Succeeded()
+		}
+		for _, format := range []string{"native", "arrow"} {
+			piped := e2e.Command(t, "import", "--server", c.URL, "-")
+			stream := c.Sluice("export", append(strings.Fields(query), "--day", "2027-01-03", "--format", format)...).Succeeded().Stdout
+			piped.Stdin = strings.NewReader(stream)
+			e2e.Finish(t, piped).Exited(1, "--label derived="+word, "\n0 samples saved")
 		}
 	}
 	if after := raw(); after != before {
