@@ -1,3 +1,5 @@
+Replaced by [Import by a stated mapping](import-by-a-stated-mapping.md).
+
 # A second reading is a question, and the cluster is asked first
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced by [Import by a stated mapping](import-by-a-stated-mapping.md).
+
 # A column's role follows from a flag, its type or a known name
 
 ## The problem

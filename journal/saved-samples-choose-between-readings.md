@@ -1,3 +1,5 @@
+Replaced by [Import by a stated mapping](import-by-a-stated-mapping.md).
+
 # The saved samples choose between two readings of a table
 
 ## The problem

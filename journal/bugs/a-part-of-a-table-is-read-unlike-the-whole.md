@@ -1,6 +1,6 @@
 # A part of a table is read unlike the whole
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** independent testers (models), and by reading the code.
 
@@ -17,10 +17,8 @@ Likewise, sort the hourly rows of autumn's long day the other way by local time,
 
 **Cause.** Each part is also a common table with another meaning: ISO times, tariffs, periods from 1. The cluster does not keep how a table was read.
 
-**Fix.** In part. Guessing the other way [misread plain tables](imports-second-repair-misread-plain-tables.md), and always asking stopped them. Now import asks if [the saved samples](../saved-samples-choose-between-readings.md) fit the whole table. They cannot show whether periods count from 0, or whether a lone `04:00-05:00` had an offset, since both readings hit saved times. There, `--replace` always asks. The sorted autumn day stays as it was.
+**Fix.** Asking the cluster which reading was meant mended only a part of it. Now the header and the flags decide, and the number of columns or rows does not; see [Import by a stated mapping](../import-by-a-stated-mapping.md). `P24` needs `--clock-column`, as `P1` to `P24` do. A lone range needs `--after-dash`. A period 0 needs `--periods-from-zero`, which then holds for the part too. Hourly rows of the repeated hour need `--repeated-hour rows`.
 
-**What stays open.** Nothing asks if the part comes first or in the same run as the whole, if the whole has more labels than a `P24`, or if a token that may not read fills a gap. Periods from 0 still land early without `--replace`.
+**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/dev/e2e/planners`, `TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout` in `internal/importer`, and `internal/cli/testdata/import/times`.
 
-**Test.** `TestEveryPartOfATableIsReadAsTheWholeIs` in `internal/dev/e2e/planners`. `TestAPartOfATableIsReadAsTheWholeIsWithNothingSaved` in `internal/transfer/upload` is expected to fail.
-
-**Cost.** Those two kinds of correction need a flag.
+**Cost.** Those tables need their flag, or a mapping file, also when they are whole.

@@ -1,6 +1,6 @@
 # A correction with respelt labels counts twice
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -8,8 +8,8 @@
 
 **Cause.** By the tester's reading, another case is looked for only if a label has at most 16 values (`upload/selection.go`). The other forms were not traced.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Import no longer looks for similar series. With `--replace`, each series must have a saved sample at one of its times in the table, and a respelt one has none. A header `Meter` is saved as `meter`. See [Import by a stated mapping](../import-by-a-stated-mapping.md).
 
-**Test.** `TestACorrectionWithRespeltLabelsStops` in `internal/dev/e2e/planners` is expected to fail.
+**Test.** `TestACorrectionReplacesWhatItCorrectsOrStops` and `TestAHeaderKeepsTheSpellingThatTheClusterHas` in `internal/dev/e2e/planners`.
 
-**Cost.** None.
+**Cost.** `--replace` reads the samples that it replaces. A table with new series or only new times needs `--new-series`, or no `--replace`.

@@ -1,6 +1,6 @@
 # Import stops at some sound tables
 
-**Class:** outage. **State:** open.
+**Class:** outage. **State:** fixed.
 
 **Found by** an independent tester (a model).
 
@@ -16,10 +16,8 @@
 
 **Cause.** Each has the shape of a table that was misread.
 
-**Fix.** In part. Numbered columns and the lone midnight are read as by cbf88cf3, unless [the saved samples](../saved-samples-choose-between-readings.md) speak against that. An upper line is a title if it is wider than the rows, or begins with a setting or a word like "export". Titles are compared without their periods. `fuel`, `scenario` and the codes of states are known names, and `voltage_level` is no dead twin of `water_level`. A row of units no longer makes a steady id change.
+**Fix.** Closed by a change of the rule: [Import by a stated mapping](../import-by-a-stated-mapping.md). Whether a table stops no longer depends on which English words it has. A later file with a title, or a column like `H2` beside dates, always stops once, and one flag or a mapping file settles it for the whole feed. Another `fuel` or `state` is simply another series, once its column is stated to be a label.
 
-**What stays open.** These second files ask, with commands that work: `time,kw` under `Line Losses`, which has the shape of `Substation North`, or under any title with an unknown word; `--replace` over other values of `time,feeder,kw` under `Acme Energy`, which has the shape of `Umspannwerk Mill`, so that passing it over could overwrite another substation; another `fuel` or `direction` beside a meter, or after the readings of a device; another `state` under `--replace`, or by its whole name after a region or the readings. A daily `H2` or `P1` with a `__name__` reads 35 days back, and so needs the archive's bucket.
+**Test.** `TestOneFlagSettlesAFeedsTitles` in `internal/dev/e2e/planners`, and `TestEachTableGivesItsSamplesOrACommandThatDoes` in `internal/cli`.
 
-**Test.** `TestSoundTablesNeedNoFlag` in `internal/transfer/upload`, and `TestSoundFeedsNeedNoFlag` in `internal/dev/e2e/planners`. `TestASoundSecondFileNeedsNoFlag` is expected to fail.
-
-**Cost.** One more read of the cluster for such tables.
+**Cost.** More sound tables need a flag than before. The journal's entry counts them.

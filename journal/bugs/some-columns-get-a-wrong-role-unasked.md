@@ -1,6 +1,6 @@
 # Some columns get a wrong role unasked
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** independent testers (models), and by reading the code.
 
@@ -13,15 +13,8 @@
 
 **Cause.** Each looks like a plain table: `time,site,pump,kw`, a steady reading, a label. Only the meaning of a word tells them apart.
 
-**Fix.** In part. Wider questions [refused plain tables](four-plain-tables-were-refused.md), so:
+**Fix.** Lists of words for statuses and outages mended only a part of it. Now a role comes from a flag, a mapping or a reserved name, and cells can only refuse it; see [Import by a stated mapping](../import-by-a-stated-mapping.md). Text under an unknown name has no role, and whole or steady numbers there are refused as readings. A reserved name is believed, so a status under `site` becomes a site, which the guarantees state.
 
-- A short code like `E` may be a status wherever it stands, unless its column has a known name, such as `pump`.
-- Whole floats raise a question under a name like `pump`. So do one or two of them before a column like `kw`, unless their name is a known steady quantity's, like `pf`: asking at all [refused a power factor of 1.0](plain-titles-and-steady-numbers-were-refused.md). So does a range of hours under any name but a thing's.
-- Numbers like `1.1` raise one under the name of an id, such as `feeder_id`. Under `feeder` they are still read as that feeder's readings, so feeders 1.1 and 1.2 merge.
-- A word in place of readings raises one if it is a known word, or if [the saved samples](../saved-samples-choose-between-readings.md) have readings of that column.
+**Test.** `internal/cli/testdata/import/roles`, and `TestAColumnKeepsItsRoleAcrossRuns` in `internal/dev/e2e/planners`.
 
-**What stays open.** In a first import, `time,Harbour,Mill` with an unknown word has the shape of `Zeit,Wert,Einheit`, and nothing is saved that could tell them apart. A `site` that holds an unknown status, or turns to `OK`, likewise looks like several sites. So does, without `--replace`, a long unknown status under an unknown name or `state` before the readings, or a code like `R2` there. A device `7.0` under an unknown name still looks like a steady reading after the readings, or beside readings of unknown names. An outage with a digit, like `Error 42`, or under a name like `State Street`, becomes a label in later imports too.
-
-**Test.** `TestNoColumnGetsAWrongRoleInSilence` in `internal/transfer/upload`, and `TestAColumnKeepsItsRoleAcrossRuns` in `internal/dev/e2e/planners`. `TestATableThatOnlyLooksPlainIsNotMisread` and `TestASecondFileThatOnlyLooksPlainStops` are expected to fail.
-
-**Cost.** A file for each thing, with names of up to three letters under an unknown header, needs `--label-column` or `--new-series` once two meet in the cluster. A steady whole reading under an unknown name, before a column like `kw`, needs `--value-column`.
+**Cost.** Labels under names that are not reserved need `--label-column`, or a mapping file.

@@ -285,3 +285,25 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+// The time for each column should not grow with their number.
+func BenchmarkWideTable(b *testing.B) {
+	for _, columns := range []int{300, 1200, 19_200} {
+		var text strings.Builder
+		text.WriteString("time")
+		for i := range columns {
+			fmt.Fprintf(&text, ",MT_%05d", i)
+		}
+		for row := range 4 {
+			fmt.Fprintf(&text, "\n2027-05-14 0%d:15%s", row, strings.Repeat(fmt.Sprint(",1.", row+1), columns))
+		}
+		b.Run(fmt.Sprint(columns), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := read(text.String(), settings{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*columns), "ns/column")
+		})
+	}
+}
