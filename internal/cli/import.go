@@ -65,7 +65,8 @@ export, or all its samples had expired.`,
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
 	flags.BoolVar(&config.NewSeries, "new-series", false,
-		"a table's series are meant, even if --replace finds nothing to replace in them, or saved names differ in letter case")
+		"a table's series are meant, even if --replace finds nothing to replace in them")
+	flags.BoolVar(&config.Respell, "respell", false, "save a header like Meter as meter even if the cluster has it as Meter")
 	flags.BoolVar(&config.AsRaw, "as-raw", false, "take an export of steps, aggregates or a query under its own labels, as raw samples")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false,

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,33 +50,38 @@ func (f *importFlags) withCommands(cmd *cobra.Command, err error) error {
 const maxCommands, maxTrials, maxAnswers = 16, 96, 6
 
 // workingChoices tries each choice on the first rows of the tables. It drops those that fail, and completes those that
-// lead to further questions. The choices that need the fewest answers come first.
+// lead to further questions. They keep their order, but for those that discard duplicates, which come last.
 // obstacle is the first error that has no answer.
 func (f *importFlags) workingChoices(cmd *cobra.Command, choices []mapping.Choice) (working []mapping.Choice, obstacle error) {
+	var lossy []mapping.Choice
 	trials := 0
-	for range maxAnswers {
-		var next []mapping.Choice
-		for _, choice := range choices {
-			if trials++; trials > maxTrials || len(working) == maxCommands {
-				return working, obstacle
-			}
-			cfg, err := f.trialConfig(cmd, choice.Flags)
-			if err == nil {
-				err = importer.Try(cmd.Context(), cfg)
-			}
-			if further, ok := errors.AsType[*mapping.Question](err); ok && further.Choices != nil {
-				for _, answer := range further.Choices {
-					next = append(next, choice.And(answer))
-				}
-			} else if err == nil {
-				working = append(working, choice)
-			} else if obstacle == nil {
-				obstacle = err
-			}
+	var try func(choice mapping.Choice, answers int)
+	try = func(choice mapping.Choice, answers int) {
+		if trials++; trials > maxTrials || len(working) == maxCommands {
+			return
 		}
-		choices = next[:min(len(next), maxTrials/4)]
+		cfg, err := f.trialConfig(cmd, choice.Flags)
+		if err == nil {
+			err = importer.Try(cmd.Context(), cfg)
+		}
+		switch further, ok := errors.AsType[*mapping.Question](err); {
+		case ok && further.Choices != nil && answers < maxAnswers:
+			for _, answer := range further.Choices {
+				try(choice.And(answer), answers+1)
+			}
+		case err != nil:
+			obstacle = cmp.Or(obstacle, err)
+		case slices.Contains(choice.Flags, "--duplicates"):
+			lossy = append(lossy, choice)
+		default:
+			working = append(working, choice)
+		}
 	}
-	return working, obstacle
+	for _, choice := range choices {
+		try(choice, 1)
+	}
+	working = append(working, lossy...)
+	return working[:min(len(working), maxCommands)], obstacle
 }
 
 // trialConfig returns the configuration of the command with more flags, for reading the first rows of its tables.

@@ -62,7 +62,7 @@ func TestEachTableGivesItsSamplesOrACommandThatDoes(t *testing.T) {
 			answer, _, _ := strings.Cut(strings.TrimPrefix(d.Expected, "$ "), "\n")
 			for line := range strings.Lines(printed) {
 				if strings.HasPrefix(line, "  "+os.Args[0]) && strings.HasSuffix(line, " "+answer+" "+dir+"\n") {
-					_, printed = runInShell(t, line)
+					runInShell(t, line)
 					saved := cluster.take()
 					checkDraft(t, d, cluster, flags+" "+answer, dir, saved)
 					return "$ " + answer + "\n" + saved

@@ -36,9 +36,9 @@ func (f *tableFlags) register(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.clocks, "clock-column", nil,
 		"`name` of a column like 12:00 or H17 that holds one time of a row's day, as do those named like it; may repeat")
 	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo or +05:30 (default UTC)")
-	flags.StringVar(&o.Duplicates, "duplicates", mapping.Fail, "for two values at one time in the input: `fail`, first or last")
-	flags.StringVar(&o.RepeatedHour, "repeated-hour", mapping.Fail,
-		"for a local time that happens twice, unless the rows show which is meant: `fail`, rows (by their order), first or last")
+	flags.StringVar(&o.Duplicates, "duplicates", "", "for two values at one time in the input: `fail` (the default), first or last")
+	flags.StringVar(&o.RepeatedHour, "repeated-hour", "",
+		"for a local time that happens twice, unless the rows show which is meant: `fail` (the default), rows (by their order), first or last")
 	flags.BoolVar(&o.IntervalEnd, "interval-end", false, "local times mark the end of an interval, which matters where the clocks change")
 	flags.StringVar(&o.AfterDash, "after-dash", "", "for times like 04:00-08:00, if the rows don't tell: `end` of a range, or offset from UTC")
 	flags.DurationVar(&o.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")

@@ -2,12 +2,9 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -52,15 +49,15 @@ type comparedSeries struct {
 
 // checkAgainstCluster fails if the cluster would refuse some of the tables' samples, or might count them twice.
 func (j *importJob) checkAgainstCluster(ctx context.Context) error {
-	if j.tables.count == 0 || j.Replace && j.NewSeries && j.tables.titled == 0 {
+	if j.tables.count == 0 {
 		return nil
+	}
+	if err := j.checkSpellings(ctx); err != nil || j.Replace && j.NewSeries && j.tables.titled == 0 {
+		return err
 	}
 	c := &comparison{importJob: j}
 	c.resolver = j.newResolver(func(key series.Key, samples chunk.Samples) error { return c.add(ctx, key, samples) })
-	err := j.checkSpelling(ctx)
-	if err == nil {
-		_, err = c.resolver.run(ctx)
-	}
+	_, err := c.resolver.run(ctx)
 	if err == nil {
 		err = c.compare(ctx, true)
 	}
@@ -85,15 +82,11 @@ func (j *importJob) checkUnseen(cause string) error {
 	if at := slices.IndexFunc(j.origins, func(file origin) bool { return file.title != "" }); at >= 0 {
 		return askAboutTitle(&j.origins[at], cause+" to find out whether the cluster has their series", len(j.inputs) == 1, j.Replace)
 	}
-	switch respelt := j.respellings(); {
-	case j.NewSeries:
-	case j.Replace:
+	if j.Replace && !j.NewSeries {
 		return &mapping.Question{
 			Reason:  "--replace checks that each series has a sample to replace, and " + cause,
 			Choices: []mapping.Choice{{Meaning: "without that check", Flags: []string{newSeriesFlag}}},
 		}
-	case len(respelt) > 0:
-		return j.askAboutSpelling(respelt[0], cause+" to find out whether the cluster has it in the header's spelling")
 	}
 	j.Note(cause + ", so the table is not compared with what the cluster holds")
 	return nil
@@ -211,48 +204,5 @@ func (c *comparison) askAboutUnmatched() error {
 			"spelt otherwise than in the readings that they correct:\n    " + strings.Join(c.unmatched, "\n    "),
 		Choices: []mapping.Choice{{Meaning: "those are new, and count beside any others", Flags: []string{newSeriesFlag}}},
 		Hint:    "To correct saved series, give the table their labels, with --label, --drop-label or a mapping file, and their --tz.",
-	}
-}
-
-// checkSpelling fails if a header such as Meter is saved as meter, and the cluster has it as it is written.
-func (j *importJob) checkSpelling(ctx context.Context) error {
-	if j.NewSeries {
-		return nil
-	}
-	const perQuery = 256
-	for some := range slices.Chunk(j.respellings(), perQuery) {
-		query := fetch.Query{Written: true, Start: series.MinTime, End: series.MaxTime}
-		for _, r := range some {
-			matcher := `!=""`
-			if r.Value != "" {
-				matcher = "=" + strconv.Quote(r.Value)
-			}
-			query.Match = append(query.Match, "{"+series.QuoteName(r.Label)+matcher+"}")
-		}
-		if err := j.listSaved(ctx, query, func(key series.Key) error {
-			at := slices.IndexFunc(some, func(r mapping.Respelling) bool {
-				return key.Get(r.Label) != nil && (r.Value == "" || string(key.Get(r.Label)) == r.Value)
-			})
-			return j.askAboutSpelling(some[max(at, 0)], fmt.Sprintf("the cluster has it in the header's spelling, in %.300v", key))
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (j *importJob) respellings() []mapping.Respelling {
-	return slices.SortedFunc(maps.Keys(j.tables.respelt), func(a, b mapping.Respelling) int {
-		return cmp.Or(cmp.Compare(a.Header, b.Header), cmp.Compare(a.Label, b.Label))
-	})
-}
-
-func (j *importJob) askAboutSpelling(r mapping.Respelling, cause string) error {
-	return &mapping.Question{
-		Reason: fmt.Sprintf("the name %.60q would be saved in another letter case, and %s", r.Header, cause),
-		Choices: []mapping.Choice{
-			{Meaning: "with the names as the header spells them", Flags: j.tables.respelt[r]},
-			{Meaning: "in the other letter case, beside any series in that spelling", Flags: []string{newSeriesFlag}},
-		},
 	}
 }

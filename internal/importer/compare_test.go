@@ -59,7 +59,7 @@ func TestAClusterThatCannotBeReadLeavesItsChecksToTheUser(t *testing.T) {
 		{plain, unauthorized, true, true, saved},
 		{plain, contested, true, true, saved},
 		{"North\n" + plain, unauthorized, false, true, "![--drop-label title] [--label title=North]"},
-		{"time,Meter,kw\n2027-05-14,m,1.5\n", unauthorized, false, false, "![--label-column Meter] [--new-series]"},
+		{"time,Meter,kw\n2027-05-14,m,1.5\n", unauthorized, true, true, "![--label-column Meter] [--respell]"},
 	} {
 		cfg := piped(test.table)
 		cfg.Replace, cfg.NewSeries, cfg.Cluster = test.replace, test.newSeries, failingReads(t, 50*time.Millisecond, test.failure)

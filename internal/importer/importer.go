@@ -41,9 +41,10 @@ type Config struct {
 	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
 	// they are backups of one cluster. Tables come last.
 	Replace bool
-	// NewSeries says that the tables' series are meant, even if Replace finds nothing to replace in them,
-	// or the cluster spells their names otherwise.
+	// NewSeries says that the tables' series are meant, even if Replace finds nothing to replace in them.
 	NewSeries bool
+	// Respell saves the tables' names in their letter case even if the cluster has them in another.
+	Respell bool
 	// AsRaw lets an export of steps, aggregates or a query go in under its own labels.
 	AsRaw bool
 	// Requests is how many may be under way at once.

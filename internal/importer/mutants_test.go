@@ -52,7 +52,7 @@ func TestTablesCatchMutants(t *testing.T) {
 		"a conflict is sent":         {planners, corrections, here + "/compare.go", "case !c.Replace:", "case false:"},
 		"a title hides no series":    {planners, titles, here + "/compare.go", "s.found < s.total", "false"},
 		"titles in one run are same": {planners, titles, here + "/duplicates.go", "file.title != r.table.title", "false"},
-		"no spelling is looked for":  {planners, "TestAHeaderKeepsTheSpellingThatTheClusterHas", here + "/compare.go", "err := j.checkSpelling(ctx)", "var err error"},
+		"no spelling is looked for":  {planners, "TestAHeaderKeepsTheSpellingThatTheClusterHas", here + "/spellings.go", "if j.Respell {", "if true {"},
 		"sums are raw samples":       {planners, "TestComputedValuesStayOutOfTheRawSamples", here + "/computed.go", `computed == ""`, "true"},
 	})
 }

@@ -22,15 +22,17 @@ type tableSet struct {
 	// withColumnLabel and withoutColumnLabel are the last tables whose named series come from several columns, and from one.
 	withColumnLabel, withoutColumnLabel string
 
-	// respelt has the names that are saved in another letter case, with the flags that undo that for the table.
-	respelt map[mapping.Respelling][]string
+	// names has the name under which each header is saved, and spellings the others under which it may have been.
+	names     map[string]string
+	spellings map[mapping.Spelling][]string
 	// asLabels has the ways to tell two rows of one time apart.
 	asLabels []mapping.Choice
 }
 
 func (s *tableSet) add(name string, facts mapping.Facts) error {
 	if s.all++; s.all == 1 {
-		s.missing, s.respelt, s.asLabels = make(map[string][]error), make(map[mapping.Respelling][]string), facts.AsLabels
+		s.missing, s.spellings, s.asLabels = make(map[string][]error), make(map[mapping.Spelling][]string), facts.AsLabels
+		s.names = make(map[string]string)
 		s.readIn, s.unreadableIn = make(map[string]string), make(map[string]string)
 	}
 	if !facts.ListsLabels {
@@ -42,8 +44,12 @@ func (s *tableSet) add(name string, facts mapping.Facts) error {
 	for header, err := range facts.Missing {
 		s.missing[strings.ToLower(header)] = append(s.missing[strings.ToLower(header)], fmt.Errorf("%s: %w", name, err))
 	}
-	for _, header := range facts.Read {
-		s.readIn[header] = name
+	for header, saved := range facts.Read {
+		if earlier, ok := s.names[header]; ok && earlier != saved {
+			return fmt.Errorf("the column %.60q would be saved as %.60q, and that of %s as %.60q, since only one of the headers is all in capitals; "+
+				"spell it with --value-column or --label-column", header, saved, s.readIn[header], earlier)
+		}
+		s.readIn[header], s.names[header] = name, saved
 	}
 	for _, header := range facts.Unreadable {
 		s.unreadableIn[header] = name
@@ -56,9 +62,7 @@ func (s *tableSet) add(name string, facts mapping.Facts) error {
 			}
 		}
 	}
-	for _, respelling := range facts.Respelt {
-		s.respelt[respelling] = facts.AsHeaders
-	}
+	maps.Copy(s.spellings, facts.Spellings)
 	if facts.HasColumnLabel {
 		s.withColumnLabel = name
 	} else if facts.LacksColumnLabel {

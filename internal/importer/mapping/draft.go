@@ -27,15 +27,16 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	l, _ := assignRoles(source.Schema(), first, guessed) // the preview reports what is wrong
 	sure := sureRoles(source.Schema(), first, stated)
 	f, given := fileOf(guessed), fileOf(stated)
+	title := strings.Join(l.titleLines(first), lineBreak)
 	if f.Zone == "" {
 		var texts []string
 		for _, c := range l.times.all() {
 			texts = append(texts, c.header)
 		}
-		f.Zone = cmp.Or(likelyZone(strings.Join(texts, " ")), likelyZone(strings.Join(source.Schema().Title, " ")), "UTC")
+		f.Zone = cmp.Or(likelyZone(strings.Join(texts, " ")), likelyZone(title), "UTC")
 	}
-	if _, ok := f.Labels[TitleLabel]; !ok && len(source.Schema().Title) > 0 && f.Title == "" {
-		f.Title = quoteTitle(strings.Join(source.Schema().Title, " / "))
+	if _, ok := f.Labels[TitleLabel]; !ok && title != "" && f.Title == "" {
+		f.Title = quoteTitle(title)
 	}
 	for _, c := range l.times.all() {
 		if offset, _ := offsetInName(c.header); offset != nil && *offset == 0 && c != l.times.zone { // the header overrules --tz, but not a file

@@ -1,6 +1,9 @@
 package mapping
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Facts are what an import must know about a table to check it against other tables and against the cluster.
 type Facts struct {
@@ -8,12 +11,11 @@ type Facts struct {
 	Title string
 	// ListsLabels says that a column has each series' labels as JSON, as in an export.
 	ListsLabels bool
-	// Respelt has the columns that are saved in another letter case than their headers have.
-	Respelt []Respelling
-	// AsHeaders are the flags that save those under their headers instead.
-	AsHeaders []string
-	// Read has the headers of the labels and readings, and Unreadable those that are left out for their type.
-	Read, Unreadable []string
+	// Spellings has the other letter cases in which another import may have saved the table's names.
+	Spellings map[Spelling][]string
+	// Read has the names of the labels and readings by their headers, and Unreadable the headers that are left out for their type.
+	Read       map[string]string
+	Unreadable []string
 	// Missing has an error for each stated column that the table lacks, by its header. Another table must have it.
 	Missing map[string]error
 	// HasColumnLabel and LacksColumnLabel say that the number of its readings decides whether its series get ColumnLabel.
@@ -22,13 +24,19 @@ type Facts struct {
 	AsLabels []Choice
 }
 
-// A Respelling is the label that a series would have under the header's own spelling. An empty Value stands for any.
-type Respelling struct{ Header, Label, Value string }
+// A Spelling is a name in another letter case than it is saved in now. Facts has the flags that save it so.
+type Spelling struct {
+	Name string
+	// Label and Value are what a series with that name has. An empty Value stands for any.
+	Label, Value string
+	// IsHeaders says that the header spells it so, and earlier releases therefore did.
+	IsHeaders bool
+}
 
 // Facts describes the table.
 func (r *Reader) Facts() Facts {
 	l := r.layout
-	f := Facts{ListsLabels: l.allLabels != nil, Missing: make(map[string]error)}
+	f := Facts{ListsLabels: l.allLabels != nil, Read: make(map[string]string), Missing: make(map[string]error)}
 	if !l.title.settled && l.allLabels == nil {
 		f.Title = l.title.text
 	}
@@ -36,21 +44,10 @@ func (r *Reader) Facts() Facts {
 	if isNamed && l.slots == nil {
 		f.HasColumnLabel, f.LacksColumnLabel = l.namesColumns, !l.namesColumns && !l.values[0].words.isValue()
 	}
-	respelt := filter(l.respelt(), func(c *column) bool { return !l.FromFile && (c.role != Reading || !isNamed || l.namesColumns) })
-	for _, c := range respelt {
-		switch {
-		case c.role.isLabel():
-			f.Respelt = append(f.Respelt, Respelling{c.header, c.header, ""})
-		case isNamed:
-			f.Respelt = append(f.Respelt, Respelling{c.header, ColumnLabel, c.header})
-		default:
-			f.Respelt = append(f.Respelt, Respelling{c.header, metricName, c.header})
-		}
-	}
-	f.AsHeaders = l.spellAsHeader(respelt...)
+	f.Spellings = l.otherSpellings(isNamed)
 	for _, c := range l.columns {
 		if c.role.isLabel() || c.role == Reading {
-			f.Read = append(f.Read, c.header)
+			f.Read[c.header] = c.name
 		} else if c.unreadable && !c.stated {
 			f.Unreadable = append(f.Unreadable, c.header)
 		}
@@ -67,4 +64,33 @@ func (r *Reader) Facts() Facts {
 		}
 	}
 	return f
+}
+
+// otherSpellings has the headers that are saved in another letter case. It also has the lower case of any name
+// in capitals, which a header that was all in capitals would have given. isNamed says that a label names the series.
+func (l *layout) otherSpellings(isNamed bool) map[Spelling][]string {
+	asHeader, inLowerCase := make(map[*column]string), make(map[*column]string)
+	for _, c := range l.namedColumns() {
+		switch lower := strings.ToLower(c.header); {
+		case l.FromFile, c.role == Reading && isNamed && !l.namesColumns:
+		case c.name != c.header:
+			asHeader[c] = c.header
+		case !c.stated && !c.folder && c.header != lower && c.header == strings.ToUpper(c.header):
+			inLowerCase[c] = lower
+		}
+	}
+	spellings := make(map[Spelling][]string)
+	for _, names := range []map[*column]string{asHeader, inLowerCase} {
+		flags := l.respellingFlags(names)
+		for c, name := range names {
+			s := Spelling{Name: name, Label: metricName, Value: name, IsHeaders: name == c.header}
+			if c.role.isLabel() {
+				s.Label, s.Value = name, ""
+			} else if isNamed {
+				s.Label = ColumnLabel
+			}
+			spellings[s] = flags
+		}
+	}
+	return spellings
 }

@@ -191,12 +191,6 @@ func parseStatement(header, text string) (Statement, error) {
 
 // With returns the options of a mapping file together with those of flags, which overrule them.
 func (o Options) With(flags Options) Options {
-	chosen := func(flag, own string) string {
-		if flag == "" || flag == Fail {
-			return own
-		}
-		return flag
-	}
 	o.Columns, o.Absent = slices.Concat(o.Columns, flags.Columns), slices.Concat(o.Absent, flags.Absent)
 	labels := make(map[string]string)
 	maps.Copy(labels, o.Labels)
@@ -204,7 +198,7 @@ func (o Options) With(flags Options) Options {
 	o.Labels, o.Zone, o.DayStart, o.Period = labels, cmp.Or(flags.Zone, o.Zone), cmp.Or(flags.DayStart, o.DayStart), cmp.Or(flags.Period, o.Period)
 	o.PeriodsFromZero, o.IntervalEnd = o.PeriodsFromZero || flags.PeriodsFromZero, o.IntervalEnd || flags.IntervalEnd
 	o.SkipUntimed, o.AfterDash = o.SkipUntimed || flags.SkipUntimed, cmp.Or(flags.AfterDash, o.AfterDash)
-	o.Duplicates, o.RepeatedHour = chosen(flags.Duplicates, o.Duplicates), chosen(flags.RepeatedHour, o.RepeatedHour)
+	o.Duplicates, o.RepeatedHour = cmp.Or(flags.Duplicates, o.Duplicates), cmp.Or(flags.RepeatedHour, o.RepeatedHour)
 	o.Dialect = cell.Dialect{
 		Decimal: cmp.Or(flags.Dialect.Decimal, o.Dialect.Decimal), DateOrder: cmp.Or(flags.Dialect.DateOrder, o.Dialect.DateOrder),
 		TimeUnit: cmp.Or(flags.Dialect.TimeUnit, o.Dialect.TimeUnit),

@@ -43,6 +43,7 @@ func TestATitlesPatternTakesLabelsOrRefuses(t *testing.T) {
 		{"Load (kW)", []string{"Load (kW) forecast"}, nil},
 		{"Substation {substation}", []string{"Substation "}, nil},
 		{"Substation {substation}", nil, nil},
+		{"Substation {substation}", []string{"Substation North", "Forecast"}, nil},
 	} {
 		got, err := newTitle(test.lines, Options{Title: test.pattern})
 		if (err != nil) != (test.want == nil) || !maps.Equal(got.labels, test.want) {
@@ -63,7 +64,10 @@ func TestAMappingFileDecidesEveryRole(t *testing.T) {
 		{two, "t,Nr|2027-05-14 06:00,1", "!holds readings"},
 		{`{"Date": "time", "HE1": "clock"}`, "Date,HE17|2027-05-14,7", `{__name__="value"} 2027-05-14T15:00:00Z 7`},
 		{`{"HourUTC": "time", "*": "reading"}`, "HourUTC,n|2027-05-14 06:00,7", `{__name__="n"} 2027-05-14T04:00:00Z 7`},
-		{`{"P": "reading", "*": "drop"}`, "time,P,x|2027-05-14 06:00,7,a", `{__name__="P"} 2027-05-14T04:00:00Z 7`},
+		{`{"P": "reading", "*": "drop"}`, "time,P,x,site|2027-05-14 06:00,7,a,b", `{__name__="P"} 2027-05-14T04:00:00Z 7`},
+		{`{"T": "reading temp", "t": "reading tonnes"}`, "time,T|2027-05-14 06:00,7", `{__name__="temp"} 2027-05-14T04:00:00Z 7`},
+		{`{"MW": "reading", "mW": "reading"}`, "time,mw|2027-05-14 06:00,7", "!either of two"},
+		{`{"*": "reading"}, "labels": {"__name__": "load"}`, "time,P|2027-05-14 06:00,7", `{__name__="load",column="P"} 2027-05-14T04:00:00Z 7`},
 		{`{"P": "reading", "Q": "reading P"}`, "time,P,Q|2027-05-14 06:00,7,8", "!would both be saved"},
 	} {
 		o, err := ParseFile([]byte(`{"zone": "Europe/Oslo", "columns": ` + test.columns + "}"))

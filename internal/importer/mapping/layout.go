@@ -46,7 +46,7 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 	if l, err = assignRoles(schema, first, o); err != nil {
 		return nil, err
 	}
-	if l.title, err = newTitle(schema.Title, o); err != nil {
+	if l.title, err = newTitle(l.titleLines(first), o); err != nil {
 		return nil, err
 	}
 	if err := l.checkRoles(first, isWhole); err != nil {
@@ -86,7 +86,7 @@ func (l *layout) describe() (notes []string) {
 	case c != nil && c.isWhole() && l.times.packedDigits == 0, slices.ContainsFunc(l.slots, slot.isBareHour):
 		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
 	}
-	if respelt := l.respelt(); respelt != nil {
+	if respelt := filter(l.namedColumns(), func(c *column) bool { return c.name != c.header }); respelt != nil {
 		notes = append(notes, fmt.Sprintf("the names %s are saved in another letter case, as in %q", list(respelt...), respelt[0].name))
 	}
 	if left := filter(l.withRole(Drop), func(c *column) bool { return !c.stated && c != l.allLabels && c != l.stale }); left != nil {
@@ -95,10 +95,10 @@ func (l *layout) describe() (notes []string) {
 	return notes
 }
 
-// respelt returns the columns whose label or series has the header's name in another letter case.
-func (l *layout) respelt() []*column {
+// namedColumns returns the columns whose label or series has the header as its name, in some letter case.
+func (l *layout) namedColumns() []*column {
 	return filter(slices.Concat(l.labels, l.values), func(c *column) bool {
 		isSaved := c.role.isLabel() || c.role == Reading && (l.namesColumns || !c.words.isValue())
-		return isSaved && c.name != c.header && c.name != metricName && strings.EqualFold(c.name, c.header)
+		return isSaved && c.name != metricName && strings.EqualFold(c.name, c.header)
 	})
 }

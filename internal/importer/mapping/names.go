@@ -37,6 +37,7 @@ var (
 var (
 	calendarNames = strings.Fields("year quarter month week weekday dayofweek dayofyear day hour minute second " +
 		"millisecond ms period")
+	partOfDayNames = strings.Fields("hour hh hr minute period")
 	// zoneNames are a part of the time if they hold offsets or abbreviations.
 	zoneNames  = strings.Fields("tz timezone offset utcoffset")
 	idSuffixes = strings.Fields("id no nr num number code key")

@@ -66,7 +66,8 @@ func (l *layout) askAboutRoles(doubts []doubt) *Question {
 	return q
 }
 
-// groups keeps a few columns apart. Of more, it joins those whose cells allow the same roles. Times of day go together.
+// groups keeps a few columns apart. Of more, it joins those whose cells allow the same roles,
+// unless they may be a part of the time. The columns of a day's times always go together.
 func (l *layout) groups(columns []*column) (groups []group) {
 	const few = 3
 	clocks := l.mayBeTimesOfDay()
@@ -74,7 +75,7 @@ func (l *layout) groups(columns []*column) (groups []group) {
 	for _, c := range columns {
 		roles := l.possibleRoles(c, clocks[c])
 		at := slices.IndexFunc(groups, func(g group) bool {
-			return slices.Equal(g.roles, roles) && (joins && !clocks[c] || clocks[c] && stemOf(g.columns[0]) == stemOf(c))
+			return slices.Equal(g.roles, roles) && (joins && !clocks[c] && !slices.Contains(roles, Time) || clocks[c] && stemOf(g.columns[0]) == stemOf(c))
 		})
 		if at < 0 {
 			at, groups = len(groups), append(groups, group{roles: roles})
@@ -87,12 +88,23 @@ func (l *layout) groups(columns []*column) (groups []group) {
 // possibleRoles returns the roles that a column's cells allow, the likeliest first. It is the only guess in the
 // package, and what it returns is only ever shown to the user.
 func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
+	roles := l.rolesByType(c, mayBeClock)
+	// As a label, a column that seldom repeats a cell would make a series of each sample.
+	if distinct := len(slices.Compact(slices.Sorted(slices.Values(c.sample)))); distinct > 2 && 2*distinct > len(c.sample) && !c.words.isLabel() && roles[0] == Label {
+		return append(roles[1:], Label)
+	}
+	return roles
+}
+
+func (l *layout) rolesByType(c *column, mayBeClock bool) []Role {
 	mayRefine := len(c.sample) > 0 && l.mayTellTime(c)
 	switch kind := c.content(); {
 	case mayBeClock:
 		return []Role{Clock, Reading, Drop}
 	case kind == empty:
 		return []Role{Drop}
+	case c.folder && c.words.is(partOfDayNames) && mayRefine:
+		return []Role{Time, Drop, Label}
 	case c.folder && kind != text:
 		return []Role{Drop, Label}
 	case kind == text && (mayRefine || isZone(c.sample[0])), kind == text && l.times.mayTakeClock() && c.all(isSpeltAsRange):
@@ -112,7 +124,7 @@ func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
 	case c.isIndex() || c.words.is(calendarNames) || c.words.is(remarkNames):
 		return []Role{Drop, Label, Reading}
 	case mayRefine:
-		return []Role{Label, Reading, Time, Drop}
+		return []Role{Label, Time, Reading, Drop}
 	case kind == fraction && !c.words.isLabel():
 		return []Role{Reading, Label, Drop}
 	}
@@ -122,7 +134,7 @@ func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
 // mayCountHours tells the hours of a day from the numbers of a few devices.
 func mayCountHours(c *column) bool {
 	least, greatest := c.bounds()
-	return least < greatest && greatest >= 10 && greatest <= 25
+	return least < greatest && greatest >= 10 && greatest <= 25 && (least <= 1 || greatest-least < len(c.sample))
 }
 
 // mayStandForReadings recognises true and false, and a single word, as for an outage.
@@ -239,21 +251,15 @@ func (l *layout) flagsFor(flag string, columns []*column) (words []string) {
 	return words
 }
 
-// spellAsHeader returns the flags that save some columns under their headers, and all the others as they are saved now.
-func (l *layout) spellAsHeader(respelt ...*column) (flags []string) {
-	isRespelt := make(map[*column]bool)
-	for _, c := range respelt {
-		isRespelt[c] = true
-	}
+// respellingFlags returns the flags that save some columns under other names, and all the others as they are saved now.
+func (l *layout) respellingFlags(names map[*column]string) (flags []string) {
 	add := func(flag string, columns []*column) {
-		if !slices.ContainsFunc(columns, func(c *column) bool { return isRespelt[c] }) {
+		if !slices.ContainsFunc(columns, func(c *column) bool { return names[c] != "" }) {
 			return
 		}
 		for _, c := range columns {
-			if isRespelt[c] {
-				flags = append(flags, flag, c.header)
-			} else if !c.stated {
-				flags = append(flags, flag, l.defaultName(c))
+			if names[c] != "" || !c.stated {
+				flags = append(flags, flag, cmp.Or(names[c], l.defaultName(c)))
 			}
 		}
 	}

@@ -135,6 +135,10 @@ func (l *layout) objection(c *column, first head) string {
 		why = "and does not number the rows"
 	case c.folder && c.role.isLabel() && !c.words.isLabel() && !c.words.endsIn(unitNames) && (c.isWhole() || c.content() == date || c.content() == dateTime):
 		why = "and as a label would make new series if it says when the rows are"
+	case c.folder && c.role == Drop && c.content() == text && !l.states(Role.isLabel):
+		why = "which is no time, although its name says so"
+	case c.folder && c.role == Drop && c.words.is(partOfDayNames) && l.mayTellTime(c) && !slices.ContainsFunc(l.withRole(Drop), isFolderOfDates):
+		why = "which may be a part of the time"
 	case c.role == OptionalLabel && !c.folder && c.content() != text && !c.words.isLabel():
 		why = "which may be a label or not"
 	case c.presumed && !c.most(cell.IsNumber):

@@ -34,7 +34,8 @@ func assignRoles(schema table.Schema, first head, o Options) (l *layout, err err
 		l.values = l.withRole(Reading)
 	}
 	lacksReading := l.FromFile && slices.ContainsFunc(l.missing, func(s Statement) bool { return s.Role == Reading })
-	l.namesColumns = l.slots == nil && (len(l.values) > 1 || lacksReading)
+	mayLackReading := l.FromFile && slices.Contains(l.Columns, Statement{Header: Remaining, Role: Reading}) && len(l.values) == 1 && !l.values[0].words.isValue()
+	l.namesColumns = l.slots == nil && (len(l.values) > 1 || lacksReading || mayLackReading)
 	return l, l.nameColumns()
 }
 
@@ -61,9 +62,20 @@ func (l *layout) applyStatements() error {
 			c.role, c.stated = Drop, true
 		}
 	}
+	statedExactly := make(map[*column]bool)
+	for _, s := range l.Columns {
+		statedExactly[exact[s.Header]] = true
+	}
 	for _, s := range l.Columns {
 		c := find(s.Header)
+		isAnothers := c != nil && exact[s.Header] == nil && statedExactly[c] // as T is, to a statement about t
+		if isAnothers && l.FromFile {
+			c = nil
+		}
 		switch {
+		case c != nil && isAnothers:
+		case c != nil && l.FromFile && c.role != "" && !statedExactly[c] && !l.drops(c.header):
+			return fmt.Errorf("the column %s may be either of two that the mapping lists in other letter cases", list(c))
 		case c == nil && (s.Header == Remaining || s.Role == Drop):
 		case c == nil && !s.Role.isTime() && (l.AmongOthers && !l.FromFile || l.FromFile && !s.Role.isLabel()):
 			l.missing = append(l.missing, s)
@@ -162,9 +174,14 @@ func (r rules) roleOf(c *column) (_ Role, presumed bool) {
 		return Drop, false
 	case r.allLabels != nil && !c.folder && (r.hasValue || r.statesReadings) && !n.isValue(): // the others repeat the JSON
 		return Drop, false
+	case r.remaining == Drop && !c.folder:
+		c.stated = true
+		return Drop, false
 	case n.isLabel() && r.allLabels == nil, c.folder, strings.EqualFold(c.header, metricName):
 		return r.unlessOmitted(Label, r.statesLabels), false
-	case r.remaining != "" && (!c.unnamed || len(c.sample) > 0):
+	case n.is(zoneNames) && !r.times.hasZone: // it may say that the times are local, so only its own statement leaves it out
+		return "", false
+	case r.remaining != "" && (!c.unnamed || len(c.sample) > 0) && (r.remaining == Reading || !n.isValue() && !n.endsIn(unitNames)):
 		c.stated = true
 		return r.remaining, false
 	case n.isValue():
@@ -227,7 +244,7 @@ func (l *layout) nameColumns() error {
 		if other := first[saved{c.role.isLabel(), c.name}]; other != nil {
 			return &Question{
 				Reason:  fmt.Sprintf("the columns %s would both be saved as %.60q", list(other, c), c.name),
-				Choices: []Choice{{"each under its own header", l.spellAsHeader(other, c)}},
+				Choices: []Choice{{"each under its own header", l.respellingFlags(map[*column]string{other: other.header, c: c.header})}},
 			}
 		}
 		first[saved{c.role.isLabel(), c.name}] = c

@@ -205,6 +205,9 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	minute, minuteErr := m.partOfTime(columns.minute, row, 0, 59)
 	second, secondErr := m.partOfTime(columns.second, row, 0, 59)
 	clock := m.lastClock
+	if columns.minute != nil && clock.Written()%hourMillis != 0 || columns.second != nil && clock.Written()%minuteMillis != 0 {
+		return day, fmt.Errorf("%s has %.40q, to which %s cannot be added", list(columns.clock), text, list(present(columns.minute, columns.second)...))
+	}
 	clock.Millis += int64(minute*minuteMillis + second*1000)
 	clock, err := m.placeInDay(clock, row)
 	if err := cmp.Or(minuteErr, secondErr, err); err != nil {

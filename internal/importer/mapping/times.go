@@ -90,6 +90,9 @@ func (l *layout) takeTimes() error {
 	if l.Period != 0 && t.clock == nil { // a column named minute may number periods too
 		t.clock, t.minute = t.minute, nil
 	}
+	if l.Period != 0 && (t.minute != nil || t.second != nil) {
+		return fmt.Errorf("%s has minutes or seconds, and --period makes the time that of a period's start", list(cmp.Or(t.minute, t.second)))
+	}
 	return t.check()
 }
 
@@ -254,7 +257,7 @@ func (l *layout) takeReservedClock() {
 			continue
 		}
 		t.clock, clocks[0].placeholder = clocks[0], placeholderOf(clocks[0])
-		if t.clock.isWhole() && l.Period == 0 {
+		if t.clock.isWhole() && l.Period == 0 && t.clock.packedDigits() == 0 {
 			if t.minute = cmp.Or(t.minute, withTimeRole(free, Minute)); t.minute != nil {
 				t.second = cmp.Or(t.second, withTimeRole(free, Second))
 			}

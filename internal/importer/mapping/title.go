@@ -3,25 +3,61 @@ package mapping
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
 )
 
-// anyText matches any part of a title.
-const anyText = "*"
+const (
+	// anyText matches any part of a title.
+	anyText = "*"
+	// lineBreak stands between the lines of a title, in messages, labels and patterns.
+	lineBreak = " / "
+)
 
 // A title is the lines above a table's header. Import does not interpret them: the user's pattern may take labels
 // from them, or a flag may settle them. Otherwise they may say whose the readings are, and the caller must see to it that
 // leaving them out merges no series.
 type title struct {
-	// text has the lines, with " / " between them.
+	// text has the lines, with lineBreak between them.
 	text    string
 	settled bool
 	// labels are those that the pattern has taken.
 	labels map[string]string
 }
 
+// unitSpelling matches what stands under the name of a column of readings or of times: a unit, a format or a zone.
+var unitSpelling = regexp.MustCompile(`(?i)^[(\[]?([kmg]?(w|va|var)h?|[km]?[va]|amps?|volts?|hz|pu|%|-|°?[cf]|deg ?[cf]?|m[3³](/h)?|bar|` +
+	`units?|local|(utc|gmt)?[-+]\d[\d:]*|utc|gmt|(?-i:[A-Z]{1,2}[ESD]T)|[ymdhst:./ -]*(yy|hh)[ymdhst:./ -]*)[)\]]?$`)
+
+// titleLines returns the lines above the header, and the rows that will be skipped between it and the first time.
+// A row of units is left out, since it says what the readings are, and not whose.
+func (l *layout) titleLines(first head) []string {
+	lines := slices.Clone(l.schema.Title)
+	if !l.SkipUntimed || len(first) == 0 || len(l.times.all()) == 0 {
+		return lines
+	}
+	batch := first[0]
+	for row := range batch.Lines {
+		if text := batch.Columns[l.times.all()[0].index].Text(row); cell.IsTime(text) || cell.IsNumber(text) || isSpeltAsRange(text) {
+			return lines
+		}
+		var cells []string
+		for _, c := range l.columns {
+			if text := batch.Columns[c.index].Text(row); text != "" && !c.folder {
+				cells = append(cells, text)
+			}
+		}
+		if slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
+			lines = append(lines, strings.Join(cells, ", "))
+		}
+	}
+	return l.schema.Title // no row has a time, which is the error to report
+}
+
 func newTitle(lines []string, o Options) (title, error) {
-	t := title{text: strings.ToValidUTF8(strings.Join(lines, " / "), "?")}
+	t := title{text: strings.ToValidUTF8(strings.Join(lines, lineBreak), "?")}
 	_, t.settled = o.Labels[TitleLabel]
 	if o.Title == "" {
 		return t, nil
@@ -30,7 +66,7 @@ func newTitle(lines []string, o Options) (title, error) {
 	if err != nil {
 		return t, err
 	}
-	match := pattern.FindStringSubmatch(t.text)
+	match := pattern.FindStringSubmatch(strings.ToValidUTF8(strings.Join(lines, "\n"), "?"))
 	if match == nil && (t.text != "" || names != nil) {
 		return t, fmt.Errorf("the title %.200q does not match the mapping's %.200q", t.text, o.Title)
 	}
@@ -43,7 +79,7 @@ func newTitle(lines []string, o Options) (title, error) {
 
 var titlePatternPart = regexp.MustCompile(`\\.|\*|\{[^{}]+\}|[^\\*{]+|.`)
 
-// parseTitlePattern reads a pattern like "Substation {substation}, *". In it, {NAME} takes text for the label NAME,
+// parseTitlePattern reads a pattern like "Substation {substation}, *". In it, {NAME} takes text of one line for the label NAME,
 // * matches anything, and a backslash makes the next character plain. Letter case does not matter.
 func parseTitlePattern(text string) (_ *regexp.Regexp, names []string, _ error) {
 	var pattern strings.Builder
@@ -54,10 +90,10 @@ func parseTitlePattern(text string) (_ *regexp.Regexp, names []string, _ error) 
 		case part == "{" || part == `\`:
 			return nil, nil, fmt.Errorf(`the pattern %.200q has a lone %s; write \ before it`, text, part)
 		case part[0] == '{':
-			pattern.WriteString(`(\S.*?)`)
+			pattern.WriteString(`(\S[^\n]*?)`)
 			names = append(names, part[1:len(part)-1])
 		default:
-			pattern.WriteString(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)))
+			pattern.WriteString(strings.ReplaceAll(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)), lineBreak, `(?:`+lineBreak+`|\n)`))
 		}
 	}
 	compiled, err := regexp.Compile("(?is)^" + pattern.String() + "$")

@@ -38,7 +38,7 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 	switch {
 	case m.schema.HeaderLine > 0 && slices.ContainsFunc(cells, isTimeHeader):
 		return errors.New("a second table begins here, with other columns; save it as a file of its own")
-	case hasNumber && mayBeMisspeltTime(timeText):
+	case hasNumber && mayBeMisspeltTime(timeText) && !m.hasWordForClock(row):
 		return fmt.Errorf("%w; the row has readings, so --skip-untimed does not skip it", cause)
 	case !m.SkipUntimed:
 		return &Question{
@@ -60,6 +60,12 @@ func (m *mapper) skipUntimed(row int, cause error) error {
 	}
 	m.out.skipped = append(m.out.skipped, skippedRow{m.batch.Lines[row], line})
 	return nil
+}
+
+// hasWordForClock recognises a day's total, which has the date, and a word in place of the time of day.
+func (m *mapper) hasWordForClock(row int) bool {
+	c := m.times.clock
+	return c != nil && m.text(c, row) != "" && !hasDigit(m.text(c, row))
 }
 
 // mayBeMisspeltTime is true for "14 Mai 2027", and false for "Total 2027" and "TOA5", with which loggers begin a file.

@@ -95,7 +95,7 @@ func TestAHeaderKeepsTheSpellingThatTheClusterHas(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
 	c.Sluice("import", "--label-column=Meter", "--value-column=kW", sheet(t, "Time,Meter,kW|T1,m,1.5")).Succeeded()
-	for _, flags := range []string{"", "--label-column meter --value-column kw"} {
+	for _, flags := range []string{"", "--label-column meter --value-column kw", "--replace --new-series"} {
 		out, ok := user.run(fmt.Sprintf("import --server %s %s %s", c.URL, flags, sheet(t, "Time,Meter,kW|T2,m,2.5")))
 		if ok {
 			t.Fatalf("with %q, the next file makes another series", flags)
@@ -106,6 +106,9 @@ func TestAHeaderKeepsTheSpellingThatTheClusterHas(t *testing.T) {
 	if !strings.HasPrefix(got, `{"metric":{"Meter":"m","__name__":"kW"}`) || strings.Count(got, `"values"`) != 1 || !strings.Contains(got, "[1.5,2.5]") {
 		t.Errorf("the cluster holds %s", got)
 	}
+	c.Sluice("import", sheet(t, "TIME,P_AVG|T1,1.5")).Succeeded()
+	c.Sluice("import", sheet(t, "TIME,P_AVG,kvar|T2,2.5,3")).Exited(1, "--value-column p_avg --value-column kvar")
+	c.Sluice("import", "--respell", sheet(t, "Time,Meter,kW|T2,m,2.5")).Succeeded()
 }
 
 func TestComputedValuesStayOutOfTheRawSamples(t *testing.T) {
