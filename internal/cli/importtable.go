@@ -43,6 +43,9 @@ func (f *tableFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.AfterDash, "after-dash", "", "for times like 04:00-08:00, if the rows don't tell: `end` of a range, or offset from UTC")
 	flags.DurationVar(&o.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")
 	flags.BoolVar(&o.PeriodsFromZero, "periods-from-zero", false, "with --period: the first period of a day has the number 0")
+	flags.BoolVar(&o.PeriodsByClock, "periods-by-clock", false,
+		"with --period: periods are numbered as the clock shows them, so autumn has one hour's twice")
+	flags.IntVar(&o.ClockDigits, "clock-digits", 0, "times of day are numbers that may lack their leading zeros: `4` for 1430, or 6 for 143000")
 	flags.StringVar(&f.dayStart, "day-start", "",
 		"the `time` at which the day of a row's date begins, such as 06:00; earlier times belong to the next date")
 	flags.StringVar(&o.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")

@@ -86,6 +86,8 @@ func (r *resolver) settleHour() error {
 
 const offsetAdvice = "write those times with their offsets, as in 02:15:00+01:00"
 
+var byRows = mapping.Choice{Meaning: "the rows are whole, and in the order in which they were recorded", Flags: []string{"--repeated-hour", mapping.ByRows}}
+
 // settleRows moves those of one file's rows that belong to the second pass.
 func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample) error {
 	first := *rows[0]
@@ -95,6 +97,8 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	choice := r.Mapping.RepeatedHour
 	isChosen := choice == mapping.First || choice == mapping.Last
 	// Rows within the hour show their order by stepping back. The two rows of an hourly table cannot, and a sort may swap them.
+	// Rows of one pass show it only by their neighbours, which in a correction may be any.
+	isOnePass := ok && (second == nil || len(second) == len(rows)) && slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent })
 	mayBeSwapped := len(upper) == 1 && len(lower) == 1 && (upper[0].Absent != lower[0].Absent || upper[0].Value != lower[0].Value)
 	local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
 	switch {
@@ -102,8 +106,22 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 		return &mapping.Question{
 			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and only the order of its two rows "+
 				"says which is which; a sort in a spreadsheet may have swapped them", r.origins.place(first.Line), local, r.Mapping.Zone),
-			Choices: []mapping.Choice{{Meaning: "the rows are in the order of time, as they were recorded", Flags: []string{"--repeated-hour", mapping.ByRows}}},
+			Choices: []mapping.Choice{byRows},
 			Hint:    "If they are not, " + offsetAdvice + ".",
+		}
+	case isOnePass && isChosen && (choice == mapping.Last) != (second != nil):
+		return &mapping.Question{
+			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, and the rows around it suggest the other one than --repeated-hour %s",
+				r.origins.place(first.Line), local, r.Mapping.Zone, choice),
+			Choices: []mapping.Choice{byRows},
+			Hint:    "If they are not, " + offsetAdvice + ".",
+		}
+	case isOnePass && !isChosen && choice != mapping.ByRows:
+		return &mapping.Question{
+			Reason: fmt.Sprintf("%s: the time %s happens twice in %v, where the clocks go back, and no row of %v steps back to show which is meant",
+				r.origins.place(first.Line), local, r.Mapping.Zone, r.key),
+			Choices: []mapping.Choice{byRows},
+			Hint:    "If they are not, as in a correction, " + offsetAdvice + ".",
 		}
 	case isSplitByOrderAlone && isChosen:
 		return fmt.Errorf("%s: by their order, the rows of %v are from both passes of the hour that happens twice, "+

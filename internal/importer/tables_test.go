@@ -128,6 +128,7 @@ func applyFlags(t *testing.T, cfg *Config, words []string) {
 	}
 	flags.StringArrayVar(&o.Absent, "absent", nil, "")
 	flags.BoolVar(&o.PeriodsFromZero, "periods-from-zero", false, "")
+	flags.IntVar(&o.ClockDigits, "clock-digits", 0, "")
 	flags.BoolVar(&o.IntervalEnd, "interval-end", false, "")
 	flags.Func("tz", "", func(name string) (err error) { o.Zone, err = time.LoadLocation(name); return err })
 	for name, text := range map[string]*string{

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -46,6 +47,11 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	if l.times.hasZone && given.Zone == "" && f.Zone == "UTC" && l.times.clock == nil && l.slots == nil { // no time needs one
 		given.Zone = f.Zone
 	}
+	// A correction may be too short to show what this table does.
+	shown := l.shownDialect()
+	if f.DateOrder = cmp.Or(f.DateOrder, shown.DateOrder); f.Decimal == "" && (shown.Decimal == "," || !prefersPoint(l.schema)) {
+		f.Decimal = shown.Decimal
+	}
 	givenTexts := given.texts()
 	for key, text := range f.texts() {
 		if *text != *givenTexts[key] {
@@ -71,6 +77,22 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 	d.Guesses = len(f.removeMarks())
 	d.Options, err = f.options()
 	return d, err
+}
+
+// shownDialect returns the decimal mark and the order of dates that the first rows show.
+func (l *layout) shownDialect() cell.Dialect {
+	var parser cell.Parser
+	for _, c := range l.values {
+		for _, text := range c.sample {
+			_, _ = parser.Number(text) // the preview reports a bad cell
+		}
+	}
+	for _, c := range present(l.times.main) {
+		for _, text := range c.sample {
+			_, _ = parser.Time(text)
+		}
+	}
+	return parser.Known
 }
 
 // sureRoles returns the indices of the columns whose roles are stated or follow from reserved names, and that no cell contradicts.
@@ -119,7 +141,8 @@ func fileOf(o Options) *file {
 	chosen := func(choice string) string { return strings.TrimPrefix(choice, Fail) }
 	f := &file{
 		Title: o.Title, Labels: maps.Clone(o.Labels), RepeatedHour: chosen(o.RepeatedHour), IntervalEnd: o.IntervalEnd, AfterDash: o.AfterDash,
-		PeriodsFromZero: o.PeriodsFromZero, Absent: o.Absent, SkipUntimed: o.SkipUntimed, Duplicates: chosen(o.Duplicates),
+		PeriodsFromZero: o.PeriodsFromZero, PeriodsByClock: o.PeriodsByClock, ClockDigits: o.ClockDigits,
+		Absent: o.Absent, SkipUntimed: o.SkipUntimed, Duplicates: chosen(o.Duplicates),
 		Decimal: o.Dialect.Decimal, DateOrder: o.Dialect.DateOrder, TimeUnit: o.Dialect.TimeUnit,
 		Encoding: o.CSV.Encoding, Header: o.CSV.Header, HeaderLine: o.CSV.HeaderLine,
 	}

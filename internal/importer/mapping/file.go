@@ -28,6 +28,8 @@ type file struct {
 	AfterDash       string            `json:"after_dash,omitempty"`
 	Period          string            `json:"period,omitempty"`
 	PeriodsFromZero bool              `json:"periods_from_zero,omitempty"`
+	PeriodsByClock  bool              `json:"periods_by_clock,omitempty"`
+	ClockDigits     int               `json:"clock_digits,omitempty"`
 	DayStart        string            `json:"day_start,omitempty"`
 	DateOrder       string            `json:"date_order,omitempty"`
 	TimeUnit        string            `json:"time_unit,omitempty"`
@@ -140,7 +142,8 @@ func ParseFile(text []byte) (Options, error) {
 func (f *file) options() (o Options, err error) {
 	o = Options{
 		FromFile: true, Title: f.Title, Labels: f.Labels, RepeatedHour: f.RepeatedHour, IntervalEnd: f.IntervalEnd, AfterDash: f.AfterDash,
-		PeriodsFromZero: f.PeriodsFromZero, Absent: f.Absent, SkipUntimed: f.SkipUntimed, Duplicates: f.Duplicates,
+		PeriodsFromZero: f.PeriodsFromZero, PeriodsByClock: f.PeriodsByClock, ClockDigits: f.ClockDigits,
+		Absent: f.Absent, SkipUntimed: f.SkipUntimed, Duplicates: f.Duplicates,
 		Dialect: cell.Dialect{Decimal: f.Decimal, DateOrder: f.DateOrder, TimeUnit: f.TimeUnit},
 		CSV:     csv.Options{Encoding: f.Encoding, Header: f.Header, HeaderLine: f.HeaderLine},
 	}
@@ -197,6 +200,7 @@ func (o Options) With(flags Options) Options {
 	maps.Copy(labels, flags.Labels)
 	o.Labels, o.Zone, o.DayStart, o.Period = labels, cmp.Or(flags.Zone, o.Zone), cmp.Or(flags.DayStart, o.DayStart), cmp.Or(flags.Period, o.Period)
 	o.PeriodsFromZero, o.IntervalEnd = o.PeriodsFromZero || flags.PeriodsFromZero, o.IntervalEnd || flags.IntervalEnd
+	o.PeriodsByClock, o.ClockDigits = o.PeriodsByClock || flags.PeriodsByClock, cmp.Or(flags.ClockDigits, o.ClockDigits)
 	o.SkipUntimed, o.AfterDash = o.SkipUntimed || flags.SkipUntimed, cmp.Or(flags.AfterDash, o.AfterDash)
 	o.Duplicates, o.RepeatedHour = cmp.Or(flags.Duplicates, o.Duplicates), cmp.Or(flags.RepeatedHour, o.RepeatedHour)
 	o.Dialect = cell.Dialect{

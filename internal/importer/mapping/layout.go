@@ -46,6 +46,7 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 	if l, err = assignRoles(schema, first, o); err != nil {
 		return nil, err
 	}
+	l.IntervalEnd = l.IntervalEnd && !l.PeriodsByClock // a period is read as its start
 	if l.title, err = newTitle(l.titleLines(first), o); err != nil {
 		return nil, err
 	}

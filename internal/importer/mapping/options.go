@@ -100,6 +100,10 @@ type Options struct {
 	Period time.Duration
 	// PeriodsFromZero says that the first period of a day has the number 0, and not 1.
 	PeriodsFromZero bool
+	// PeriodsByClock says that periods are numbered as the clock shows them, and not by the time that has passed.
+	PeriodsByClock bool
+	// ClockDigits is 4 if numbers for times of day are like 1430, even 15 for 00:15, and 6 if they are like 143000.
+	ClockDigits int
 	// DayStart, if set, is when the day of a row's date begins. Earlier times of day belong to the next date.
 	DayStart *time.Duration
 	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
@@ -125,6 +129,8 @@ func (o Options) Validate() error {
 		return errors.New("--period must be whole seconds, and a day at most")
 	case o.AfterDash != "" && o.AfterDash != dashEnd && o.AfterDash != dashOffset:
 		return errors.New(dashFlag + " must be end or offset")
+	case o.ClockDigits != 0 && o.ClockDigits != 4 && o.ClockDigits != 6:
+		return errors.New("--clock-digits must be 4 or 6")
 	case o.Period != 0 && o.DayStart != nil:
 		return errors.New("--day-start goes with times of day, and --period counts from midnight")
 	case !slices.Contains([]string{"", Fail, First, Last}, o.Duplicates):

@@ -63,22 +63,32 @@ func (l *layout) askAboutRoles(doubts []doubt) *Question {
 	for _, mix := range mixes(l.groups(columns)) {
 		q.Choices = append(q.Choices, l.choicesFor(mix)...)
 	}
+	if q.Choices == nil { // the likeliest roles of many columns may all exclude each other
+		q.Choices = l.choicesFor(mix{Reading: columns})
+	}
 	return q
 }
 
 // groups keeps a few columns apart. Of more, it joins those whose cells allow the same roles,
 // unless they may be a part of the time. The columns of a day's times always go together.
 func (l *layout) groups(columns []*column) (groups []group) {
-	const few = 3
-	clocks := l.mayBeTimesOfDay()
+	const few, mostApart = 3, 8
+	clocks, byKey := l.mayBeTimesOfDay(), make(map[string]int)
 	joins := len(filter(columns, func(c *column) bool { return !clocks[c] })) > few
 	for _, c := range columns {
-		roles := l.possibleRoles(c, clocks[c])
-		at := slices.IndexFunc(groups, func(g group) bool {
-			return slices.Equal(g.roles, roles) && (joins && !clocks[c] && !slices.Contains(roles, Time) || clocks[c] && stemOf(g.columns[0]) == stemOf(c))
-		})
-		if at < 0 {
+		roles, apart := l.possibleRoles(c, clocks[c]), ""
+		if clocks[c] {
+			apart = stemOf(c)
+		} else if !joins || slices.Contains(roles, Time) {
+			apart = c.header
+		}
+		if _, ok := byKey[fmt.Sprint(roles, apart)]; !ok && len(groups) >= mostApart { // or the mixes would take too long
+			roles, apart = slices.DeleteFunc(roles, func(role Role) bool { return role == Time || role == Clock }), ""
+		}
+		at, ok := byKey[fmt.Sprint(roles, apart)]
+		if !ok {
 			at, groups = len(groups), append(groups, group{roles: roles})
+			byKey[fmt.Sprint(roles, apart)] = at
 		}
 		groups[at].columns = append(groups[at].columns, c)
 	}
@@ -181,6 +191,10 @@ func mixes(groups []group) []mix {
 
 // choicesFor spells a mix as flags. There may be several ways to read the numbers of a day's parts, or none.
 func (l *layout) choicesFor(m mix) []Choice {
+	if m[Clock] != nil && (m[Time] != nil || m[Reading] != nil || stemOf(m[Clock][0]) != stemOf(m[Clock][len(m[Clock])-1])) ||
+		m[Reading] != nil && l.slots != nil {
+		return nil
+	}
 	inMix := make(map[int]bool)
 	for _, columns := range m {
 		for _, c := range columns {
@@ -201,8 +215,6 @@ func (l *layout) choicesFor(m mix) []Choice {
 	add(Reading, "as readings", l.readingFlags(slices.Concat(unstated(l.withRole(Reading)), m[Reading]), m[Reading]))
 	add(Drop, "left out", headerFlags(dropFlag, m[Drop]...))
 	switch {
-	case m[Clock] != nil && (m[Time] != nil || m[Reading] != nil), m[Reading] != nil && l.slots != nil:
-		return nil
 	case m[Clock] != nil:
 		return choice.each(l.asClockColumns(m[Clock]))
 	case m[Time] != nil:

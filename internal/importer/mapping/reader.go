@@ -61,7 +61,7 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 	r := &Reader{source: source}
 	schema := source.Schema()
 	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect}
-	r.parser.PreferPoint = schema.Delimiter == ',' || schema.Delimiter == 0
+	r.parser.PreferPoint = prefersPoint(schema)
 	first, ended, err := readHead(source)
 	if err != nil {
 		return nil, err
@@ -81,6 +81,9 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 	}
 	return r, nil
 }
+
+// prefersPoint reports whether 1.234 is a fraction unless a cell shows otherwise.
+func prefersPoint(schema table.Schema) bool { return schema.Delimiter == ',' || schema.Delimiter == 0 }
 
 // readHead returns the first rows, and whether they are all.
 func readHead(source table.Source) (first head, ended bool, _ error) {

@@ -125,6 +125,9 @@ func isFraction(text string) bool {
 
 // objection says what speaks against a column's role in the first rows as a whole, or returns "".
 func (l *layout) objection(c *column, first head) string {
+	if c.unreadable && l.FromFile {
+		return "holds lists or another type that can't be read, and the mapping does not drop it"
+	}
 	if c.role == "" || len(c.sample) == 0 || c == l.allLabels || c == l.stale || l.allLabels != nil && c.role == Drop {
 		return ""
 	}
@@ -141,7 +144,7 @@ func (l *layout) objection(c *column, first head) string {
 		why = "which may be a part of the time"
 	case c.role == OptionalLabel && !c.folder && c.content() != text && !c.words.isLabel():
 		why = "which may be a label or not"
-	case c.presumed && !c.most(cell.IsNumber):
+	case c.presumed && !c.most(cell.IsNumber), isOmitted && c.words.endsIn(unitNames) && c.content() == text && !l.states(Role.isLabel):
 		why = "and its name gives it no role"
 	case c.presumed && c.role == Reading && c.mayHoldTimes() && (!isDayNumber(c.sample[0]) || saysWhen(c.header)):
 		why = "which may be a time"

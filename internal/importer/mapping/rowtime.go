@@ -176,6 +176,9 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 		} else if n < m.firstPeriod() {
 			return day, askAboutPeriodZero(columns.clock)
 		}
+		if m.PeriodsByClock {
+			return day.At(m.clockOfPeriod(n + 1 - m.firstPeriod())), nil
+		}
 		start, err := m.startOfPeriod(day, n+1-m.firstPeriod())
 		if err == nil && m.times.inNamedZone(day).Local {
 			err = m.checkPeriodsZone(start, row)
@@ -186,7 +189,9 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	switch {
 	case text == "":
 		return day, emptyTime{}
-	case len(text) < columns.packedDigits:
+	case len(text) < columns.packedDigits && m.ClockDigits == 0 && cell.IsNumber(text) && (len(text) != 3 || columns.packedDigits > 4):
+		return day, askAboutClockDigits(columns.clock, text, columns.packedDigits)
+	case len(text) < columns.packedDigits && cell.IsNumber(text):
 		text = strings.Repeat("0", columns.packedDigits-len(text)) + text
 	case len(text) > max(columns.packedDigits, 2) && strings.Trim(text, "0123456789") == "" && !columns.clock.ranges:
 		return day, fmt.Errorf("%s has %.40q, which is spelt unlike its other times; write them all like 14:30", list(columns.clock), text)
@@ -214,6 +219,11 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 		return day, err
 	}
 	return m.joinClock(day, clock)
+}
+
+// clockOfPeriod returns the time of day at which a period starts, if they are numbered by the clock, from 1.
+func (o Options) clockOfPeriod(n int) cell.Time {
+	return cell.Time{Millis: int64(n-1) * o.Period.Milliseconds(), Local: true}
 }
 
 // startOfPeriod counts the time that has passed since midnight, so a day on which

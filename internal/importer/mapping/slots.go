@@ -139,8 +139,7 @@ func (l *layout) takeSlots() error {
 	if err := l.placeSlots(); err != nil {
 		return err
 	}
-	l.takeSecondPass()
-	return nil
+	return l.takeSecondPass()
 }
 
 func (l *layout) hasOtherReadings() bool {
@@ -157,7 +156,7 @@ func (l *layout) placeSlots() error {
 	if names[0].clock == nil && l.Period != 0 {
 		return l.numberPeriods(names)
 	}
-	arePacked := slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) > 2 })
+	arePacked := l.ClockDigits != 0 || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) > 2 })
 	for i, n := range names {
 		minutes, ok := n.packedMinutes()
 		if !arePacked {
@@ -166,6 +165,8 @@ func (l *layout) placeSlots() error {
 		switch {
 		case n.clock != nil:
 			l.slots = append(l.slots, slot{clock: *n.clock})
+		case ok && arePacked && len(n.digits+n.minutes) <= 2 && l.ClockDigits == 0:
+			return askAboutClockDigits(l.values[i], n.digits, len("1430"))
 		case ok && (n.minutes != "") == (names[0].minutes != ""):
 			l.slots = append(l.slots, slot{clock: cell.Time{Millis: int64(minutes) * minuteMillis, Local: true}, bareHour: !arePacked})
 		default:
@@ -218,7 +219,7 @@ func (l *layout) numberPeriods(names []slotName) error {
 	most, length := int(25*time.Hour/l.Period), max(int(l.Period/time.Minute), 1)
 	_, greatest := numberBounds(names)
 	isOnStep := func(minutes int) bool { return minutes%length == 0 && minutes <= 25*60 }
-	areTimes := greatest > most || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) == 4 })
+	areTimes := l.ClockDigits != 0 || greatest > most || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) == 4 })
 	arePacked := areTimes && !slices.ContainsFunc(names, func(n slotName) bool { minutes, ok := n.packedMinutes(); return !ok || !isOnStep(minutes) })
 	for i, n := range names {
 		number := n.number()
@@ -234,7 +235,11 @@ func (l *layout) numberPeriods(names []slotName) error {
 		if number < l.firstPeriod() {
 			return askAboutPeriodZero(l.values[i])
 		}
-		l.slots = append(l.slots, slot{period: number + 1 - l.firstPeriod()})
+		s := slot{period: number + 1 - l.firstPeriod()}
+		if l.PeriodsByClock {
+			s = slot{clock: l.clockOfPeriod(s.period)}
+		}
+		l.slots = append(l.slots, s)
 	}
 	return nil
 }
@@ -247,8 +252,7 @@ func askAboutPeriodZero(c *column) error {
 }
 
 // takeSecondPass takes the columns that repeat the name of a time of day, for the hour that the clocks show twice.
-// A table that has those numbers its periods by the clock.
-func (l *layout) takeSecondPass() {
+func (l *layout) takeSecondPass() error {
 	count := len(l.slots)
 	for _, twin := range filter(l.free(), func(c *column) bool { return c.twinOf != nil && c.twinOf.role == Clock }) {
 		if at := slices.Index(l.values, twin.twinOf); l.slots[at].pass == anyPass {
@@ -258,12 +262,14 @@ func (l *layout) takeSecondPass() {
 			l.values, l.slots = append(l.values, twin), append(l.slots, second)
 		}
 	}
-	for i, s := range l.slots {
-		if len(l.slots) > count && s.period != 0 {
-			l.slots[i] = slot{clock: cell.Time{Millis: int64(s.period-1) * l.Period.Milliseconds(), Local: true}, pass: s.pass}
-			l.IntervalEnd = false // these are the periods' starts
+	if len(l.slots) > count && l.slots[0].period != 0 {
+		return &Question{
+			Reason: fmt.Sprintf("the column %s repeats a period, so the periods are numbered by the clock; "+
+				"a table without that column would not show it", list(l.values[count])),
+			Choices: []Choice{{"periods as the clock shows them", []string{"--periods-by-clock"}}},
 		}
 	}
+	return nil
 }
 
 // asClockColumns offers the ways in which some columns with like names may be the parts of a day.

@@ -1,8 +1,10 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
@@ -26,7 +28,7 @@ func (l *layout) learnSpelling(first head) error {
 	if t.clock == nil || !t.clock.isNumeric() || l.Period != 0 {
 		return nil
 	}
-	t.packedDigits = t.clock.packedDigits()
+	t.packedDigits = cmp.Or(l.ClockDigits, t.clock.packedDigits())
 	if t.clock.content() == fraction && t.clock.holdsDecimalHours() {
 		return fmt.Errorf("the column %s seems to hold hours with a fraction, so 0.50 may be 00:30 or 00:50; "+
 			"write its times with a colon", list(t.clock))
@@ -94,6 +96,14 @@ func (c *column) packedDigits() int {
 		}
 	}
 	return 0
+}
+
+// askAboutClockDigits is for a number that only its neighbours show to lack leading zeros, as a correction's would not.
+func askAboutClockDigits(c *column, text string, digits int) error {
+	return &Question{
+		Reason:  fmt.Sprintf("%s has %.40q among times of %d digits; by itself it could be another time of day", list(c), text, digits),
+		Choices: []Choice{{"all such numbers as times of day without their leading zeros", []string{"--clock-digits", strconv.Itoa(digits)}}},
+	}
 }
 
 // askAboutTime offers the settings under which a cell that is no time would be one.
