@@ -255,7 +255,7 @@ func (h *healing) behindOverrides() (behind []int) {
 			v := h.machines[i].view()
 			if v == nil || v.Last.Index < row.Reseed.After.Index {
 				behind = append(behind, i)
-			} else if through, _ := row.Continues(v.History.ID); !row.IsCurrent(v.History.ID) && v.Commit.Index > through {
+			} else if through, _ := row.Continues(v.History.ID); !row.IsCurrent(v.History.ID) && max(v.Commit.Index, v.Stored, v.Ahead) > through {
 				behind = append(behind, i)
 			}
 		}
