@@ -469,6 +469,11 @@ func (w *walk) end() {
 			w.restart(r)
 		}
 	}
+	for _, r := range w.replicas {
+		if r.node == nil { // a later restart has stopped it as a voucher
+			w.start(r)
+		}
+	}
 	nodes := w.someNodes()
 	if w.heals(nodes) {
 		return
