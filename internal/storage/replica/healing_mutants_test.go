@@ -28,7 +28,8 @@ func TestMovesCatchMutants(t *testing.T) {
 
 		"an override takes no guest": {"TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten", "../override/survey.go",
 			" && s.isOutdoneBy(seat, v)", " && false"},
-		"a parent keeps only its last cut": {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
+		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "liaison.go", "return !isReachable", "return !isReachable && false"},
+		"a parent keeps only its last cut":  {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
 
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
 		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},

@@ -68,9 +68,7 @@ func (l *liaison) step() {
 	q, hasQuestion := l.node.Question(status.Frozen && l.loop.due(l.thawAt))
 	req := placer.Request{Shard: l.shard, Voids: q.Voids, Detours: l.node.MeetsStranger() || l.node.Excluded() != raft.None}
 	req.InCrowd = status.Role == raft.Recovering && !status.Frozen && !req.Detours // a pair's writes wait
-	// The map must know which seat to fill, also for one of a pair that cannot lead without its partner.
-	isLeftAlone := status.Role != raft.Recovering && l.node.Leader() == raft.None && l.node.Excluded() != raft.None
-	if (status.Role == raft.Leader || isLeftAlone) && status.Roster.Term > 0 && status.Roster.Index > l.mark && !l.awaitsNewVoter(status) {
+	if status.Roster.Term > 0 && status.Roster.Index > l.mark && l.shouldReport(status) {
 		req.Report = &clustermap.Report{History: status.History, Roster: status.Roster}
 	}
 	req.Upgrades = l.wantsUpgrade()
@@ -94,6 +92,23 @@ func (l *liaison) step() {
 		reply, err := l.placers.Do(l.loop.ctx, req)
 		l.loop.tell(func() { l.hear(q, req, reply, err) })
 	})
+}
+
+// shouldReport reports whether this replica is to tell the map of its committed roster. Usually only the leader does.
+func (l *liaison) shouldReport(own raft.Status) bool {
+	switch {
+	case own.Role == raft.Leader:
+		return !l.awaitsNewVoter(own)
+	case own.Role == raft.Recovering, l.node.Leader() != raft.None:
+		return false
+	case l.node.Excluded() != raft.None: // one of a pair cannot lead without its partner, and the map must know which seat to fill
+		return !l.awaitsNewVoter(own)
+	case own.Roster.Seat == raft.None, own.Roster.Seat == l.seat:
+		return false
+	default: // the last node to be added may have lost its disk, and takes its seat again only on the map's word
+		_, isReachable := l.node.Peer(own.Roster.Seat)
+		return !isReachable
+	}
 }
 
 // awaitsNewVoter reports whether the roster has added a node that is still recovering, for which it needs both peers.

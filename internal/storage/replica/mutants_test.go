@@ -170,7 +170,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a guest calls as seldom as a voter": {"TestARetiredFollowerGetsItsSeatBackUnderWrites", "raft/node.go",
 			"n.role != Leader && n.IsGuest()", "false"},
 		"only a leader reports": {"TestTheLastOfAPairTellsTheMapWhichSeatIsOut", "liaison.go",
-			"|| isLeftAlone)", "|| isLeftAlone && false)"},
+			"case l.node.Excluded() != raft.None:", "case l.node.Excluded() != raft.None:\nreturn false\ncase false:"},
 		"an override freezes replicas that are about to restart": {"TestAnOverrideFreezesNoReplicaThatHasYetToHearOfTheLast",
 			"../override/override.go", "s.lags(noted.Row)", "false"},
 		"hopeless rounds overtake a rebuild": {"TestOneOverrideSufficesWhenAllDisksAreLostAgain", "../placer/register/proposer.go",

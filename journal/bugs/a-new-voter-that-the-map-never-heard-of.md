@@ -1,0 +1,16 @@
+# A new voter that the map never heard of
+
+**Class:** hang. **State:** fixed. Commit 94bc2de8 has it.
+
+**Found by** the simulation of healing, in one of about 20,000 schedules.
+
+**How it showed.** A spare became a voter in a drain, and the leader crashed before it had told the map. The drain was undone, so the map took that node for a spare again. It then came back on an empty or old disk.
+The former leader waited for it for good, and the shard took no writes. With the old disk an override refused too, since the node was running.
+
+**Cause.** A node without its disk takes only the seat that the map gives it. Only a leader, or one of a pair, reported a roster, and the shard could elect no leader without that node.
+
+**Fix.** A replica that has recovered and has no leader also reports its roster, if it cannot reach the node that was added last. The map then seats that node, and it is refilled. That costs the map one request from each such replica for each roster.
+
+**What it cannot do.** If both other voters restart in that moment too, neither has recovered, and neither reports. The shard then needs an override, with that node stopped.
+
+**Test.** `TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk` in `internal/storage/replica`, with a mutant.
