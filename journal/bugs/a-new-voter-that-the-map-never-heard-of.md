@@ -1,8 +1,8 @@
 # A new voter that the map never heard of
 
-**Class:** hang. **State:** fixed. Commit 94bc2de8 has it.
+**Class:** hang. **State:** open; the first case that was found is fixed. Commit 94bc2de8 has it.
 
-**Found by** the simulation of healing, in one of about 20,000 schedules.
+**Found by** the simulation of healing, in two of about 20,000 schedules.
 
 **How it showed.** A spare became a voter in a drain, and the leader crashed before it had told the map. The drain was undone, so the map took that node for a spare again. It then came back on an empty or old disk.
 The former leader waited for it for good, and the shard took no writes. With the old disk an override refused too, since the node was running.
@@ -11,6 +11,7 @@ The former leader waited for it for good, and the shard took no writes. With the
 
 **Fix.** A replica that has recovered and has no leader also reports its roster, if it cannot reach the node that was added last. The map then seats that node, and it is refilled. That costs the map one request from each such replica for each roster.
 
-**What it cannot do.** If both other voters restart in that moment too, neither has recovered, and neither reports. The shard then needs an override, with that node stopped.
+**What is open.** Nobody reports the roster if both other voters restart, or if it was never committed, as in the second schedule. The shard then waits until an operator stops that node and overrides. Both other voters have every write.
+The cause of all three is that the map cancels a learner without knowing that no log names it. It should keep the learner until a leader has said so.
 
-**Test.** `TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk` in `internal/storage/replica`, with a mutant.
+**Test.** `TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk` in `internal/storage/replica`, with a mutant. `TestAShardThatRestartsFindsANewVoterThatHasLostItsDisk` is expected to fail.

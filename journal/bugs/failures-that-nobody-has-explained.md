@@ -1,22 +1,51 @@
 # Failures that nobody has explained yet
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** open, for the runs of real processes. Every failure of the simulations that can still be read is explained.
 
-**Found by** the simulations, and by the developers (models) in long runs.
+**Found by** the developers (models) in long runs, and by the simulations.
 
-**How it showed.** Most were seen only in long runs.
+## Still unexplained
 
-- With an archive, `backup --keep` exits with 1 beside a replica that is down. It does so too beside an idle spare whose disk has died, since that cannot say what its `overridden` folder holds; stopping the spare ends that. It keeps the files, so nothing is lost.
-- 11 of 47,500 schedules of `TestHealing` failed, and 1 of 49,500 of `TestGrowing`. Healing's seeds 558, 2033564 and 2033897, and Growing's 1096257, ended "never whole". Seed 2020646 is unexplained, and nine failures were not read, so they could be losses. The simulations have changed since, and those seeds may now run other schedules.
-- Seed 1 of `TestGrowing`, which CI runs, has failed twice by chance. The one trace ends "never whole": a founder had died, the shard was overridden and split, the map went back twice, and an operator rebuilt it and overrode both shards. All six replicas were then ready and level for five minutes. That schedule grows to three shards, so the likely cause is [a rebuilt map that refused every growth](a-rebuilt-map-refused-every-growth.md). No replay has failed, so that is not proven.
-- One schedule of healing lost a write after the map had gone back. A change to the simulation that forbade that order of faults was never reviewed, and is left out.
+Each was seen once, on real processes.
+
 - One of 13 rolling restarts gave 503s, on a machine at a load of 440. So did `TestRollingRestartOfStorageFailsNoWrite` once at about 300: ten writes had taken 13 s, and a running leader lost its term, which left a write's outcome unknown beside a deletion. One benchmark of backups hung. One replica's excerpts were still due after 90 s.
 - In one run of the end-to-end tests at a load of 350, a storage node ended with no line in its log (`TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan`), and a cancelled export sent one finished file again (`TestAnOperatorSeesTheJobAndCancelsIt`).
 - `TestPageInBrowser` once waited 30 s in vain for the page's refresh, under the race detector at a load of 270. We suspect a starved browser, but have not shown that. CI now runs it once, unchanged, and not a second time with the detector.
 - In another such run, an override of three empty disks exited with 1 (`TestAnAcknowledgedLossIsNoLongerNamed`). Nodes stood still for seconds. The reasons were on standard output, which the tests now print.
 
-**Cause.** Unknown, but for the first: `--keep` needs each replica's word on what it reads.
+**Cause.** Unknown. **Fix.** None yet. **Test.** None is expected to fail.
 
-**Fix.** None yet.
+## What the simulations' failures were
 
-**Test.** None is expected to fail.
+Earlier long runs had 12 failures in 97,000 schedules of healing and growth, and one more that lost a write after the map had gone back. Their traces are gone, and their seeds now name other schedules, so those very runs cannot be explained.
+Instead we made the simulations [replay exactly](../simulations-that-replay.md), ran them again, and read every failure. "Often" means `-often putMapBack`, with which the map goes back several times in every schedule.
+
+These are the failures, and the schedules that ran. We wanted 100,000 of each kind, which takes about 30 core-hours, and had the CPU for 58,150 in all.
+[The manual](../../docs/replication.md#checking-it) has the commands. Seeds from 100,000 on are unused, but for those from 1,000,000 to 1,030,000.
+
+| Code | Healing | Growth | Healing, often | Growth, often | One shard |
+|---|---|---|---|---|---|
+| 94bc2de8, on the ordinary runtime | 0 of 6,850 | 1 of 6,850 | Not run | Not run | Not run |
+| 5ffbccf2, before the fixes | 0 of 4,850 | 1 of 7,950 | 6 of 2,450 | 1 of 4,500 | Not run |
+| Three commits with some of them | 2 of 6,700 | 1 of 11,050 | 2 of 3,950 | 0 of 2,750 | 0 of 1,650 |
+| With all of them | 0 of 100 | 0 of 150 | 0 of 0 | Not run | 0 of 0 |
+
+| Seeds | How it ended | Cause | Outcome |
+|---|---|---|---|
+| Healing 1000056, often | A saved write was lost. | An override passed over a spare that had stood in, after the map had forgotten that. | [Fixed](a-map-that-forgets-a-fresh-record.md). |
+| Healing 1001440, 1001881, 1002663 and 1003245, and growth 1000107, all often | Saved writes were lost, or the shard was never whole. | The simulation broke its own rule. A machine was dead, an override went on with two others, and the simulation killed the seed before the other voter had copied it. A second override then gave up what was on no working disk. | It now counts that voter's disk as bad until it has the copy. `TestAShardTellsOfItsLossIfTheSeedOfAnOverrideDiesAtOnce` scripts the order, and requires that the shard reports its loss. |
+| Healing 1000478, often | Damage was never mended. | The same rule. The map forgot an override that only one voter had joined. The next override set the other's disk aside, and kept the first, which was damaged. | The map still goes back at such moments, unless the voter that has joined has damage. |
+| Growth 14244 | A shard was never whole. | The simulation again. After the map had gone back to before a split, it counted no voters of the new shard, and killed all three. | It now counts the layout's. |
+| Growth 5783, on both runtimes, and healing 1000003, often | A shard was never whole. | The map forgot a cut, or a learner's history. | [Fixed](a-map-that-forgets-a-fresh-record.md). |
+| Healing 1002116, often | A retired node never left. | The layout kept an override that the map had forgotten. | [Open](a-map-that-forgets-a-fresh-record.md). |
+| Healing 30474 and 31767 | A shard took no writes. | A new voter lost its disk before the map had heard of it. | [The first is fixed, and the second is open](a-new-voter-that-the-map-never-heard-of.md). |
+| One shard, 1718 at commit 94bc2de8 | A server never wrote again. | It stayed with a deposed leader. | [Fixed](a-deposed-leader-that-is-busy-keeps-its-writers.md). |
+
+No schedule lost a write without an override that had accepted a loss. The first two rows are both a lost write after the map had gone back, and the old failure was probably one of them. The old seed 2020646, whose retired node never left, matches 1002116. Neither can be proven.
+
+Seed 1 of `TestGrowing` once failed twice by chance, [probably for a cause that is fixed](a-rebuilt-map-refused-every-growth.md). Under 150 orders of its goroutines it passed both with and without that fix, so that stays unproven too.
+
+## Leads
+
+- After a power cut, a replica's store can be one entry ahead of the commit that its log has saved. An override then sets that sound disk aside, since it cannot tell such a store from a copy of another line, and the shard has one copy until the refill ends. Seeds 1002663 and 1003245 began so.
+- One of about 300,000 walks of package `raft` never comes to rest. Three blank disks hand each other a history from before version 5 that the map has given up, and each discards it in turn. The walk moves them in step, which real replicas need not do.
