@@ -28,7 +28,7 @@ func TestMovesCatchMutants(t *testing.T) {
 
 		"an override takes no guest": {"TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten", "../override/survey.go",
 			" && s.isOutdoneBy(seat, v)", " && false"},
-		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "liaison.go", "return !isReachable", "return !isReachable && false"},
+		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "liaison.go", "return l.contacts[own.Roster.Seat].isAway()", "return false"},
 		"a parent keeps only its last cut":  {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
 
 		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},

@@ -26,6 +26,7 @@ const (
 type liaison struct {
 	loop        *loop
 	node        *raft.Node
+	contacts    *[raft.Size]contact
 	placers     Placers
 	shard, seat int
 	// wantsNews reports whether to ask, though the node has no question.
@@ -106,8 +107,7 @@ func (l *liaison) shouldReport(own raft.Status) bool {
 	case own.Roster.Seat == raft.None, own.Roster.Seat == l.seat:
 		return false
 	default: // the last node to be added may have lost its disk, and takes its seat again only on the map's word
-		_, isReachable := l.node.Peer(own.Roster.Seat)
-		return !isReachable
+		return l.contacts[own.Roster.Seat].isAway()
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
 	cleared := make(chan struct{})
 	s.liaison = &liaison{
-		loop: s.loop, node: s.node, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
+		loop: s.loop, node: s.node, contacts: &s.contacts, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
 		wantsNews:     func() bool { return s.guests.isUnseated(s.self) },
 		wantsUpgrade:  s.mayUpgrade,
 		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
