@@ -41,7 +41,7 @@ func TestTablesCatchMutants(t *testing.T) {
 	)
 	plant(t, map[string]mutation{
 		"an id is a reading":         {here, madeUp, mapping + "/refusals.go", "return v.hasOther && v.hasFraction", "return true"},
-		"a lone range is an offset":  {here, madeUp, mapping + "/dash.go", `l.AfterDash == "" && ranges && offsets`, "false"},
+		"a lone range is an offset":  {"cli", scripts, mapping + "/dash.go", `l.AfterDash == "" && ranges && offsets`, "false"},
 		"units have no zone":         {here, madeUp, mapping + "/untimed.go", "offset != nil && *offset == 0", "offset != nil && false"},
 		"hours are series":           {here, "TestSomeColumnsOfADayAreReadAsAllAreOrAskedAbout", mapping + "/refusals.go", "if clockNames[c] {", "if clockNames[c] && false {"},
 		"no read waits for a shard":  {here, "TestTheComparisonIsRetried", here + "/saved.go", "< j.Cluster.RetryFor()", "< 0"},
