@@ -1,6 +1,6 @@
 # An expected failure passed by chance
 
-**Class:** test. **State:** fixed.
+**Class:** flaky test. **State:** fixed.
 
 **Found by** a developer (a model), in a run of the tree's simulations.
 
