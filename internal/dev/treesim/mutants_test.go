@@ -90,7 +90,7 @@ var mutations = map[string]mutation{
 	"a second replica that is behind decides": {third, "applied[d.lacker] < t.saved", "false",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
-		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},
+		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "no third replica can say which is right"},
 	"the third's stream is closed whatever opening it costs": {lookup, "idlePerOpening = 4", "idlePerOpening = 0",
 		here, "TestScatteredOddSamplesAreLeftOutOverALongLink", "the listing took"},
 	"short waits for a third have no limit": {"query/wait.go", "if in.isOverdue() { //", "if false { //",
