@@ -42,15 +42,27 @@ func latest(a, b wire.Remembered) wire.Remembered {
 	return wire.Remembered{Position: a.Last()}
 }
 
-// answerConfirmed answers wire.Confirmed.
+// answerConfirmed answers wire.Confirmed, with the floor of every shard that has one.
 func (k *Keeper) answerConfirmed(*topology.Node, struct{}) (map[int]wire.Remembered, error) {
 	floors := make(map[int]wire.Remembered)
-	for shard := range k.cfg.Topology.Snapshot().Shards {
+	for shard := range k.knownShards() {
 		if k.floorOf(shard).Index > 0 {
 			floors[shard] = k.remembered(shard)
 		}
 	}
 	return floors, nil
+}
+
+// knownShards returns a count above every shard that the server may have written to. The topology alone
+// will not do: after a restart it lacks the shards of a growth until the storage nodes have answered.
+func (k *Keeper) knownShards() int {
+	shards := k.cfg.Topology.Snapshot().Shards
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for residue := range k.floors.All() {
+		shards = max(shards, residue.Remainder+1)
+	}
+	return shards
 }
 
 // confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
