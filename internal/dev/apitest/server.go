@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"iter"
 	"log/slog"
@@ -14,9 +15,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -77,6 +80,9 @@ func Serve(t testing.TB, options Options) *Server {
 		Topology: topology.Hold(&topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards}),
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 	}, s.Open)
+	mux.HandleFunc("GET "+result.LineagePath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(result.Lineage{Now: time.Now().UnixMilli()}) // it keeps no logs
+	})
 	var handlers sync.WaitGroup // Close does not wait for one whose connection was hijacked
 	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handlers.Add(1)

@@ -3,16 +3,13 @@ package export
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/continuity"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
@@ -35,9 +32,7 @@ func (r *exportRun) noteLineage(ctx context.Context) result.Lineage {
 	c.History = c.history(lineage)
 	if err != nil {
 		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
-		// A source without the route reports no logs. After any other failure, it may have some.
-		refusal, isAnswer := errors.AsType[*fetch.StatusError](err)
-		lineage.Partial = !isAnswer || refusal.Status != http.StatusNotFound
+		lineage.Partial = true // even a 404 may come from a proxy, before a cluster that has lost writes
 	}
 	return lineage
 }

@@ -97,6 +97,30 @@ func TestAnExportWithoutAHistoryIsNotRepeatedSmaller(t *testing.T) {
 	requireRun(t, job, data[1:])
 }
 
+func TestAnExportIsNotReplacedThroughAProxyThatHidesTheLineage(t *testing.T) {
+	t.Parallel()
+	data := pastData(10)
+	hide := func(next http.Handler) http.Handler {
+		mux := http.NewServeMux()
+		mux.Handle("/", next)
+		mux.Handle(result.LineagePath, http.NotFoundHandler())
+		return mux
+	}
+	first := newJob(t, apitest.Serve(t, apitest.Options{Data: data, Wrap: hide}), "out.parquet")
+	first.Query.Start, first.Query.End = 1, overBy
+	requireRun(t, first, data)
+	requireRun(t, first, data) // the same data loses nothing
+
+	second := newJob(t, apitest.Serve(t, apitest.Options{Data: data[1:], Wrap: hide}), "out.parquet")
+	second.Query, second.Out = first.Query, first.Out
+	_, err := Run(t.Context(), second)
+	if kept, _ := verify(t, first.Out); err == nil || !strings.Contains(err.Error(), "--overwrite") || kept.Totals != data.Totals() {
+		t.Errorf("got %v, and the export has %+v", err, kept.Totals)
+	}
+	second.Overwrite = true
+	requireRun(t, second, data[1:])
+}
+
 func TestARepeatedExportNeedsOnlyTheShardsThatItReads(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
