@@ -83,7 +83,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Finding the map](finding-the-map.md): how nodes follow it when all their first machines have gone.
 - [Judging a move](judging-a-move.md): dead disks and broken links in healing, drains and growth.
 - [A manifest on a full disk](a-manifest-on-a-full-disk.md): freeing room where no new block can be had.
-- [Keeping a server's floors](keeping-a-servers-floors.md): what a query server has confirmed, in memory and on its disk.
+- [Keeping a server's floors](keeping-a-servers-floors.md) †: what a query server has confirmed, in memory and on its disk.
 - [Tickets for late requests](tickets-for-late-requests.md): plain edits and admin commands name the state that they were decided on.
 - [Silence gives up nobody](silence-gives-up-nobody.md): who must answer before the map goes on, and a rule for overrides that was withdrawn.
 - [One proof before a disk is erased](proof-before-erasing.md): what is kept if that proof fails.
@@ -132,14 +132,18 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A root's first seconds](a-roots-first-seconds.md): why a root first dials only the likely leaders, and keeps rented links between writes.
 - [A line before a full link](a-line-before-a-full-link.md): requests wait before any part is sent, so an overloaded link stays useful.
 - [Asking around for another map](asking-around-for-another-map.md): how former placers find the later map, and how an operator ends a fork.
+- [Recording every write](recording-every-write.md): why a server syncs before each 204, its two files, and what that costs.
+- [What no protocol can end](what-no-protocol-can-end.md): the four assumptions, and what was tried against each.
+- [Leading around a cut link](leading-around-a-cut-link.md): how a leader tells a cut from a death, and what relays and the status needed.
+- [A new voter recovers from one peer](a-new-voter-recovers-from-one-peer.md): a proof that needs no new format.
+- [The map in three sites](the-map-in-three-sites.md): why nine, eight or six placers, and what keeping a silent site's seats broke.
+- [One replica in each site](one-replica-in-each-site.md): what a site is, what is refused, and how a lost one is rebuilt.
 
 ## Clients and files
 
 - [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md) †: several connections for one export.
 - [Stuck frames and slow links](stuck-frames-and-slow-links.md): lost packets, and how many connections to use.
 - [One bad file costs only that file](one-bad-file.md): a store's errors in classes, and commands that list what is not done.
-- [A second reading is a question](a-second-reading-is-a-question.md): import's guesses, and why repairing them kept failing.
-- [Saved samples choose between readings](saved-samples-choose-between-readings.md): import asks the cluster where a file alone cannot tell.
 - [Going around a server](going-around-a-server.md): every job beside a root or leaf that is cut off or frozen.
 - [Silent parents](silent-parents.md): cancelling within a second behind a frozen server.
 - [Signed admin requests](signed-admin-requests.md): the operator's token stays with its client.
@@ -179,11 +183,12 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A folder means its contents](a-folder-means-its-contents.md): one way from arguments to files, for import and verify.
 - [What a column is](what-a-column-is.md) †: how import tells labels from readings.
 - [Checking a guessed label](checking-a-guessed-label.md) †: it must tell rows apart or never change, judged on all the input.
-- [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md): why import asks, and no longer guesses.
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 - [Backups of day files](backups-of-day-files.md): patches found by digests, a catalog of three levels, and what tallies cost live writes.
 - [Restoring through the log](restoring-through-the-log.md): workers write chunks back at 49 to 84 ns a sample, and why the ordering of old exports stays.
 - [Slices of a day](slices-of-a-day.md): why an erasure rewrites 256 MiB and not a shard's day, and why patches still span the shard.
+- [Import by a stated mapping](import-by-a-stated-mapping.md): why cells can only refuse, and what that costs.
+- [Asking between backups](asking-between-backups.md): why a restore asks about manifests that the catalog does not list.
 
 ## Running nodes
 
@@ -242,6 +247,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Test a recipe against an answer that it did not give](recipes-with-known-answers.md): four recipes of the manual that were wrong, and passed their tests.
 - [What the code assumed, and which of it was wrong](what-we-assumed.md): the code, read against the libraries that it relies on.
 - [Promises whose words changed](promises-whose-words-changed.md): each change, and why it does not stand in for a fix.
+- [Simulations that replay](simulations-that-replay.md): a seeded Go runtime, made by an overlay, and what that gives up.
+- [Quick tests, and long ones](quick-tests-and-long-ones.md): why the switch is a build tag.
 
 ## Replaced
 
@@ -261,3 +268,6 @@ These describe designs that are gone. Their figures and failures still explain t
 | [Giving up damaged samples](giving-up-damaged-samples.md) | [One replica salvages](one-replica-salvages.md) |
 | [Resampling like PromQL](resampling-like-promql.md) | [PromQL as sorted streams](promql-as-sorted-streams.md) |
 | [Import reads everything first](import-reads-everything-first.md) | [Import sorts before it sends](import-sorts-before-it-sends.md) |
+| [A column's role follows from a flag, its type or a known name](roles-follow-from-names.md) | [Import by a stated mapping](import-by-a-stated-mapping.md) |
+| [Saved samples choose between readings](saved-samples-choose-between-readings.md) | [Import by a stated mapping](import-by-a-stated-mapping.md) |
+| [A second reading is a question](a-second-reading-is-a-question.md) | [Import by a stated mapping](import-by-a-stated-mapping.md) |

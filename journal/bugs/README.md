@@ -1,50 +1,24 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 56 are open in whole or in part, and 886 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open in whole or in part, and 937 are fixed or closed.
 
 ## Open
 
-- [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md) (loss)
-- [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md) (loss)
-- [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md) (loss)
-- [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md) (loss)
-- [Backups stay hidden once cbf88cf3 has added to an older catalog](an-old-program-passes-over-hidden-backups.md) (loss)
-- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md) (loss)
-- [Two kinds of late request can still land](two-kinds-of-late-request-remain.md) (loss)
-- [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md) (loss)
-- [A correction with respelt labels counts twice](a-respelt-correction-counts-twice.md) (wrong answer)
-- [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md) (wrong answer)
-- [A part's claim on its list of series has gaps](a-parts-claim-on-its-list-has-gaps.md) (wrong answer)
-- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
-- [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md) (wrong answer)
-- [Former placers can form a quorum](former-placers-can-form-a-quorum.md) (wrong answer)
-- [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md) (wrong answer)
-- [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md) (wrong answer)
+- [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
 - [A damaged inode of the map's folder stops a cold start](a-damaged-inode-of-the-maps-folder-stops-a-cold-start.md) (hang)
-- [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md) (hang)
-- [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
-- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md) (outage)
-- [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
-- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
-- [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md) (outage)
-- [An unlisted old root is not asked](an-unlisted-old-root-is-not-asked.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
-- [Import stops at some sound tables](import-stops-at-some-sound-tables.md) (outage)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
 - [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
-- [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md) (security)
-- [The metrics name tokens to anybody, and believe any reader](the-metrics-trust-and-tell-everybody.md) (security)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
@@ -52,7 +26,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A split on slow disks fails writes](a-split-on-slow-disks-fails-writes.md) (promise)
 - [A sudden herd delays probes](a-sudden-herd-delays-probes.md) (promise)
 - [An old disk can be kept for nothing](an-old-disk-can-be-kept-for-nothing.md) (promise)
-- [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md) (promise)
 - [Cancellation and memory have remaining gaps](cancellation-and-memory-have-remaining-gaps.md) (promise)
 - [Exports on full cores delay writes](exports-on-full-cores-delay-writes.md) (promise)
 - [One late ping keeps a slow leader](one-late-ping-keeps-a-slow-leader.md) (promise)
@@ -77,6 +50,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
 - [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
 - [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
+- [A 404 from a proxy let a night be replaced](a-404-let-a-night-be-replaced.md)
 - [A backup after the loss of all disks kept the restore from bringing anything back](a-restore-took-a-loss-for-a-deletion.md)
 - [A backup in a bucket never noted the logs at its start](backups-in-buckets-noted-no-start.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
@@ -88,6 +62,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
 - [A copied folder's root deleted the original's data](a-copys-root-reached-the-originals-nodes.md)
+- [A copy of a cluster loses its archived days](a-copy-loses-its-archived-days.md)
 - [A copy of the disks took the original's backups](a-copy-of-the-disks-took-the-backups.md)
 - [A copy that got newer disks lost its archived days](a-refreshed-copy-lost-its-archived-days.md)
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md)
@@ -116,11 +91,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A later map undoes a return to copies](a-later-map-undoes-a-return-to-copies.md)
 - [A lone period missed its saved day](a-lone-period-missed-its-saved-day.md)
 - [A lone range was taken for an offset](a-lone-range-was-taken-for-an-offset.md)
+- [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A new disk's vote outvotes the right retention](a-new-disks-vote-outvotes-the-right-retention.md)
 - [A new flag cost an old night its first steps](a-new-flag-cost-a-night-its-first-steps.md)
 - [A new manifest forgot its cluster](a-new-manifest-forgot-its-cluster.md)
+- [A part of a table is read unlike the whole](a-part-of-a-table-is-read-unlike-the-whole.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
 - [A partial restore hid a gap from --keep](a-partial-restore-hid-a-gap-from-keep.md)
 - [A power cut made an override undo a sound mend](a-power-cut-made-an-override-undo-a-sound-mend.md)
@@ -171,14 +148,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An ended history released an override's replicas](an-ended-history-released-an-overrides-replicas.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
+- [An old night of steps follows a rollback](an-old-night-of-steps-follows-a-rollback.md)
 - [An old release's record of a restore permitted a take-over](an-old-record-permitted-a-take-over.md)
 - [An older `catalog.json` hid the later backups, and `--keep` removed them](an-older-catalog-hid-later-backups.md)
 - [An older catalog forgets holders and gaps](an-older-catalog-forgets-holders.md)
+- [An older catalog forgot which copy of a cluster had taken over](an-older-catalog-forgot-which-copy-had-taken-over.md)
 - [An older log vouches for a store without a manifest](an-older-log-vouches-for-a-store-without-a-manifest.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
 - [An override gave up a running replica whose certificate had expired](an-override-gave-up-a-replica-whose-certificate-had-expired.md)
+- [An override of damage can still drop or change sound samples](an-override-of-damage-can-still-drop-sound-samples.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
 - [An override of damage dropped sound samples](an-override-of-damage-drops-sound-samples.md)
 - [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
@@ -186,10 +166,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An unreadable log with lost writes was deleted](an-unreadable-log-with-lost-writes-was-deleted.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
+- [Backups stay hidden once cbf88cf3 has added to an older catalog](an-old-program-passes-over-hidden-backups.md)
 - [Backups, nights and tables took a rollback for a deletion](nightly-jobs-took-a-rollback-for-a-deletion.md)
 - [Catching up an older catalog took the wrong backup for the latest, and missed five cases](catching-up-an-older-catalog-missed-cases.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Common sheets slipped past import's questions](common-sheets-slipped-past-the-questions.md)
+- [Cut-off founders answer for their former shard](cut-off-founders-answer-for-their-former-shard.md)
 - [Damage in a log passed for a torn write](damage-passed-for-a-torn-write.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Formatted founders with a longer log take their shard back](formatted-founders-with-a-longer-log-take-their-shard-back.md)
@@ -239,7 +221,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two disks went back in time, and only a mid or a leaf knew what they had lost](a-loss-that-only-a-leaf-knew-of.md)
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
 - [Two forecasts were offered one label](two-forecasts-were-offered-one-label.md)
+- [Two kinds of late request could still land](two-kinds-of-late-request-remain.md)
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
+- [Two old disks of an earlier pair pass for all three](two-disks-of-an-earlier-pair-pass-for-all-three.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md)
 - [Two replicas said for all where the archive is](two-replicas-spoke-for-the-whole-archive.md)
@@ -275,6 +259,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A complete query export counted an expired day for some series only](a-query-counted-an-expired-day-for-some-series.md)
 - [A correction of one column made a second series](a-correction-of-one-column-made-a-second-series.md)
+- [A correction with respelt labels counts twice](a-respelt-correction-counts-twice.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
 - [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
 - [A cut file in a bucket stayed fresh](a-cut-file-in-a-bucket-stayed-fresh.md)
@@ -297,6 +282,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A gap from before a growth was fetched only in part](an-old-gap-was-fetched-in-part.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A given-up layout came back](a-given-up-layout-came-back.md)
+- [A given-up replica vouches for an old disk](a-given-up-replica-vouches-for-an-old-disk.md)
 - [A growth ended a root's refusal](a-growth-ended-a-roots-refusal.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
@@ -305,6 +291,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
 - [A late attachment undid a deletion](a-late-attachment-undid-a-deletion.md)
+- [A limit on new series dropped sound samples](one-new-series-counted-many-times.md)
 - [A list showed a value whose samples were deleted](a-list-showed-a-value-whose-samples-were-deleted.md)
 - [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
@@ -315,6 +302,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A night whose look-back passed the retention was never refreshed](a-long-look-back-froze-every-night.md)
 - [A padded title gave a label with a space](a-padded-title-gave-a-label-with-a-space.md)
 - [A part that met no cutoff vouched for later ones that record none](a-part-that-met-no-cutoff-vouched-for-later-ones.md)
+- [A part's claim on its list of series has gaps](a-parts-claim-on-its-list-has-gaps.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)
 - [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
@@ -333,6 +321,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md)
 - [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
+- [A restarted leaf hid its record of a new shard](a-restarted-leaf-hid-its-record-of-a-new-shard.md)
 - [A restore succeeded over a damaged file](a-restore-succeeded-over-a-damaged-file.md)
 - [A restore that attached a damaged file exited with 0](an-attaching-restore-missed-damage.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
@@ -345,6 +334,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A row of units replaced the header](a-row-of-units-replaced-the-header.md)
 - [A run that found a night fresh left an older run to publish deleted readings](a-fresh-verdict-left-an-older-run-to-publish.md)
+- [A salvage of lost keys saved a value that had been refused](lost-keys-let-a-refused-value-in.md)
+- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md)
 - [A second column for the repeated hour was dropped](a-second-column-for-the-repeated-hour-was-dropped.md)
 - [A second settlement counted twice](a-second-settlement-counted-twice.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
@@ -364,6 +355,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override, deletions could get 204 and delete nothing](deletions-after-an-override-deleted-nothing.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
+- [An export of sums went in among the raw samples](an-export-of-sums-went-in-among-raw-samples.md)
 - [An id for each row made a series of each sample](a-row-id-made-a-series-of-each-sample.md)
 - [An import that stopped left wrong samples](a-stopped-import-left-wrong-samples.md)
 - [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
@@ -386,6 +378,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Bare names and years in titles merged in one run](bare-names-and-years-in-titles-merge.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
+- [Both sides of an override answer until they meet](both-sides-of-an-override-answer-until-they-meet.md)
 - [Columns of hours beside a local midnight became 24 series](hours-beside-a-local-midnight-became-series.md)
 - [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
 - [Columns of periods were timed by their position](periods-were-timed-by-position.md)
@@ -398,6 +391,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Five kinds of correction counted twice](five-kinds-of-correction-counted-twice.md)
+- [Former placers can form a quorum](former-placers-can-form-a-quorum.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Hourly meters and resumed series lacked the warning about the look-back](hourly-and-resumed-series-lacked-the-warning.md)
 - [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
@@ -410,6 +404,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
 - [Import's second repair misread plain tables](imports-second-repair-misread-plain-tables.md)
+- [Import's stated mapping had gaps](imports-stated-mapping-had-gaps.md)
+- [Meters that only titles name merge across runs](meters-in-titles-merge-across-runs.md)
 - [No override ended a root's refusal, and other roots went on answering](no-override-ended-a-roots-refusal.md)
 - [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
 - [Nothing checked a table's files](nothing-checked-a-tables-files.md)
@@ -433,9 +429,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Retired founders served from disks of version 4](retired-founders-served-from-disks-of-version-4.md)
 - [Retired placers began a second map beside the true one](retired-placers-began-a-second-map.md)
+- [Retired placers kept their old copies of the map](retired-placers-kept-their-old-copies.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
 - [Sheets lost rows, labels and digits](sheets-lost-rows-labels-and-digits.md)
+- [Some columns get a wrong role unasked](some-columns-get-a-wrong-role-unasked.md)
 - [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
@@ -446,6 +444,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The Go client stopped a write at its first refused sample](the-go-client-stopped-at-a-refused-sample.md)
 - [The Go client's days began at 00:43 if a query had no start](the-go-clients-days-began-at-odd-times.md)
 - [The manual's exports shared a folder](the-manuals-exports-shared-a-folder.md)
+- [The manual's query for a pair of senders overstated energy](the-query-for-a-pair-overstated-energy.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
 - [The numbers of panels that report in turn became readings](numbers-of-panels-became-readings.md)
@@ -514,6 +513,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A copy rested until its snapshot was dropped](a-copy-rested-until-its-snapshot-was-dropped.md)
 - [A copy's root blocked the original](a-copys-root-blocked-the-original.md)
 - [A correction needed the samples that it replaced](a-correction-needed-the-samples-that-it-replaced.md)
+- [A cut link between two sites made two placers overtake each other for as long as it lasted](a-cut-link-made-two-placers-duel.md)
 - [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
 - [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md)
 - [A damaged inode of the map stopped a cold start](a-damaged-inode-of-the-map-stopped-a-cold-start.md)
@@ -521,11 +521,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
 - [A dead founder stopped upgraded shards](a-dead-founder-stopped-upgraded-shards.md)
+- [A death just after an addition stops a shard](a-death-just-after-an-addition-stops-a-shard.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deletion freed nothing on a full XFS](a-deletion-freed-nothing-on-a-full-xfs.md)
+- [A deposed leader that is busy keeps its writers](a-deposed-leader-that-is-busy-keeps-its-writers.md)
 - [A deposed leader's cutoff refused replacements for good](a-deposed-leaders-cutoff-refused-replacements.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md)
+- [A drain can hang with its learner caught up](a-drain-can-hang-with-its-learner-caught-up.md)
 - [A drain counted one machine twice for a shard](a-drain-counted-one-machine-twice-for-a-shard.md)
 - [A drain that cannot end is accepted](a-drain-that-cannot-end-is-accepted.md)
 - [A failing bucket delayed the reads and writes of local days](a-failing-bucket-delayed-local-days.md)
@@ -549,8 +552,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
+- [A new cluster was ready before its map had moved, and two faults in turn then stopped it](a-new-cluster-was-ready-before-its-map-had-moved.md)
+- [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md)
 - [A passing read error gave up a sound file](a-passing-read-error-gave-up-a-sound-file.md)
 - [A patch just under the limit of memory stopped all backups](a-patch-just-under-the-limit-stopped-backups.md)
+- [A placer that restarted behind a cut link never became ready](a-placer-behind-a-cut-link-never-became-ready.md)
 - [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
 - [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
@@ -573,6 +579,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A shard that was down failed exports that did not read it](a-down-shard-failed-exports-that-did-not-read-it.md)
+- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md)
 - [A slow log set its node's pace](a-slow-log-set-its-nodes-pace.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A spare on a full disk exited when it was given a seat](a-spare-on-a-full-disk-exited.md)
@@ -587,6 +594,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A store from before an adoption halted its shard](a-store-from-before-an-adoption-halted-its-shard.md)
 - [A store without a branch is not taken back](a-store-without-a-branch-is-not-taken-back.md)
+- [A void move of the map failed an override](a-void-move-of-the-map-failed-an-override.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
@@ -602,6 +610,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
 - [An override waited for each placer in turn](an-override-waited-for-each-placer-in-turn.md)
 - [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md)
+- [An unlisted old root is not asked](an-unlisted-old-root-is-not-asked.md)
 - [An upgrade leaves a quiet root refusing a sound shard](an-upgrade-leaves-a-quiet-root-refusing.md)
 - [Another shard's restarts stopped an override](another-shards-restarts-stopped-an-override.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
@@ -680,11 +689,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A write that waits in a socket outlasts its token](a-write-in-a-socket-outlasts-its-token.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
 - [Clients could take more than their share](clients-can-take-or-see-more-than-their-share.md)
+- [Links without TLS trust whoever has the port](links-without-tls-trust-the-port.md)
 - [Revoked credentials could still work](revoked-credentials-can-still-work.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
 - [Strangers could pass for the operator or a node](strangers-can-pass-for-the-operator-or-a-node.md)
 - [The fixes to tokens and slots had six faults](the-security-fixes-had-six-faults.md)
 - [The manual's command could grant the empty token](the-empty-token-could-be-granted.md)
+- [The metrics named tokens to anybody, and believed any reader](the-metrics-trust-and-tell-everybody.md)
 - [Up forgot outside credentials](up-forgets-outside-credentials.md)
 
 ### Other broken promises
@@ -728,6 +739,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A frozen client kept its tasks for 10 s](a-frozen-client-kept-its-tasks.md)
 - [A frozen root kept cancelled queries for 10 s](a-frozen-root-kept-cancelled-queries.md)
 - [A gateway that lost an early 412 blocked a place for every later run](a-lost-refusal-blocked-a-place.md)
+- [A gateway's limit on the rate failed reads of archived days](a-gateways-rate-limit-failed-archived-reads.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
@@ -739,6 +751,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A lost block at an election stopped the shard](a-lost-block-at-an-election-stopped-the-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
+- [A named edit can cut a ticketed one short](a-named-edit-cuts-a-ticketed-one-short.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A parked list of labels did its work again for each frame](a-parked-list-of-labels-began-again.md)
@@ -752,6 +765,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
+- [A refill copied the store twice](a-refill-copied-the-store-twice.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
 - [A refilled store lost its branch in a crash](a-refilled-store-lost-its-branch-in-a-crash.md)
@@ -769,6 +783,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md)
 - [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
 - [A root that was partly cut off told plain clients that sound shards were missing](a-cut-off-root-told-plain-clients-that-shards-were-missing.md)
+- [A row of facts was taken for the header](a-row-of-facts-was-taken-for-the-header.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A seat that was out stayed empty](a-seat-that-was-out-stayed-empty.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
@@ -787,20 +802,24 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that throttled failed reads of archived days](a-throttling-store-failed-archived-reads.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
+- [A store that wants equal parts refused a table's copy of a night](equal-parts-refused-a-tables-copy.md)
 - [A table could not regain a lost file](a-table-could-not-regain-a-lost-file.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A task's message kept its polls out](a-tasks-message-kept-its-polls-out.md)
 - [A thawed root overrides a whole shard](a-thawed-root-overrides-a-whole-shard.md)
+- [A ticket comes before the refusals that only a leader makes](a-ticket-comes-before-a-leaders-refusal.md)
 - [A time of day like 001500 could not be imported](six-digits-were-no-time-of-day.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A voter emptied its disk on an old release](a-voter-emptied-its-disk-on-an-old-release.md)
 - [A whole object was refused as the answer to a range that covers it](a-whole-object-for-a-whole-range-was-refused.md)
+- [A wide table took quadratic time](a-wide-table-took-quadratic-time.md)
 - [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
 - [A year cost three times its twelve months](a-year-cost-three-times-its-months.md)
+- [Admin commands side by side starved](admin-commands-side-by-side-starved.md)
 - [After a loss, `--overwrite` was needed again and again](overwrite-once-was-not-once.md)
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
@@ -823,6 +842,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
 - [An overtaken and killed job left files in a table](an-overtaken-job-left-files-in-a-table.md)
 - [An unfinished `native` export of the first two releases could not be resumed](an-old-native-checkpoint-matched-no-flags.md)
+- [An upgrade keeps needless copies](an-upgrade-keeps-needless-copies.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
@@ -847,6 +867,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Ids like 2104-01 were taken for dates](ids-were-taken-for-dates.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
 - [Import made 24 requests for each object, and ignored --retry-for in buckets](import-asked-24-times-for-each-object.md)
+- [Import stops at some sound tables](import-stops-at-some-sound-tables.md)
 - [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
 - [Lists dropped an override's warning](lists-dropped-an-overrides-warning.md)
@@ -892,7 +913,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
 - [Sound tables stop if their numbers look like hours or periods](numbers-that-look-like-hours-or-periods.md)
+- [Spares that were switched off stopped `backup --keep`](switched-off-spares-stopped-keep.md)
 - [Sparse or slow readings seemed to be devices that take turns](sparse-readings-seemed-to-take-turns.md)
+- [The disabled key of one old file stopped all backups](a-disabled-key-stopped-all-backups.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
 - [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
 - [The logs of `up` grew for ever](the-logs-of-up-grew-for-ever.md)
@@ -950,6 +973,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
 - [A test took any answer for a saved draft](a-test-took-any-answer-for-a-saved-draft.md)
 - [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
+- [An expected failure passed by chance](an-expected-failure-passed-by-chance.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Mutants were caught by chance](mutants-were-caught-by-chance.md)
 - [Tests depended on the machine's speed and on the hour](tests-depended-on-the-machines-speed-and-the-hour.md)
