@@ -80,9 +80,7 @@ func Serve(t testing.TB, options Options) *Server {
 		Topology: topology.Hold(&topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards}),
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 	}, s.Open)
-	mux.HandleFunc("GET "+result.LineagePath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(result.Lineage{Now: time.Now().UnixMilli()}) // it keeps no logs
-	})
+	RegisterLineage(mux)
 	var handlers sync.WaitGroup // Close does not wait for one whose connection was hijacked
 	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handlers.Add(1)
@@ -110,6 +108,13 @@ func Serve(t testing.TB, options Options) *Server {
 		}
 	})
 	return s
+}
+
+// RegisterLineage adds the route by which a root says that it keeps no logs, and so has no history to lose.
+func RegisterLineage(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+result.LineagePath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(result.Lineage{Now: time.Now().UnixMilli()})
+	})
 }
 
 type source struct {

@@ -129,6 +129,7 @@ func (w *world) startServers(options apitest.Options) {
 		}
 		s.tree = apitest.New(own)
 		holder := topology.Hold(cluster)
+		apitest.RegisterLineage(s.mux)
 		endpoints.RegisterOpener(s.mux, endpoints.Config{Topology: holder, Ledger: s.tree.Ledger, Log: log}, s.tree.Open)
 		s.config = task.Config{
 			Open: s.tree.Open, Topology: holder, Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,

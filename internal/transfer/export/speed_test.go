@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	endpoints "kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -66,6 +67,7 @@ func serveReplay(b *testing.B) (url string, samples int) {
 
 	mux := http.NewServeMux()
 	config := endpoints.Config{Topology: topology.Hold(&topology.Topology{Shards: 1}), Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
+	apitest.RegisterLineage(mux)
 	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Query, _ query.Client) (backend.Source, error) {
 		return &replay{ctx, frames}, nil
 	})
