@@ -20,7 +20,7 @@ Each was seen once, on real processes.
 Earlier long runs had 12 failures in 97,000 schedules of healing and growth, and one more that lost a write after the map had gone back. Their traces are gone, and their seeds now name other schedules, so those very runs cannot be explained.
 Instead we made the simulations [replay exactly](../simulations-that-replay.md), ran them again, and read every failure. "Often" means `-often putMapBack`, with which the map goes back several times in every schedule.
 
-These are the failures, and the schedules that ran. We wanted 100,000 of each kind, which takes about 30 core-hours, and had the CPU for 57,900 in all.
+These are the failures, and the schedules that ran. We wanted 100,000 of each kind, which takes about 30 core-hours, and had the CPU for 60,650 in all.
 [The manual](../../docs/replication.md#checking-it) has the commands. Seeds from 100,000 on are unused, but for those from 1,000,000 to 1,030,000.
 
 | Code | Healing | Growth | Healing, often | Growth, often | One shard |
@@ -28,6 +28,7 @@ These are the failures, and the schedules that ran. We wanted 100,000 of each ki
 | 94bc2de8, on the ordinary runtime | 0 of 6,850 | 1 of 6,850 | Not run | Not run | Not run |
 | 5ffbccf2, before the fixes | 0 of 4,850 | 1 of 7,950 | 6 of 2,450 | 1 of 4,500 | Not run |
 | Three later commits, with most of them | 2 of 6,700 | 1 of 11,050 | 2 of 3,950 | 0 of 2,750 | 0 of 1,650 |
+| a32480fe, with all of them | 0 of 1,000 | 0 of 1,750 | Not run | Not run | 0 of 750 |
 
 | Seeds | How it ended | Cause | Outcome |
 |---|---|---|---|
