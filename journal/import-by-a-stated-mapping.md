@@ -84,4 +84,6 @@ Speed was measured on four cores of a busy machine, in turn with 94bc2de8, three
 
 A status under `site` becomes a site, and an id with changing decimals under an unknown name becomes a reading. Without `--replace`, `F1` is another series than `f1`. A wrong `--tz` in a correction can overwrite the wrong hours.
 
-An export of computed values is known by its manifest, or by a new field in the trailer of a `native` or `arrow` pipe. NDJSON's trailer was left alone, because users compare that line with the one that `sluice reference` prints. So NDJSON without a manifest passes for raw samples, as does a response saved from the HTTP API.
+An export of computed values is known by its manifest, or by a new field in the trailer of a `native` or `arrow` pipe. NDJSON's trailer was left alone, because users compare that line with the one that `sluice reference` prints. So piped NDJSON passes for raw samples, as do a file that has lost its manifest and a response saved from the HTTP API.
+
+An independent tester (a model) then found [more cases of four kinds](bugs/imports-stated-mapping-had-gaps.md). Most were spellings and omissions, to which the rule had not yet been applied. The counts above are from before those fixes, which moved four more tables to a printed command.

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,7 +33,7 @@ func (j *importJob) checkSpellings(ctx context.Context) error {
 			continue
 		}
 		// Earlier releases saved each header as it is written, so that spelling is too likely to pass over.
-		if at := slices.IndexFunc(spellings, func(s mapping.Spelling) bool { return s.IsHeaders }); at >= 0 {
+		if at := slices.IndexFunc(spellings, func(s mapping.Spelling) bool { return s.IsHeaders && !s.FromFile }); at >= 0 {
 			return j.askAboutSpelling(spellings[at], "the cluster cannot be read to find out whether it has that spelling")
 		}
 		break
@@ -41,6 +42,33 @@ func (j *importJob) checkSpellings(ctx context.Context) error {
 }
 
 func (j *importJob) lookForSpellings(ctx context.Context, spellings []mapping.Spelling) error {
+	for len(spellings) > 0 {
+		at, key, err := j.findSpelling(ctx, spellings)
+		if err != nil || at < 0 {
+			return err
+		}
+		// A job that has long saved Meter goes on, although another feed has meter.
+		found, own := spellings[at], spellings[at]
+		if own.Value == "" {
+			own.Label = own.Own
+		} else {
+			own.Value = own.Own
+		}
+		if !found.IsHeaders {
+			if at, _, err = j.findSpelling(ctx, []mapping.Spelling{own}); err != nil {
+				return err
+			}
+		}
+		if found.IsHeaders || at < 0 {
+			return j.askAboutSpelling(found, fmt.Sprintf("the cluster has that spelling, in %.300v", key))
+		}
+		spellings = slices.DeleteFunc(slices.Clone(spellings), func(s mapping.Spelling) bool { return s == found })
+	}
+	return nil
+}
+
+// findSpelling returns the index of a spelling that some saved series has, and that series. The index is -1 if there is none.
+func (j *importJob) findSpelling(ctx context.Context, spellings []mapping.Spelling) (at int, in series.Key, _ error) {
 	query := fetch.Query{Written: true, Start: series.MinTime, End: series.MaxTime}
 	for _, s := range spellings {
 		matcher := `!=""`
@@ -49,12 +77,17 @@ func (j *importJob) lookForSpellings(ctx context.Context, spellings []mapping.Sp
 		}
 		query.Match = append(query.Match, "{"+series.QuoteName(s.Label)+matcher+"}")
 	}
-	return j.listSaved(ctx, query, func(key series.Key) error {
-		at := slices.IndexFunc(spellings, func(s mapping.Spelling) bool {
-			return key.Get(s.Label) != nil && (s.Value == "" || string(key.Get(s.Label)) == s.Value)
-		})
-		return j.askAboutSpelling(spellings[max(at, 0)], fmt.Sprintf("the cluster has that spelling, in %.300v", key))
+	errFound := errors.New("found")
+	err := j.listSaved(ctx, query, func(key series.Key) error {
+		in = slices.Clone(key)
+		return errFound
 	})
+	if !errors.Is(err, errFound) {
+		return -1, nil, err
+	}
+	return slices.IndexFunc(spellings, func(s mapping.Spelling) bool {
+		return in.Get(s.Label) != nil && (s.Value == "" || string(in.Get(s.Label)) == s.Value)
+	}), in, nil
 }
 
 func (j *importJob) askAboutSpelling(s mapping.Spelling, cause string) error {

@@ -86,7 +86,7 @@ func (j *importJob) spoolRows(ctx context.Context, in *input, r *files.Reader) e
 		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
-		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || j.isTrial {
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil || j.isTrial && len(samples.List) > 0 {
 			return err
 		}
 	}

@@ -6,9 +6,9 @@
 
 **How it showed.** Each import exited with 0, and the faults were of four kinds.
 
-- **Something was left out for its name alone.** A column `utc_offset` or a text column `load` that flags omitted, a folder `period=peak`, a stated `day` or `minute` that no other part needed, and a skipped row `Meter 13` under the header. Series merged, or samples moved.
+- **Something was left out for its name alone.** A column `utc_offset` or a text column `load` that flags omitted, a folder `period=peak`, a stated `day` or `minute` that no other part needed, and a skipped row `Meter 13` under the header or below a block without readings. Series merged, or samples moved.
 - **A name depended on something else.** A correction with only `T` took the role of `t`. `P_AVG` was saved as `p_avg` until the header got a column in lower case. `--new-series` waived the check of `Meter` against `meter`.
-- **A spelling was learnt from the whole table, and its correction could not show it.** `15` meant 00:15 only beside `1430`. Periods were numbered by the clock only beside a second `HE2`. A lone row of autumn's repeated hour was placed by its neighbours. With `--replace`, each overwrote the wrong sample.
+- **A spelling was learnt from the whole table, and its correction could not show it.** `15` meant 00:15 only beside `1430`, and a column `30` meant minutes only beside `1440`. Periods were numbered by the clock only beside a second `HE2`. A lone row of autumn's repeated hour was placed by its neighbours. With `--replace`, each overwrote the wrong sample.
 - **The guesses were poor.** No printed command took `START TIME` for the time beside `END TIME`, and a draft ignored the offset in a header.
 
 **Cause.** The rule had been applied to the roles of columns, and not to omissions, names and spellings.
@@ -17,4 +17,4 @@
 
 **Test.** The last cases of each file in `internal/cli/testdata/import`, `TestAMappingFileDecidesEveryRole` in `internal/importer/mapping`, `TestTheOrderOfRowsSettlesTheRepeatedHour` in `internal/importer`, and `TestAHeaderKeepsTheSpellingThatTheClusterHas` in `internal/dev/e2e/planners`.
 
-**Cost.** Three more kinds of table need a flag. Without a mapping, a correction of a comma-separated file with decimal commas still reads a lone `1.250` as 1.25.
+**Cost.** Three more kinds of table need a flag. Without a mapping, a correction of a comma-separated file with decimal commas still reads a lone `1.250` as 1.25. Under `--skip-untimed`, a footer that names the meter is not compared between files.

@@ -65,7 +65,7 @@ func NewDraft(source table.Source, stated, guessed Options) (Draft, error) {
 		} else if _, isDropped := stated.Labels[c.header]; !isDropped && f.Labels[c.header] == "" {
 			delete(f.Labels, c.header)
 		}
-		if !sure[c.index] {
+		if isRespelt := c.name != c.header && strings.EqualFold(c.name, c.header) && !c.words.isValue(); !sure[c.index] || isRespelt && !stated.FromFile {
 			role = guessMark + " " + role
 		}
 		f.Columns = append(f.Columns, columnRole{c.header, role})

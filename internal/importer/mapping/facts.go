@@ -31,6 +31,9 @@ type Spelling struct {
 	Label, Value string
 	// IsHeaders says that the header spells it so, and earlier releases therefore did.
 	IsHeaders bool
+	// Own is the name as it is saved now, and FromFile says that a mapping file spells it.
+	Own      string
+	FromFile bool
 }
 
 // Facts describes the table.
@@ -67,15 +70,15 @@ func (r *Reader) Facts() Facts {
 }
 
 // otherSpellings has the headers that are saved in another letter case. It also has the lower case of any name
-// in capitals, which a header that was all in capitals would have given. isNamed says that a label names the series.
+// that an import without flags may have saved so. isNamed says that a label names the series.
 func (l *layout) otherSpellings(isNamed bool) map[Spelling][]string {
 	asHeader, inLowerCase := make(map[*column]string), make(map[*column]string)
 	for _, c := range l.namedColumns() {
 		switch lower := strings.ToLower(c.header); {
-		case l.FromFile, c.role == Reading && isNamed && !l.namesColumns:
+		case c.role == Reading && isNamed && !l.namesColumns:
 		case c.name != c.header:
 			asHeader[c] = c.header
-		case !c.stated && !c.folder && c.header != lower && c.header == strings.ToUpper(c.header):
+		case !c.folder && c.header != lower && (c.isReserved() || c.header == strings.ToUpper(c.header)):
 			inLowerCase[c] = lower
 		}
 	}
@@ -83,7 +86,7 @@ func (l *layout) otherSpellings(isNamed bool) map[Spelling][]string {
 	for _, names := range []map[*column]string{asHeader, inLowerCase} {
 		flags := l.respellingFlags(names)
 		for c, name := range names {
-			s := Spelling{Name: name, Label: metricName, Value: name, IsHeaders: name == c.header}
+			s := Spelling{Name: name, Label: metricName, Value: name, IsHeaders: name == c.header, Own: c.name, FromFile: l.FromFile}
 			if c.role.isLabel() {
 				s.Label, s.Value = name, ""
 			} else if isNamed {

@@ -45,7 +45,7 @@ func TestATitlesPatternTakesLabelsOrRefuses(t *testing.T) {
 		{"Substation {substation}", nil, nil},
 		{"Substation {substation}", []string{"Substation North", "Forecast"}, nil},
 	} {
-		got, err := newTitle(test.lines, Options{Title: test.pattern})
+		got, err := newTitle(test.lines, len(test.lines), Options{Title: test.pattern})
 		if (err != nil) != (test.want == nil) || !maps.Equal(got.labels, test.want) {
 			t.Errorf("%q under %q gives %v, %v", test.lines, test.pattern, got.labels, err)
 		}
@@ -54,6 +54,7 @@ func TestATitlesPatternTakesLabelsOrRefuses(t *testing.T) {
 
 func TestAMappingFileDecidesEveryRole(t *testing.T) {
 	const calendar = `{"Jahr": "year", "Monat": "month", "Tag": "day", "h": "hour", "m": "minute", "P": "reading kw"}`
+	const blocks = `{"kw": "reading"}, "title": "Meter {meter}, *", "skip_untimed": true`
 	const two = `{"t": "time", "Nr": "label meter", "P": "reading", "Q": "reading"}, "labels": {"__name__": "load"}`
 	for _, test := range []struct{ columns, table, want string }{
 		{calendar, "P,m,h,Tag,Monat,Jahr|7,30,6,14,5,2027", `{__name__="kw"} 2027-05-14T04:30:00Z 7`},
@@ -68,6 +69,8 @@ func TestAMappingFileDecidesEveryRole(t *testing.T) {
 		{`{"T": "reading temp", "t": "reading tonnes"}`, "time,T|2027-05-14 06:00,7", `{__name__="temp"} 2027-05-14T04:00:00Z 7`},
 		{`{"MW": "reading", "mW": "reading"}`, "time,mw|2027-05-14 06:00,7", "!either of two"},
 		{`{"*": "reading"}, "labels": {"__name__": "load"}`, "time,P|2027-05-14 06:00,7", `{__name__="load",column="P"} 2027-05-14T04:00:00Z 7`},
+		{blocks, "Meter A, May|time,kw|2027-05-14 06:00,|Meter B, May|time,kw|2027-05-14 07:00,7", "!stands between rows"},
+		{blocks, "Meter A, May|time,kw|Meter B, May|time,kw|2027-05-14 07:00,7", "!does not match"},
 		{`{"P": "reading", "Q": "reading P"}`, "time,P,Q|2027-05-14 06:00,7,8", "!would both be saved"},
 	} {
 		o, err := ParseFile([]byte(`{"zone": "Europe/Oslo", "columns": ` + test.columns + "}"))

@@ -47,7 +47,7 @@ func newLayout(schema table.Schema, first head, isWhole bool, o Options) (l *lay
 		return nil, err
 	}
 	l.IntervalEnd = l.IntervalEnd && !l.PeriodsByClock // a period is read as its start
-	if l.title, err = newTitle(l.titleLines(first), o); err != nil {
+	if l.title, err = newTitle(l.titleLines(first), len(schema.Title), o); err != nil {
 		return nil, err
 	}
 	if err := l.checkRoles(first, isWhole); err != nil {

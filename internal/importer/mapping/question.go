@@ -107,7 +107,7 @@ func (l *layout) possibleRoles(c *column, mayBeClock bool) []Role {
 }
 
 func (l *layout) rolesByType(c *column, mayBeClock bool) []Role {
-	mayRefine := len(c.sample) > 0 && l.mayTellTime(c)
+	mayRefine := l.mayTellTime(c)
 	switch kind := c.content(); {
 	case mayBeClock:
 		return []Role{Clock, Reading, Drop}

@@ -38,9 +38,9 @@ type Reader struct {
 	firstUntimed error
 	// unproven has the presumed readings that no row so far has borne out.
 	unproven []variety
-	// heading is the last skipped row, if it follows readings and may say whose the next ones are.
-	heading     *skippedRow
-	hasReadings bool
+	// heading is the first skipped row that follows one with a time, and so may say whose the next ones are.
+	heading      *skippedRow
+	hasTimedRows bool
 }
 
 // A blockJob maps one block.

@@ -146,6 +146,8 @@ func (l *layout) objection(c *column, first head) string {
 		why = "which may be a label or not"
 	case c.presumed && !c.most(cell.IsNumber), isOmitted && c.words.endsIn(unitNames) && c.content() == text && !l.states(Role.isLabel):
 		why = "and its name gives it no role"
+	case c.role == Reading && hasDigit(c.header) && cell.IsTime(c.header) && (!cell.IsNumber(c.header) || len(c.header) == len("20270501")):
+		why = "and is named like a date; for the readings of a date, give the table a row for each"
 	case c.presumed && c.role == Reading && c.mayHoldTimes() && (!isDayNumber(c.sample[0]) || saysWhen(c.header)):
 		why = "which may be a time"
 	case c.presumed && c.role == Drop && !varietyOf(c, first).showsReadings():
@@ -172,6 +174,8 @@ func saysWhen(header string) bool {
 // mayTellTime reports whether a column's cells could refine the time that the columns of times give.
 func (l *layout) mayTellTime(c *column) bool {
 	switch c.content() {
+	case empty:
+		return false
 	case clock:
 		return l.times.mayTakeClock()
 	case date, dateTime:

@@ -221,10 +221,14 @@ func (c *column) isIndex() bool {
 // defaultName spells a name that the user has not stated. A reserved name gets lower case, so that Meter and meter
 // are one label. So does every name of a header in capitals, which is how databases write any name.
 func (l *layout) defaultName(c *column) string {
-	if c.words.isLabel() || c.words.isValue() || c.words.is(unitNames) || l.inCapitals && !c.folder {
+	if c.isReserved() || l.inCapitals && !c.folder {
 		return strings.ToLower(c.header)
 	}
 	return c.header
+}
+
+func (c *column) isReserved() bool {
+	return c.words.isLabel() || c.words.isValue() || c.words.is(unitNames)
 }
 
 // nameColumns gives the labels and readings their names, which must differ.

@@ -42,6 +42,8 @@ type Samples struct {
 	firstUntimed error
 	// skipped has the Untimed rows.
 	skipped []skippedRow
+	// firstTimed and lastTimed are the lines of rows with a time, or 0 if there is none.
+	firstTimed, lastTimed int64
 }
 
 // Counts say what was met in some rows.
@@ -130,6 +132,7 @@ func (m *mapper) mapRow(row int) error {
 	case timeErr != nil && !cell.IsAmbiguity(timeErr):
 		return timeErr
 	}
+	m.out.firstTimed, m.out.lastTimed = cmp.Or(m.out.firstTimed, m.batch.Lines[row]), m.batch.Lines[row]
 	if err := m.checkGuards(m.guards, row); err != nil {
 		return err
 	}

@@ -41,21 +41,26 @@ type slotName struct {
 	clock *cell.Time
 	// digits are those of any other number, and minutes those after its point, as in 00.30.
 	digits, minutes string
+	// isRange says that an end follows, as in 0030-0100.
+	isRange bool
 }
 
 var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
 	const clock = `\d\d?:\d\d(?::\d\d)?(?: ?[ap]m\b)?`
 	return regexp.MustCompile(`(?i)^(\D*)(` + clock + `(?: ?[-–] ?` + clock + `)?)(\D*)$`)
 }), sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d))?(?: ?[-–] ?\d{1,4})?(\D*)$`)
+	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d))?( ?[-–] ?\d{1,4})?(\D*)$`)
 })
+
+var dottedHalf = regexp.MustCompile(`(?i)\b([ap])\. ?m\.`)
 
 func slotNameOf(c *column) (_ slotName, ok bool) {
 	if c.unnamed || c.folder || c.twinOf != nil || !hasDigit(c.header) {
 		return slotName{}, false
 	}
-	stem, clock := "", strings.Replace(c.header, "-", " - ", 1) // in a name, no offset follows a dash
-	if m := clockInName().FindStringSubmatch(c.header); m != nil && !cell.IsClock(clock) {
+	header := dottedHalf.ReplaceAllString(c.header, "${1}m")
+	stem, clock := "", strings.Replace(header, "-", " - ", 1) // in a name, no offset follows a dash
+	if m := clockInName().FindStringSubmatch(header); m != nil && !cell.IsClock(clock) {
 		stem, clock = m[1]+" "+m[3], strings.Replace(m[2], "-", " - ", 1)
 	}
 	if cell.IsClock(clock) {
@@ -66,7 +71,7 @@ func slotNameOf(c *column) (_ slotName, ok bool) {
 	if m == nil {
 		return slotName{}, false
 	}
-	return slotName{stem: nameOf(m[1]+" "+m[4]).joined() + "#", digits: m[2], minutes: m[3]}, true
+	return slotName{stem: nameOf(m[1]+" "+m[5]).joined() + "#", digits: m[2], minutes: m[3], isRange: m[4] != ""}, true
 }
 
 // stemOf returns "" for a column that can be no slot.
@@ -153,7 +158,7 @@ func (l *layout) placeSlots() error {
 		n, _ := slotNameOf(c)
 		names = append(names, n)
 	}
-	if names[0].clock == nil && l.Period != 0 {
+	if names[0].clock == nil && !names[0].isRange && l.Period != 0 {
 		return l.numberPeriods(names)
 	}
 	arePacked := l.ClockDigits != 0 || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) > 2 })
@@ -218,6 +223,22 @@ func (l *layout) checkSlotOrder() error {
 func (l *layout) numberPeriods(names []slotName) error {
 	most, length := int(25*time.Hour/l.Period), max(int(l.Period/time.Minute), 1)
 	_, greatest := numberBounds(names)
+	// A correction may have only small numbers, so a statement must show that the feed's are no periods.
+	greatestStated := 0
+	for _, s := range l.Columns {
+		if n, ok := slotNameOf(&column{header: s.Header}); ok && s.Role == Clock {
+			greatestStated = max(greatestStated, n.number())
+		}
+	}
+	isSmall := func(n slotName) bool { return n.number() <= most && len(n.digits+n.minutes) < len("0030") }
+	if at := slices.IndexFunc(names, isSmall); at >= 0 && greatest > most && greatestStated <= most && l.ClockDigits == 0 {
+		last := l.values[slices.IndexFunc(names, func(n slotName) bool { return n.number() == greatest })]
+		return &Question{
+			Reason:  fmt.Sprintf("only a column like %s shows that %s is a time of day, and not the number of a period", list(last), list(l.values[at])),
+			Choices: []Choice{{"all of them as times of day", headerFlags(clockFlag, last)}},
+		}
+	}
+	greatest = max(greatest, greatestStated)
 	isOnStep := func(minutes int) bool { return minutes%length == 0 && minutes <= 25*60 }
 	areTimes := l.ClockDigits != 0 || greatest > most || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) == 4 })
 	arePacked := areTimes && !slices.ContainsFunc(names, func(n slotName) bool { minutes, ok := n.packedMinutes(); return !ok || !isOnStep(minutes) })

@@ -225,7 +225,9 @@ func (l *layout) possibleTimes() []*column {
 
 func (l *layout) askForTime(reason string) error {
 	q := &Question{Reason: reason, Hint: draftHint}
-	for _, c := range l.possibleTimes() {
+	// A sheet with a column for each meter may have the word meter in its corner, above the dates.
+	corner := filter(l.free(), func(c *column) bool { return c.index == 0 && c.words.isLabel() && c.mayHoldTimes() })
+	for _, c := range append(l.possibleTimes(), corner...) {
 		if placeholderOf(c) != 0 {
 			continue
 		}

@@ -32,13 +32,13 @@ var unitSpelling = regexp.MustCompile(`(?i)^[(\[]?([kmg]?(w|va|var)h?|[km]?[va]|
 	`units?|local|(utc|gmt)?[-+]\d[\d:]*|utc|gmt|(?-i:[A-Z]{1,2}[ESD]T)|[ymdhst:./ -]*(yy|hh)[ymdhst:./ -]*)[)\]]?$`)
 
 // titleLines returns the lines above the header, and the rows that will be skipped between it and the first time.
-// A row of units is left out, since it says what the readings are, and not whose.
+// A row of units is left out, since it says what the readings are, and not whose, unless nothing else names them.
 func (l *layout) titleLines(first head) []string {
 	lines := slices.Clone(l.schema.Title)
 	if !l.SkipUntimed || len(first) == 0 || len(l.times.all()) == 0 {
 		return lines
 	}
-	batch := first[0]
+	batch, isUnnamed := first[0], len(l.values) == 1 && l.values[0].words.isValue() && l.Labels[metricName] == ""
 	for row := range batch.Lines {
 		if text := batch.Columns[l.times.all()[0].index].Text(row); cell.IsTime(text) || cell.IsNumber(text) || isSpeltAsRange(text) {
 			return lines
@@ -49,24 +49,27 @@ func (l *layout) titleLines(first head) []string {
 				cells = append(cells, text)
 			}
 		}
-		if slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
+		if isUnnamed || slices.ContainsFunc(cells, func(text string) bool { return !unitSpelling.MatchString(text) }) {
 			lines = append(lines, strings.Join(cells, ", "))
 		}
 	}
 	return l.schema.Title // no row has a time, which is the error to report
 }
 
-func newTitle(lines []string, o Options) (title, error) {
+// newTitle takes the lines of titleLines, of which so many stand above the header. A wildcard covers only those, since a
+// line below the header may begin another thing's block.
+func newTitle(lines []string, above int, o Options) (title, error) {
 	t := title{text: strings.ToValidUTF8(strings.Join(lines, lineBreak), "?")}
 	_, t.settled = o.Labels[TitleLabel]
-	if o.Title == "" {
+	if t.settled = t.settled || o.Title == anyText; o.Title == "" || o.Title == anyText {
 		return t, nil
 	}
 	pattern, names, err := parseTitlePattern(o.Title)
 	if err != nil {
 		return t, err
 	}
-	match := pattern.FindStringSubmatch(strings.ToValidUTF8(strings.Join(lines, "\n"), "?"))
+	text := strings.Join(slices.Concat([]string{strings.Join(lines[:above], "\n")}, lines[above:]), "\r")
+	match := pattern.FindStringSubmatch(strings.ToValidUTF8(strings.TrimPrefix(text, "\r"), "?"))
 	if match == nil && (t.text != "" || names != nil) {
 		return t, fmt.Errorf("the title %.200q does not match the mapping's %.200q", t.text, o.Title)
 	}
@@ -86,17 +89,17 @@ func parseTitlePattern(text string) (_ *regexp.Regexp, names []string, _ error) 
 	for _, part := range titlePatternPart.FindAllString(text, -1) {
 		switch {
 		case part == anyText:
-			pattern.WriteString(".*")
+			pattern.WriteString(`[^\r]*`)
 		case part == "{" || part == `\`:
 			return nil, nil, fmt.Errorf(`the pattern %.200q has a lone %s; write \ before it`, text, part)
 		case part[0] == '{':
-			pattern.WriteString(`(\S[^\n]*?)`)
+			pattern.WriteString(`(\S[^\n\r]*?)`)
 			names = append(names, part[1:len(part)-1])
 		default:
-			pattern.WriteString(strings.ReplaceAll(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)), lineBreak, `(?:`+lineBreak+`|\n)`))
+			pattern.WriteString(strings.ReplaceAll(regexp.QuoteMeta(strings.TrimPrefix(part, `\`)), lineBreak, `(?:`+lineBreak+`|[\n\r])`))
 		}
 	}
-	compiled, err := regexp.Compile("(?is)^" + pattern.String() + "$")
+	compiled, err := regexp.Compile("(?i)^" + pattern.String() + "$")
 	return compiled, names, err
 }
 

@@ -79,27 +79,18 @@ func (r *Reader) checkHeadings(samples *Samples) error {
 	if r.layout.drops(TitleLabel) || r.layout.Title == anyText {
 		return nil
 	}
-	skipped := samples.skipped
-	for _, s := range samples.List {
-		if len(skipped) == 0 && r.heading == nil {
-			break
-		}
-		for ; len(skipped) > 0 && skipped[0].line < s.Line; skipped = skipped[1:] {
-			if r.hasReadings && r.heading == nil {
-				r.heading = &skipped[0]
-			}
-		}
-		if r.hasReadings = true; r.heading != nil {
-			return &Question{
-				Reason: fmt.Sprintf("%s: %.60q stands between rows of readings, and may say whose the next ones are; "+
-					"if so, put that in a column, or import each part with its own --label", Place("", r.heading.line, r.IsCSV()), r.heading.text),
-				Choices: []Choice{{"such lines say nothing about the readings", []string{dropFlag, TitleLabel}}},
-			}
+	for _, row := range samples.skipped {
+		if r.heading == nil && (r.hasTimedRows || samples.firstTimed != 0 && samples.firstTimed < row.line) {
+			r.heading = &row
 		}
 	}
-	r.hasReadings = r.hasReadings || len(samples.List) > 0
-	if len(skipped) > 0 && r.hasReadings && r.heading == nil {
-		r.heading = &skipped[0]
+	r.hasTimedRows = r.hasTimedRows || samples.firstTimed != 0
+	if r.heading == nil || samples.lastTimed < r.heading.line {
+		return nil
 	}
-	return nil
+	return &Question{
+		Reason: fmt.Sprintf("%s: %.60q stands between rows of readings, and may say whose the next ones are; "+
+			"if so, put that in a column, or import each part with its own --label", Place("", r.heading.line, r.IsCSV()), r.heading.text),
+		Choices: []Choice{{"such lines say nothing about the readings", []string{dropFlag, TitleLabel}}},
+	}
 }

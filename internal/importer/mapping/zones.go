@@ -28,6 +28,9 @@ func (l *layout) findZone() {
 			t.needsZone = askForZone(fmt.Sprintf("the times name no zone, and the header %s may name one", list(c)), c.header)
 		}
 	}
+	if l.Zone == nil && l.slots != nil && namesOtherZone(l.values[0].header) {
+		t.needsZone = askForZone(fmt.Sprintf("the times name no zone, and the header %s seems to name one", list(l.values[0])), l.values[0].header)
+	}
 	if l.Zone == nil && t.needsZone == nil && namesOtherZone(l.title.text) {
 		t.needsZone = askForZone(fmt.Sprintf("the times name no zone, and the title %.80q seems to name one", l.title.text), l.title.text)
 	}

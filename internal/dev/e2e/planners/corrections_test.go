@@ -95,7 +95,9 @@ func TestAHeaderKeepsTheSpellingThatTheClusterHas(t *testing.T) {
 	t.Parallel()
 	c, user := up(t, 1), importer{T: t}
 	c.Sluice("import", "--label-column=Meter", "--value-column=kW", sheet(t, "Time,Meter,kW|T1,m,1.5")).Succeeded()
-	for _, flags := range []string{"", "--label-column meter --value-column kw", "--replace --new-series"} {
+	file := filepath.Join(t.TempDir(), "feed.json")
+	check(t, os.WriteFile(file, []byte(`{"zone": "UTC", "columns": {"Meter": "label meter", "kW": "reading kw"}}`), 0o666))
+	for _, flags := range []string{"", "--label-column meter --value-column kw", "--replace --new-series", "--mapping " + file} {
 		out, ok := user.run(fmt.Sprintf("import --server %s %s %s", c.URL, flags, sheet(t, "Time,Meter,kW|T2,m,2.5")))
 		if ok {
 			t.Fatalf("with %q, the next file makes another series", flags)
@@ -109,6 +111,9 @@ func TestAHeaderKeepsTheSpellingThatTheClusterHas(t *testing.T) {
 	c.Sluice("import", sheet(t, "TIME,P_AVG|T1,1.5")).Succeeded()
 	c.Sluice("import", sheet(t, "TIME,P_AVG,kvar|T2,2.5,3")).Exited(1, "--value-column p_avg --value-column kvar")
 	c.Sluice("import", "--respell", sheet(t, "Time,Meter,kW|T2,m,2.5")).Succeeded()
+	c.Sluice("import", "--label-column=Meter", "--value-column=kW", sheet(t, "Time,Meter,kW|T1,n,1.5")).Succeeded()
+	c.Sluice("import", sheet(t, "Time,Feeder,kw|T1,f,1.5")).Succeeded()
+	c.Sluice("import", "--label-column=Feeder", sheet(t, "Time,Feeder,kw|T2,f,2.5")).Exited(1, "--label-column feeder")
 }
 
 func TestComputedValuesStayOutOfTheRawSamples(t *testing.T) {
