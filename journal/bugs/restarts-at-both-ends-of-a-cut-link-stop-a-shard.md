@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. The likeliest is to let the third replica relay the calls of a recovery, so that each of the two hears the other's own answer. That would need no leader.
 
-**Test.** No test yet.
+**Test.** `TestReplicasRestartAtBothEndsOfACutLink` in `internal/storage/replica` is expected to fail.
