@@ -49,7 +49,7 @@ The old tests were run with a probe that saved each table and its flags. 4,745 o
 | | 25 | saves them: a lone column `12:00`, whole numbers under `meter`, a status under `site`, or a first file whose title is as wide as its header |
 
 The comparison found three silent changes that the ported tests had missed. A column `utc_offset` put the times in UTC, since its name has `utc` in it. A column `time` was lost beside `date` and `labels`. A spreadsheet's `serial_time` became a reading. Reading the old rules beside the new found a fourth: under `--label-column`, a spare id such as `account` became a reading.
-About 880 of the small tables are now `TestEachTableGivesItsSamplesOrACommandThatDoes`, which also drafts a mapping from each, and demands the same samples of that.
+About 1,300 of the small tables, the refused ones too, are now `TestEachTableGivesItsSamplesOrACommandThatDoes`, which also drafts a mapping from each, and demands the same samples of that.
 
 ## The price
 
@@ -86,4 +86,4 @@ A status under `site` becomes a site, and an id with changing decimals under an 
 
 An export of computed values is known by its manifest, or by a new field in the trailer of a `native` or `arrow` pipe. NDJSON's trailer was left alone, because users compare that line with the one that `sluice reference` prints. So piped NDJSON passes for raw samples, as do a file that has lost its manifest and a response saved from the HTTP API.
 
-An independent tester (a model) then found [more cases of four kinds](bugs/imports-stated-mapping-had-gaps.md). Most were spellings and omissions, to which the rule had not yet been applied. The counts above are from before those fixes, which moved four more tables to a printed command.
+An independent tester (a model) then found [more cases of four kinds](bugs/imports-stated-mapping-had-gaps.md). Most were spellings and omissions, to which the rule had not yet been applied. The counts above are from before those fixes, which moved a few more tables to a printed command.

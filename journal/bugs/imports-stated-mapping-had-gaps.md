@@ -11,10 +11,12 @@
 - **A spelling was learnt from the whole table, and its correction could not show it.** `15` meant 00:15 only beside `1430`, and a column `30` meant minutes only beside `1440`. Periods were numbered by the clock only beside a second `HE2`. A lone row of autumn's repeated hour was placed by its neighbours. With `--replace`, each overwrote the wrong sample.
 - **The guesses were poor.** No printed command took `START TIME` for the time beside `END TIME`, and a draft ignored the offset in a header.
 
+One fix also brought a panic at an empty column, which the tester's fuzzing found within ten minutes. Its second reading showed that the tables which 94bc2de8 refused had been left out of the new table test, and one of them, with a column for each date, had begun to go in.
+
 **Cause.** The rule had been applied to the roles of columns, and not to omissions, names and spellings.
 
 **Fix.** Cells now refuse an omission as they refuse a role. A statement never takes a column that another names exactly, and the check of letter case looks both ways. A spelling that a part could not show must be stated for the whole: `--clock-digits`, `--periods-by-clock` and `--repeated-hour rows`. A draft keeps the decimal mark and the order of dates that it has seen.
 
 **Test.** The last cases of each file in `internal/cli/testdata/import`, `TestAMappingFileDecidesEveryRole` in `internal/importer/mapping`, `TestTheOrderOfRowsSettlesTheRepeatedHour` in `internal/importer`, and `TestAHeaderKeepsTheSpellingThatTheClusterHas` in `internal/dev/e2e/planners`.
 
-**Cost.** Three more kinds of table need a flag. Without a mapping, a correction of a comma-separated file with decimal commas still reads a lone `1.250` as 1.25. Under `--skip-untimed`, a footer that names the meter is not compared between files.
+**Cost.** Three more kinds of table need a flag. Without a mapping, a correction of a comma-separated file with decimal commas still reads a lone `1.250` as 1.25. Under `--skip-untimed`, a footer that names the meter is not compared between files. A lone time of day `1899-12-31 00:00` is read as 00:00, where the whole table shows it to be 24:00.

@@ -16,7 +16,9 @@ func (l *layout) learnDash(c *column, first head) error {
 		return nil
 	}
 	cells := slices.DeleteFunc(slices.Clone(c.sample), func(text string) bool { return !isSpeltAsRange(text) })
-	ranges, offsets := fitRanges(cells), fitOffsets(cells)
+	// Beside a date, one steady time of day may be a range of any length, as the gas day 06:00-06:00 is.
+	isSteadyClock := c == l.times.clock && len(slices.Compact(slices.Clone(cells))) == 1
+	ranges, offsets := fitRanges(cells) || isSteadyClock, fitOffsets(cells)
 	switch {
 	case !slices.ContainsFunc(cells, mayEndInOffset):
 		c.ranges = true

@@ -14,6 +14,8 @@ import (
 var (
 	// timeNames may be followed by utc or gmt, and an offset. Which part of the time such a column has follows from its spelling.
 	timeNames = strings.Fields("timestamp datetime time date")
+	// numericTimeNames let numbers be the time of a table that has no other.
+	numericTimeNames = strings.Fields("t ts dt ds epoch unix")
 	// labelNames may be followed by id or name.
 	labelNames = strings.Fields("meter feeder substation site station region location customer device sensor phase " +
 		"host hostname instance job")

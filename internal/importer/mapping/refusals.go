@@ -114,8 +114,21 @@ func (l *layout) guardFor(c *column) (guard, bool) {
 		return guard{c, isFraction, "which may be an id or a reading"}, true
 	case c.role == Drop && c.words.is(remarkNames) && followsNumber:
 		return guard{c, cell.MayFollowThousands, "which may be the end of a number like 1,025.5 that lacks its quotes"}, true
+	case !c.isOmitted() || len(c.sample) > 0 || l.allLabels != nil || c == l.stale: // the first rows have shown what it holds
+	case c.presumed:
+		return guard{c, func(text string) bool { return !l.isAbsent(text) && !isFraction(text) }, "and its name gives it no role"}, true
+	default:
+		isPartOfTime := func(text string) bool {
+			return hasDigit(text) && slices.Contains([]content{clock, offset}, contentOf(text))
+		}
+		return guard{c, isPartOfTime, "which may be a part of the time"}, true
 	}
 	return guard{}, false
+}
+
+// isOmitted reports whether an unstated column is left out only because flags name others of its kind.
+func (c *column) isOmitted() bool {
+	return c.role == Drop && !c.folder && !c.isIndex() && !c.words.is(remarkNames)
 }
 
 // isFraction recognises 1.5 and 7.0, but neither 1.2.3 nor NaN.
@@ -131,7 +144,7 @@ func (l *layout) objection(c *column, first head) string {
 	if c.role == "" || len(c.sample) == 0 || c == l.allLabels || c == l.stale || l.allLabels != nil && c.role == Drop {
 		return ""
 	}
-	isOmitted := c.role == Drop && !c.folder && !c.isIndex() && !c.words.is(remarkNames)
+	isOmitted := c.isOmitted()
 	var why string
 	switch {
 	case c.role == Drop && c.isIndex() && !numbersRows(c, first):

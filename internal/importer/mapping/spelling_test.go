@@ -267,6 +267,14 @@ func TestALateRowCanOnlyRefuse(t *testing.T) {
 	}
 }
 
+func TestALateCellRefusesAnOmission(t *testing.T) {
+	var s settings
+	s.State(Reading, "kw")
+	expect(t, long("site,time,kw,x", "2027-03-02 CLOCK,1,")+"a,2027-03-03,1,north", s, field(2), "!--label-column x")
+	s.State(Label, "site")
+	expect(t, long("site,time,kw,x", "2027-03-02 CLOCK,1,")+"a,2027-03-03,1,+02:00", s, field(2), "!a part of the time")
+}
+
 // No text may crash the reader, or give a sample that the cluster would refuse for its time.
 func FuzzReader(f *testing.F) {
 	f.Add("feeder,timestamp,value\nf1,2027-01-03T10:30:00Z,230.5\n")

@@ -205,11 +205,14 @@ func withTimeRole(columns []*column, role Role) *column {
 }
 
 // takeOnlyDate is for a header that names no time. A table has one, so if the cells of all columns but one refuse to be
-// dates, that one is the time. Numbers are too easily dates by chance, so a name with a meaning rules them out.
+// dates, that one is the time. An id is too easily a Unix time by chance, as the week 2027-01 is a month, so those need a name that says so.
 func (l *layout) takeOnlyDate() error {
 	candidates := l.possibleTimes()
 	hasOthers := slices.ContainsFunc(l.free(), func(c *column) bool { return !c.folder && c.words.isTime() && c.content() != clock })
-	if len(candidates) != 1 || hasOthers || l.FromFile {
+	mayBeChance := func(c *column) bool {
+		return c.isNumeric() && !saysWhen(c.header) && !c.words.is(numericTimeNames) || c.words.endsIn([]string{"week", "quarter"})
+	}
+	if len(candidates) != 1 || hasOthers || l.FromFile || mayBeChance(candidates[0]) {
 		return l.askForTime(fmt.Sprintf("the header does not say which of the columns %s gives the time", list(l.columns...)))
 	}
 	l.times.main, candidates[0].role = candidates[0], Time
@@ -227,7 +230,9 @@ func (l *layout) askForTime(reason string) error {
 	q := &Question{Reason: reason, Hint: draftHint}
 	// A sheet with a column for each meter may have the word meter in its corner, above the dates.
 	corner := filter(l.free(), func(c *column) bool { return c.index == 0 && c.words.isLabel() && c.mayHoldTimes() })
-	for _, c := range append(l.possibleTimes(), corner...) {
+	candidates := append(l.possibleTimes(), corner...)
+	isWritten := func(c *column) bool { return !c.isNumeric() } // and so likelier
+	for _, c := range append(filter(candidates, isWritten), filter(candidates, (*column).isNumeric)...) {
 		if placeholderOf(c) != 0 {
 			continue
 		}
