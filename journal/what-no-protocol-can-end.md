@@ -47,7 +47,7 @@ With a spare, one override can give up two nodes, and one that was left running 
 After that fix, `TestRetiredMembersWithOneBadDiskFormNoQuorum` tries 1,440 ways in which four members can have missed their retirement, restarted and been cut off, with one disk old or empty. None goes on. With two old disks they do, and are then exactly a cluster after a power cut.
 A lease from the map would stop them, but clocks would then decide answers, and a cluster that was off for longer than the lease could not start.
 
-One gap in the wording remains. A former placer with an emptied disk does not know that it was one, and so its disk stays bad for that old quorum. The manual says so.
+One gap was left at first: a former placer with an emptied disk does not know that it was one, and so its disk stayed bad for that old quorum. That was [a bug too](bugs/an-emptied-former-placer-vouched-for-old-disks.md), and is fixed.
 
 ### Both sides of an override
 

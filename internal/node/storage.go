@@ -106,7 +106,7 @@ func (s *storageNode) health() (status.State, string) {
 	case replica.Blocked:
 		return status.Blocked, replica.Waiting
 	case s.placer.LacksMap():
-		return status.CatchingUp, "waits for its copy of the map, which needs a quorum of the placers"
+		return status.CatchingUp, awaitsMap
 	default:
 		return status.Ready, replica.Waiting
 	}

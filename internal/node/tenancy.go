@@ -20,6 +20,9 @@ import (
 // so that no link, stream or metric outlives the shard that it was for.
 var errMoved = errors.New("its seat changes, or its settings do")
 
+// awaitsMap is what a node says of itself while [placer.Placer.LacksMap].
+const awaitsMap = "waits for its copy of the map, which needs a quorum of the placers"
+
 // placersNote is the file in which a node remembers who keeps the map.
 const placersNote = "placers"
 
@@ -123,6 +126,8 @@ func (s spare) health() (status.State, string) {
 		return status.CatchingUp, awaited
 	case s.placer.Topology.Snapshot().Node(s.tenant.Self.Name) == nil:
 		return status.Ready, "it has been removed from the cluster"
+	case s.placer.LacksMap():
+		return status.CatchingUp, awaitsMap
 	default:
 		return status.Ready, ""
 	}

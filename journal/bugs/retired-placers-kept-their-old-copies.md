@@ -12,7 +12,7 @@ Placers that an override had left out did the same on their own disks, long afte
 **Fix.** A node whose disk still makes it a placer or a founder, and that hears of a map without it, takes part in one round before it is ready. It hears of that from its former fellows, or from the map's reply to its replica.
 The second way is for a placer that was cut off and never stopped. Its replica was ready within milliseconds of the links' return, while the placer still waited in a round for ten seconds.
 
-**What is left.** A former placer whose disk is emptied does not know that it was one, unless it is a founder, so it takes no copy. Giving every storage node a copy would cover that, for a round and a copy of the map on each of 2,400 nodes. The case still needs a second former placer on an old disk.
+**What was left.** A former placer whose disk is emptied does not know that it was one, unless it is a founder. That has [a fix of its own](an-emptied-former-placer-vouched-for-old-disks.md).
 
 **Test.** `TestRetiredPlacersThatReturnOnOldDisksInTurnFormNoQuorum` and `TestPlacersThatARebuildLeftOutFormNoQuorumOnceTheyWereReady` in `internal/storage/placer`, and `TestAnOldDiskDoesNoHarmOnceTheGivenUpNodeIsReadyAgain` in `internal/storage/replica`.
 

@@ -21,6 +21,9 @@
 //   - Only the outcome of a round may be acted on. A value that a placer has merely accepted may never be chosen, so
 //     [Placer.Accepted] and [Placer.Look] serve for plans and for display.
 //
+// A storage node whose disk does not make it a placer may have forgotten that it is or was one. So it asks the map after
+// each start, and records the answer before it is ready (witness.go).
+//
 // If several disks go back in time together, former placers can form a quorum, and the map can fork. Placers that have
 // mostly restarted therefore first ask the other nodes for a later map (canvass.go). A fork that is found stops the map
 // (fork.go), until an operator chooses a line by [Placer.Rebuild]. That also restores a map that has lost its quorum.

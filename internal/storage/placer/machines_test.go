@@ -164,6 +164,8 @@ type site struct {
 	refusing sync.Map
 	// starting holds those that do not answer the map's calls yet.
 	starting sync.Map
+	// emptied holds those whose disks count as used, so that one without a map has lost it.
+	emptied sync.Map
 	// onCall holds what a call to a node calls first.
 	onCall sync.Map
 	apart  atomic.Pointer[[]string]
@@ -191,8 +193,9 @@ func (s *site) start(t *testing.T, cluster *topology.Topology, n *topology.Node,
 		return nil
 	})
 	client := &Client{Tokens: token.NewRegistry(), Topology: topology.Hold(cluster), Network: outlet{s, n}}
+	_, isEmptied := s.emptied.Load(n.Name)
 	p, err := Open(Config{
-		Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return true }, FS: errorfs.Wrap(disk, inject),
+		Client: client, Self: n, Log: slog.New(slog.DiscardHandler), IsUnused: func() bool { return !isEmptied }, FS: errorfs.Wrap(disk, inject),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -70,6 +70,7 @@ type Placer struct {
 	// endAttempt ends the latest attempt at a round.
 	endAttempt atomic.Pointer[context.CancelCauseFunc]
 	tender     tender
+	witness    witness
 	// missed wakes searchWhenMissed.
 	missed chan struct{}
 
@@ -90,6 +91,7 @@ func Open(cfg Config) (*Placer, error) {
 	}
 	p.proposer = register.Proposer{Network: members{p}, Founders: founders(cfg.Topology.Snapshot()), Random: cfg.Random, FindRivals: p.findRivals}
 	p.tender = newTender(p)
+	p.witness.begin(p)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	wire.HandleJSON(cfg.Network, prepareCall, func(_ *topology.Node, req prepareRequest) (register.Promise, error) {
 		return members{p}.prepareHere(req.Ballot, req.Have)
@@ -134,6 +136,7 @@ func Open(cfg Config) (*Placer, error) {
 	p.local = p
 	p.mu.Unlock()
 	p.workers.Go(p.tender.run)
+	p.workers.Go(p.witness.run)
 	p.workers.Go(p.patrol)
 	p.workers.Go(p.searchWhenMissed)
 	p.workers.Go(p.scrubFiles)
@@ -274,8 +277,9 @@ type batch struct {
 // An outcome is the map as a round has left it.
 type outcome struct {
 	clustermap.Map
-	placers     []string
-	tokenDigest uint64
+	placers, former []string
+	round           register.Ballot
+	tokenDigest     uint64
 }
 
 func (p *Placer) serve(req Request) (Reply, error) {
@@ -297,7 +301,7 @@ func (p *Placer) serve(req Request) (Reply, error) {
 		return Reply{}, fault.New(fault.Unavailable, "%v", b.err).Because(fault.MapWaits)
 	}
 	reply := Reply{Origin: b.outcome.Origin, Row: b.outcome.Rows[req.Shard], Placers: b.outcome.placers}
-	reply.MayUpgrade = req.Upgrades
+	reply.Former, reply.Round, reply.MayUpgrade = b.outcome.former, b.outcome.round, req.Upgrades
 	reply.Tokens = req.Tokens.answer(b.outcome.Tokens, b.outcome.tokenDigest)
 	if b.outcome.Layout.Revision > req.Layout {
 		reply.Layout = b.outcome.Layout.Abridged(req.AddedSum)
@@ -381,7 +385,7 @@ func (p *Placer) changeInTurn(ctx context.Context, c register.Change, edit func(
 		} else if errors.As(err, new(*register.QuorumError)) {
 			p.miss()
 		}
-		if o.placers = v.Members; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
+		if o.placers, o.former, o.round = v.Members, v.Former, v.Ballot; !errors.Is(err, register.ErrOvertaken) || attempt == attempts {
 			return o, err
 		}
 		if !timing.Sleep(ctx, pauseAfter(attempt, time.Since(began), p.cfg.Random())) {

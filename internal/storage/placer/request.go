@@ -3,6 +3,7 @@ package placer
 import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
 // A Request reads a shard's row, and may change it first. Repeating one is harmless.
@@ -34,6 +35,10 @@ type Reply struct {
 	Origin  uint64
 	Row     clustermap.Row
 	Placers []string
+	// Former are the placers from which the map is still moving.
+	Former []string `json:",omitempty"`
+	// Round is the one that has served the request. Placers of release 94bc2de8 leave it out.
+	Round register.Ballot `json:",omitzero"`
 	// MayUpgrade answers Upgrades. Only placers of release 94bc2de8 ever refuse, while a query server is silent.
 	MayUpgrade bool `json:",omitzero"`
 	// Layout is set if it is later than the asker's.

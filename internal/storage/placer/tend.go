@@ -179,6 +179,9 @@ func (p *Placer) Settle(ctx context.Context) {
 
 // IsSettled reports whether the node is no placer, or one that is sure.
 func (p *Placer) IsSettled() bool {
+	if p.witness.holdsUpReadiness() {
+		return false
+	}
 	p.tender.mu.Lock()
 	defer p.tender.mu.Unlock()
 	return p.tender.isSettled
@@ -192,7 +195,7 @@ func (p *Placer) LacksMap() bool {
 	p.tender.mu.Lock()
 	defer p.tender.mu.Unlock()
 	isUnsure := !p.tender.isSettled && (promise.Memory == register.Lost || !p.tender.lacksQuorum)
-	return err == nil && (isUnsure || p.tender.isLeftOut.Load() || p.tender.awaitsFirstMove())
+	return err == nil && (isUnsure || p.tender.isLeftOut.Load() || p.tender.awaitsFirstMove() || p.witness.holdsUpReadiness())
 }
 
 // Leave prepares the map for this node's stop. If another of three placers is absent, it leaves that one out now.

@@ -11,6 +11,8 @@ type State struct {
 	Accepted Value
 	// Lost says that the disk has been empty or damaged, and that the member has accepted no value since.
 	Lost bool `json:",omitzero"`
+	// Witnessed is the highest ballot given to [Member.Witness], if the member has accepted no value since.
+	Witnessed Ballot `json:",omitzero"`
 }
 
 // ErrOvertaken refuses a value whose round is no longer the latest, or was meant for an earlier incarnation.
@@ -47,6 +49,7 @@ func (m *Member) Prepare(ballot, have Ballot) (Promise, error) {
 	}
 	state := m.state.Load()
 	p := Promise{Incarnation: m.incarnation, Promised: state.Promised, Accepted: state.Accepted, IsSure: m.isIn(state.Accepted)}
+	p.Witnessed = state.Witnessed
 	switch p.Accepted.Ballot.Compare(have) {
 	case -1:
 		p.Accepted = p.Accepted.Outline()
@@ -84,6 +87,22 @@ func (m *Member) Accept(v Value) error {
 		return ErrOvertaken
 	}
 	return m.set(State{Promised: v.Ballot, Accepted: v})
+}
+
+// Witness records that a round, which began after this incarnation did, has chosen a value whose groups lack the member.
+// Whatever its disk has forgotten can then do no harm, since it counts for no group of an earlier value.
+// It does nothing once the incarnation has accepted a value, which may be later than that round.
+func (m *Member) Witness(chosen Ballot) error {
+	m.turn <- struct{}{}
+	defer func() { <-m.turn }()
+	next := *m.state.Load()
+	if m.isIn(next.Accepted) || chosen.Compare(next.Witnessed) <= 0 {
+		return nil
+	}
+	if next.Witnessed = chosen; chosen.Compare(next.Promised) > 0 { // so any group that it joins is later, in whichever line
+		next.Promised = chosen
+	}
+	return m.set(next)
 }
 
 // Forget makes the member one with an empty disk, if it still has the value of a round.

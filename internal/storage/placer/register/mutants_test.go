@@ -35,7 +35,7 @@ func TestTestsCatchMutants(t *testing.T) {
 		"a member accepts below its promise": {simulated, "member.go",
 			"v.Ballot.Compare(m.state.Load().Promised) < 0 || ", ""},
 		"a promise is not saved": {simulated, "member.go",
-			"\treturn m.set(next)\n", "\tm.state.Store(&next)\n\treturn nil\n"},
+			"Load()\n\treturn m.set(next)\n", "Load()\n\tm.state.Store(&next)\n\treturn nil\n"},
 		"a round needs no majority of promises": {"TestWhichPromisesAreAQuorum", "register.go",
 			"\treturn hasMajority(latest, func(name string) bool { _, ok := promises[name]; return ok })", "\treturn true"},
 		"a round goes on though it is overtaken": {simulated, "proposer.go",
@@ -64,6 +64,8 @@ func TestTestsCatchMutants(t *testing.T) {
 			"v.Ballot.Compare(m.state.Load().Promised) < 0 || ", ""},
 		"in sites, two disks are doubted": {inSites, "register.go",
 			"unsure-- //", "unsure = max(0, unsure-2) //"},
+		"a witness counts for earlier groups": {"TestWhichPromisesAreAQuorum", "register.go",
+			"p.Witnessed.Compare(latest.Ballot) > 0", "false"},
 		"a later value does not replace the cached one": {simulated, "proposer.go",
 			"if a.Accepted.Ballot.Compare(r.cached.Ballot) > 0 {", "if r.cached.Ballot == (Ballot{}) {"},
 	} {

@@ -4,7 +4,8 @@
 // A member that has just started cannot tell an old copy of its disk from the current one, and one without a disk has
 // forgotten everything. So each value names the incarnations that were there when it was written, and a member is
 // sure only as long as it is that incarnation. Of the members that are not sure and have a disk, all but one are
-// believed: the register assumes one bad disk at a time. A disk is bad until its member has accepted a value again.
+// believed: the register assumes one bad disk at a time. A disk is bad until its member has accepted a value again,
+// or has witnessed a later round that does without it.
 //
 // A round takes promises from a majority, of which enough are believed to meet every majority. It asks for them twice,
 // so that at one moment all of them were held. Without that, a promise could be counted after it had been
@@ -79,6 +80,8 @@ type Promise struct {
 	Accepted Value
 	// IsSure says that this value names the member's incarnation.
 	IsSure bool
+	// Witnessed is a round that the member knows to have been chosen without it.
+	Witnessed Ballot `json:",omitzero"`
 	// Rivals are nodes that are known to have something which this value lacks. A round asks them too.
 	Rivals []string `json:",omitempty"`
 }
@@ -104,6 +107,7 @@ func isReadable(latest Value, promises map[string]Promise, sureOnly bool) bool {
 		for _, name := range group {
 			switch p, ok := promises[name]; {
 			case !ok:
+			case p.Witnessed.Compare(latest.Ballot) > 0: // it knows that the register has gone on
 			case p.Incarnation == latest.Incarnations[name]:
 				sure++
 			case p.Memory == Kept && !sureOnly:

@@ -11,19 +11,23 @@ import (
 )
 
 func TestWhichPromisesAreAQuorum(t *testing.T) {
-	// A letter for each member: sure, restarted on a disk, on an empty one or without any, or absent.
+	// A letter for each member: sure, restarted on a disk, on an empty one or without any, absent,
+	// or on an empty one that has witnessed a later round.
 	memories := map[rune]Memory{'d': Kept, 'e': Lost, 'v': Volatile}
 	for members, want := range map[string]bool{
 		"ss": true, "s-": false, "dd": true, "de": true, "ee": false,
 		"ss-": true, "sd-": false, "se-": false, "ddd": true, "dde": true, "dee": false,
 		"ssd-": true, "ssv-": true, "sse-": true, "sdv-": false, "ddd-": true, "ddv-": false, "dddv": true, "ss--": false,
 		"dddd--": true, "ddde--": true, "ddee--": false, "sss---": false,
+		"dddw--": false, "ddddw-": true, "sdw-": false,
 	} {
 		v, promises := Value{Incarnations: map[string]uint64{}}, map[string]Promise{}
 		for i, state := range members {
 			v.Members, v.Incarnations[names[i]] = append(v.Members, names[i]), 1
 			if memory, hasRestarted := memories[state]; hasRestarted {
 				promises[names[i]] = Promise{Incarnation: 2, Memory: memory}
+			} else if state == 'w' {
+				promises[names[i]] = Promise{Incarnation: 2, Memory: Lost, Witnessed: Ballot{Number: 1}}
 			} else if state == 's' {
 				promises[names[i]] = Promise{Incarnation: 1}
 			}

@@ -38,14 +38,20 @@ const (
 // TestSimulation has rivals append to a list, and move it between members, while messages are lost, late and repeated,
 // nodes restart, and one disk at a time is old or empty. Each list that a round returns ends in that round's own
 // element. So the register is linearizable if of any two such lists one begins with the other.
-func TestSimulation(t *testing.T) { simulate(t, false) }
+func TestSimulation(t *testing.T) { simulate(t, variant{}) }
+
+// TestSimulationWithWitnesses also gives bad disks to nodes that are no members. Such a disk is good again, and the
+// next may go bad, as soon as its node has witnessed a round.
+func TestSimulationWithWitnesses(t *testing.T) { simulate(t, variant{hasWitnesses: true}) }
 
 // TestSimulationInSites is the same with six, eight or nine members in three sites. Moves replace members within a site,
 // and may keep those of a site that is dark. Whole sites go dark, and restart. At the end all nodes lose power, and
 // any two sites must be enough for a round.
-func TestSimulationInSites(t *testing.T) { simulate(t, true) }
+func TestSimulationInSites(t *testing.T) { simulate(t, variant{hasSites: true}) }
 
-func simulate(t *testing.T, hasSites bool) {
+type variant struct{ hasSites, hasWitnesses bool }
+
+func simulate(t *testing.T, v variant) {
 	var taken atomic.Uint64
 	var seen counts
 	var failed atomic.Bool
@@ -55,7 +61,7 @@ func simulate(t *testing.T, hasSites bool) {
 				t.Parallel()
 				for n := taken.Add(1); n <= *schedules && !failed.Load(); n = taken.Add(1) {
 					var failure error
-					synctest.Test(t, func(*testing.T) { failure = newSimulation(*firstSeed+n-1, hasSites, &seen).run() })
+					synctest.Test(t, func(*testing.T) { failure = newSimulation(*firstSeed+n-1, v, &seen).run() })
 					if failure != nil {
 						failed.Store(true)
 						t.Errorf("seed %d: broken promise: %v", *firstSeed+n-1, failure)
@@ -74,9 +80,9 @@ func simulate(t *testing.T, hasSites bool) {
 type counts struct{ passed, failed, moves, restarts, badDisks atomic.Int64 }
 
 type simulation struct {
-	seed     uint64
-	seen     *counts
-	hasSites bool
+	seed uint64
+	seen *counts
+	variant
 	names    []string
 	founders []string
 	// Of 100 messages, lossy are lost or repeated, and slow are late. Of 100 rounds, moving change the members.
@@ -135,9 +141,9 @@ func (s *simulation) drawMembers(random *rand.Rand) []string {
 // stream returns random numbers for one goroutine, so that a seed gives the same schedule however they are run.
 func (s *simulation) stream(number uint64) *rand.Rand { return rand.New(rand.NewPCG(s.seed, number)) }
 
-func newSimulation(seed uint64, hasSites bool, seen *counts) *simulation {
-	s := &simulation{seed: seed, seen: seen, hasSites: hasSites, names: names, nodes: map[string]*node{}}
-	if hasSites {
+func newSimulation(seed uint64, v variant, seen *counts) *simulation {
+	s := &simulation{seed: seed, seen: seen, variant: v, names: names, nodes: map[string]*node{}}
+	if s.hasSites {
 		s.names = append(slices.Concat(sites...), volatile)
 	}
 	random := s.stream(0)
@@ -166,7 +172,8 @@ func (s *simulation) start(name string) {
 		if n.member.incarnation != incarnation {
 			return errLost
 		}
-		if n.saved = append(n.saved, state); s.bad == name && state.Accepted.Incarnations[name] == incarnation {
+		hasWitnessed := state.Witnessed.Compare(n.saved[len(n.saved)-1].Witnessed) > 0
+		if n.saved = append(n.saved, state); s.bad == name && (hasWitnessed || state.Accepted.Incarnations[name] == incarnation) {
 			s.bad = ""
 		}
 		return nil
@@ -232,7 +239,8 @@ func (s *simulation) disturb(ctx context.Context, random *rand.Rand) {
 		time.Sleep(time.Duration(random.Int64N(int64(2 * gap))))
 		s.mu.Lock()
 		name := pick(random, pick(random, s.names...), pick(random, s.members...), pick(random, s.members...))
-		if n := s.nodes[name]; name != volatile && (s.bad == name || s.bad == "" && slices.Contains(s.members, name)) && random.IntN(3) > 0 {
+		mayGoBad := s.hasWitnesses || slices.Contains(s.members, name)
+		if n := s.nodes[name]; name != volatile && (s.bad == name || s.bad == "" && mayGoBad) && random.IntN(3) > 0 {
 			recent := n.saved[max(0, len(n.saved)-2-random.IntN(4))]
 			s.bad, n.saved = name, append(n.saved, pick(random, State{Lost: true}, recent, recent, pick(random, n.saved...)))
 			s.seen.badDisks.Add(1)
@@ -278,7 +286,18 @@ func (s *simulation) propose(ctx context.Context, random *rand.Rand) {
 func (s *simulation) add(ctx context.Context, p *Proposer, c Change, random *rand.Rand) error {
 	element := random.Uint32()
 	c.Data = func(list []byte) ([]byte, error) { return fmt.Appendf(slices.Clip(list), "%08x ", element), nil }
+	var askers []*Member
+	for _, name := range s.names {
+		if s.hasWitnesses && name != volatile && random.IntN(2) == 0 {
+			askers = append(askers, s.member(name))
+		}
+	}
 	v, err := p.Run(ctx, c)
+	for _, m := range askers {
+		if err == nil && !slices.Contains(v.Everyone(), m.name) {
+			go func() { _ = m.Witness(v.Ballot) }() // it fails if the node has restarted
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if errors.Is(err, ErrForked) {
