@@ -120,6 +120,14 @@ func (k *Keeper) Record(ctx context.Context) error {
 // Unrecorded returns how many requests the server has confirmed without a record, because its disk had failed or hung.
 func (k *Keeper) Unrecorded() int64 { return k.unrecorded.Load() }
 
+// Failure returns why the server cannot record what it confirms, or nil. It is nil again once a save has succeeded.
+func (k *Keeper) Failure() error {
+	if k.recorder == nil {
+		return nil
+	}
+	return k.recorder.failure()
+}
+
 // snapshot returns the content of a file with the present floors, and their version.
 func (k *Keeper) snapshot() (content []byte, version uint64) {
 	k.mu.Lock()

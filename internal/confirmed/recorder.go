@@ -2,6 +2,7 @@ package confirmed
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// begin about 10 ms apart, where a request takes over 500 ms anyway. With a few shards the rest is shorter than any sync.
 	restPerByte = 500 * time.Nanosecond
 )
+
+var errHung = errors.New("a write to its disk has not finished")
 
 // A recorder makes versions of the floors durable, by group commit.
 //
@@ -33,10 +36,11 @@ type recorder struct {
 	wanted, tried, durable uint64
 	// running is done once the save that runs has ended or is overdue. It is nil between saves.
 	running context.Context
+	// lastError is that of the last save that has ended.
+	lastError error
 
-	// These belong to the save that runs.
+	// restUntil belongs to the save that runs.
 	restUntil time.Time
-	isFailing bool
 }
 
 // await reports whether a version has become durable. It gives up if a save of that version fails, or any save is overdue.
@@ -59,6 +63,16 @@ func (r *recorder) await(ctx context.Context, version uint64) (isDurable bool, _
 		}
 	}
 	return r.durable >= version, nil
+}
+
+// failure returns why the floors cannot be saved at present, or nil.
+func (r *recorder) failure() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.running != nil && r.running.Err() != nil {
+		return errHung
+	}
+	return r.lastError
 }
 
 // retry starts a save if callers have given up on a version that is still not durable.
@@ -106,16 +120,16 @@ func (r *recorder) save(running context.Context, end context.CancelFunc) {
 		end()
 	}()
 	err := r.write(content)
-	if err != nil && !r.isFailing {
-		r.log.Warn("the server confirms writes without recording them; give it a folder that it can write with --state-dir", "error", err)
-	} else if err == nil && r.isFailing {
-		r.log.Info("the server records its confirmed writes again")
-	}
-	r.isFailing = err != nil
-
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.running, r.tried = nil, version; err == nil {
+	wasFailing := r.lastError != nil
+	if r.running, r.tried, r.lastError = nil, version, err; err == nil {
 		r.durable = version
+	}
+	r.mu.Unlock()
+
+	if err != nil && !wasFailing {
+		r.log.Warn("the server confirms writes without recording them; give it a folder that it can write with --state-dir", "error", err)
+	} else if err == nil && wasFailing {
+		r.log.Info("the server records its confirmed writes again")
 	}
 }

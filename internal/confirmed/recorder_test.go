@@ -129,9 +129,15 @@ func TestAServerGoesOnBesideAFailedDiskAndCatchesUp(t *testing.T) {
 				if first, second := s.confirm(1), s.confirm(2); first != c.firstWait || second > time.Millisecond || s.Unrecorded() != 2 {
 					t.Errorf("two requests waited %v and %v, and %d count as unrecorded", first, second, s.Unrecorded())
 				}
+				if s.Failure() == nil {
+					t.Error("it reports no failure")
+				}
 				isBroken.Store(false)
 				if time.Sleep(3 * time.Second); s.afterPowerCut() != 2 {
 					t.Errorf("once the disk works, it has floor %d, want 2", s.afterPowerCut())
+				}
+				if err := s.Failure(); err != nil {
+					t.Errorf("once the disk works, it still reports: %v", err)
 				}
 				if s.confirm(3); s.afterPowerCut() != 3 || s.Unrecorded() != 2 {
 					t.Errorf("the next request leaves floor %d, and %d count as unrecorded", s.afterPowerCut(), s.Unrecorded())

@@ -128,7 +128,12 @@ func (q *queryServer) report(self status.Node) status.Report {
 func (*queryServer) confirm(context.Context) string { return "" }
 
 // health is always ready: a query server holds no samples, and routes around what is down.
-func (*queryServer) health() (status.State, string) { return status.Ready, "" }
+func (q *queryServer) health() (status.State, string) {
+	if err := q.writer.Floors().Failure(); err != nil {
+		return status.Ready, "it confirms writes without recording them, so check its --state-dir: " + err.Error()
+	}
+	return status.Ready, ""
+}
 
 func (q *queryServer) streams() int { return q.engine.Streams() }
 func (q *queryServer) drain()       { q.engine.Drain() }

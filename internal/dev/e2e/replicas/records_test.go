@@ -74,6 +74,9 @@ func TestAServerThatCannotWriteItsRecordConfirmsAndSaysSo(t *testing.T) {
 	if count := c.Metric("root-0", unrecorded); count == 0 || !strings.Contains(c.Log("root-0"), "--state-dir") {
 		t.Errorf("%s is %v, and the log says:\n%s", unrecorded, count, c.Log("root-0"))
 	}
+	if shown := c.Sluice("status").Succeeded().Stdout; !strings.Contains(shown, "confirms writes without recording them") {
+		t.Errorf("the status does not name the failure:\n%s", shown)
+	}
 	c.RequireHolds(0, early.With(late))
 }
 
