@@ -41,6 +41,9 @@ Nothing here is free for a cluster of three, so we corrected the advice: a given
 The same held for any retired placer, so old disks could pile up one at a time without any override. That was [a bug within the promise](bugs/retired-placers-kept-their-old-copies.md), and is fixed. We had believed the review that this row needed two bad disks at once. Only the test of the advice showed otherwise.
 
 With a spare, one override can give up two nodes, and one that was left running vouches for the other. The random walks met that about once in 300,000 runs. Those are two given-up disks, and the walks now stop the voucher first.
+A second reader (a model) noticed that no disk goes back in this case, and that the manual did not list it. It now does, and the script `two_given_up` shows how it ends.
+
+The same reader found a bad disk that the manual did not count: a replica that takes part in an override while it is behind. Until it has copied what the override keeps, some confirmed writes are on one disk only. If that one is emptied too, the shard waits for another override (`TestAnOverridesOnlyFullCopyIsNotLostInSilence`).
 
 ### Former placers
 

@@ -24,8 +24,9 @@ func newOverrideCommand() *cobra.Command {
 says for what. This tells such replicas to recover from the peers that answer.
 Writes that were saved only on the missing disks are lost, and exports can only
 warn of that. Make sure first that the missing nodes are stopped, not merely cut
-off. Afterwards, restore or empty no other disk until they are ready again, or off
-for good. A node that answers the server or a peer is never given up.
+off. Afterwards, restore or empty no other disk until the replicas that took part
+are ready, and the missing nodes are ready again or off for good. A node that
+answers the server or a peer is never given up.
 
 If all three replicas have lost the same samples to damage, it makes them drop
 those samples, and log each range. Other replicas that are not waiting are left

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,50 @@ func TestAGivenUpReplicaVouchesInVainBesideARoot(t *testing.T) {
 func (s *shard) hideTheOverrideFromB() {
 	s.cutMap()
 	s.cut(s.machines[B].node, s.machines[C].node)
+}
+
+// C takes part in an override, but has yet to copy y from A, so its disk counts as bad. When A's goes bad too, y is on no disk.
+// Both must then say that they wait for an operator, and answer nothing until one has given y up.
+func TestAnOverridesOnlyFullCopyIsNotLostInSilence(t *testing.T) {
+	long.Only(t)
+	isOfMap := func(r route) bool { return strings.HasPrefix(strings.TrimPrefix(r.method, "reply to "), "map.") }
+	for name, c := range map[string]struct{ isEmptied, hearsOfRecord bool }{
+		"an empty disk": {true, true}, "an old disk": {false, true},
+		"an empty disk while C is frozen": {true, false}, "an old disk while C is frozen": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{hasThreeMachines: true, writersRecord: true}, func(s *shard) {
+				s.save(x.with(1))
+				s.crash(C)
+				s.awaitFence(C)
+				time.Sleep(10 * time.Second) // the placers become a pair too
+				before := s.backup(A)
+				s.save(y.with(2))
+				s.crash(B)
+				pair := []*topology.Node{s.machines[A].node, s.machines[C].node}
+				heal := s.impose(false, func(r route) bool {
+					return slices.Contains(pair, r.from) && slices.Contains(pair, r.to) && (!c.hearsOfRecord || !isOfMap(r))
+				})
+				s.start(C)
+				time.Sleep(time.Minute)
+				s.mustOverride()
+				if time.Sleep(5 * time.Second); c.isEmptied {
+					s.wipe(A)
+				} else {
+					s.restore(A, before)
+				}
+				heal()
+				s.start(A)
+				time.Sleep(time.Minute)
+				for _, i := range []int{A, C} {
+					if s.read(i, 0) != nil || !s.status(i).Blocked {
+						s.t.Fatalf("a replica answers, or does not say that it is blocked:\n%s", s.describe())
+					}
+				}
+				s.mustOverride()
+				s.awaitReady(A, C)
+				s.save(z.with(3))
+			})
+		})
+	}
 }

@@ -68,8 +68,9 @@ func (r *Replica) Status() Status {
 	s := r.session.Load()
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
+	isBlocked := v.blocked || v.lacksSource || v.isFrozenWithoutMap() || s.bequest.lacksCut() || s.lostEntry.stops(v)
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: (v.blocked || v.lacksSource || s.bequest.lacksCut() || s.lostEntry.stops(v)) && s.ctx.Err() == nil, Halted: s.isHalted(),
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: isBlocked && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
@@ -109,6 +110,8 @@ func (s *session) waiting() string {
 	case refill != nil:
 		done, size := humanize.IBytes(uint64(refill.Done)), humanize.IBytes(uint64(refill.Size))
 		return fmt.Sprintf("copying from %s: %s of %s", s.name(v, refill.Source), done, size)
+	case v.isFrozenWithoutMap():
+		return "frozen for a reseed, which only the map can end: " + explainMapFailure(v)
 	case v.Frozen:
 		return "frozen for a reseed"
 	case v.salvages:
@@ -213,7 +216,7 @@ func (r *Replica) explain(v *view) string {
 		return strings.Join(lost, " and ") +
 			" have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`"
 	case v.obstacle == raft.MapAway:
-		return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
+		return explainMapFailure(v)
 	case v.obstacle == raft.MapOlder:
 		return "its disk has had a reseed that the map does not know; empty it if its peers are ready, or see `sluice override`"
 	case v.mayStandIn:
@@ -228,6 +231,12 @@ func (r *Replica) explain(v *view) string {
 			", which may hold the only copy of a saved write; if that is gone for good, see `sluice override`"
 	}
 }
+
+func explainMapFailure(v *view) string {
+	return fault.From(v.mapFailure).Message + "; if those are gone for good, see `sluice override`"
+}
+
+func (v *view) isFrozenWithoutMap() bool { return v.Frozen && v.mapFailure != nil }
 
 // Describe implements prometheus.Collector.
 func (r *Replica) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(r, ch) }

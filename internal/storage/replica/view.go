@@ -45,7 +45,7 @@ type view struct {
 	reseed raft.Reseed
 	// awaitedSeed is a peer whose salvage the replica waits for, or raft.None.
 	awaitedSeed int
-	// mapFailure is why the map has not answered, if the replica waits for that.
+	// mapFailure is why the map has not answered, if the replica waits for that or is frozen.
 	mapFailure error
 	// blocked says that obstacle ends only when a peer returns, or by an override.
 	obstacle raft.Obstacle
@@ -134,6 +134,9 @@ func (s *session) publish() {
 	}
 	if v.obstacle == raft.NoObstacle && s.liaison.failure != nil && s.node.IsGreeting() && s.liaison.mayBeRetired(v.Status) {
 		v.obstacle = raft.MapAway
+	}
+	if v.Frozen {
+		v.mapFailure = s.liaison.failure
 	}
 	switch v.obstacle {
 	case raft.PeerAway, raft.PartnerAway:

@@ -201,8 +201,11 @@ func (w *walk) stopGivenUpVouchers() {
 }
 
 // stopVouchersFor comes before a node starts. With a spare, an override can give up two nodes. Those are two bad disks, and one
-// that was left running would vouch for the other.
+// that was left running would vouch for the other. The script two_given_up shows how that ends.
 func (w *walk) stopVouchersFor(starting *replica) {
+	if len(w.replicas) == raft.Size {
+		return
+	}
 	isGivenUp := func(r *replica) bool {
 		return r.disk.state.Frozen == 0 && w.lineOf(r.disk.state.History.ID).losses < w.current.losses
 	}
