@@ -236,14 +236,11 @@ func (s *shard) do(r *replica, what string, change func(*raft.Node)) {
 	s.start(r)
 }
 
-// transmit gives a message its entries, and takes from it what its sender's release would not send.
+// transmit gives a message its entries.
 func (s *shard) transmit(r *replica, m *raft.Message, isReply bool) {
 	if d := &r.disk; m.WantsEntries(isReply) && !r.unreadable {
 		entries := d.entries[m.Prev.Index-d.state.Base.Index:]
 		m.Entries = entries[:min(len(entries), s.batch)]
-	}
-	if m.Knows < raft.NamesNodes {
-		m.Roster, m.LastRoster = raft.Roster{}, raft.Roster{}
 	}
 }
 
