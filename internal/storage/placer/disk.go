@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,9 @@ import (
 // Dir is the folder of a data folder in which a node keeps its copy of the map. It has two files, which are written in
 // turn and in place, so that a crash spares one, and a full disk stops nothing. Each holds a length, that much JSON with
 // a checksum, and zeros.
+//
+// A folder whose own inode is damaged can be neither used nor renamed. The copy then goes on in map.2, or map.3 and so on.
+// The last of those that exists is the current one, even if an earlier one can be read again.
 const Dir = "map"
 
 const (
@@ -48,15 +53,51 @@ type files struct {
 	failingSince atomic.Pointer[time.Time]
 }
 
+// folderName returns the name of a data folder's first, second or later folder for the map.
+func folderName(number int) string {
+	if number == 1 {
+		return Dir
+	}
+	return fmt.Sprintf("%s.%d", Dir, number)
+}
+
+// currentFolder returns the number of the folder that is in use. It goes by the data folder's entries, which name damaged
+// folders too, and allows for gaps, since fsck removes those.
+func currentFolder(fs vfs.FS, dataDir string) int {
+	names, _ := fs.List(dataDir) // it may not exist yet
+	current := 1
+	for _, name := range names {
+		if number, err := strconv.Atoi(strings.TrimPrefix(name, Dir+".")); err == nil && name == folderName(number) {
+			current = max(current, number)
+		}
+	}
+	return current
+}
+
+// openFiles returns those of a data folder, which have yet to be loaded.
+func openFiles(fs vfs.FS, dataDir, cluster string) *files {
+	return &files{fs: fs, dir: fs.PathJoin(dataDir, folderName(currentFolder(fs, dataDir))), last: saved{Cluster: cluster}}
+}
+
+// Remove deletes a data folder's copy of the map, and any earlier folders of it.
+func Remove(fs vfs.FS, dataDir string) error {
+	for number := range currentFolder(fs, dataDir) { // the current one goes last, so that no earlier one takes its place
+		if err := fs.RemoveAll(fs.PathJoin(dataDir, folderName(number+1))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Format deletes an earlier cluster's map from a data folder, for `sluice init`. It refuses a copy of this cluster's.
 func Format(fs vfs.FS, dataDir, cluster string) error {
-	f := &files{fs: fs, dir: fs.PathJoin(dataDir, Dir)}
+	f := openFiles(fs, dataDir, cluster)
 	for number := range uint64(2) {
 		if s, ok := f.read(number); ok && s.Cluster == cluster && s.State.Accepted.Ballot != (register.Ballot{}) {
 			return fmt.Errorf("%s holds a copy of this cluster's map: %w", f.dir, os.ErrExist)
 		}
 	}
-	return fs.RemoveAll(f.dir)
+	return Remove(fs, dataDir)
 }
 
 // isFailing reports whether the disk has saved nothing for so long, although it should have.
@@ -109,7 +150,9 @@ func (f *files) save(state register.State) error {
 }
 
 func (f *files) writeBoth(state register.State) error {
-	if err := disk.MakeDir(f.fs, f.dir); err != nil {
+	if err := disk.MakeDir(f.fs, f.dir); disk.IsUnreadable(err) {
+		return f.replaceFolder(state)
+	} else if err != nil {
 		return err
 	}
 	if err := f.write(state); err != nil {
@@ -148,13 +191,16 @@ func (f *files) replaceFolder(state register.State) error {
 			return err
 		}
 	}
-	if err := disk.SetAside(f.fs, f.dir, f.fs.PathJoin(root, datadir.UndeletableDir)); err != nil {
+	target := f.dir
+	if err := disk.SetAside(f.fs, f.dir, f.fs.PathJoin(root, datadir.UndeletableDir)); disk.IsUnreadable(err) {
+		target = f.fs.PathJoin(root, folderName(currentFolder(f.fs, root)+1))
+	} else if err != nil {
 		return err
 	}
-	if err := f.fs.Rename(fresh.dir, f.dir); err != nil {
+	if err := f.fs.Rename(fresh.dir, target); err != nil {
 		return disk.WriteError(err)
 	}
-	f.last = fresh.last // even if the sync fails, the next state must get a higher number than both files have
+	f.dir, f.last = target, fresh.last // even if the sync fails, the next state must get a higher number than both files have
 	if err := disk.SyncDir(f.fs, root); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
@@ -47,7 +46,7 @@ func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func newFiles(fs vfs.FS, cluster string) *files {
-	return &files{fs: fs, dir: Dir, last: saved{Cluster: cluster}}
+	return openFiles(fs, "/", cluster)
 }
 
 // numbered returns a state with about so many bytes of data.
@@ -158,7 +157,7 @@ func TestFormattingRefusesACopyOfTheClustersOwnMap(t *testing.T) {
 }
 
 func TestAFileWithADamagedInodeIsLeftBehind(t *testing.T) {
-	for _, name := range []string{"map/0", "map/1"} {
+	for _, name := range []string{"/map/0", "/map/1"} {
 		mem := vfs.NewMem()
 		save(t, newFiles(mem, "ours"), 1, 2)
 		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -179,17 +178,28 @@ func TestAFileWithADamagedInodeIsLeftBehind(t *testing.T) {
 }
 
 func TestAFolderWithADamagedInodeIsLeftBehind(t *testing.T) {
-	knownbug.Expect(t, "the map is not saved", func(t *testing.T) {
-		mem := vfs.NewMem()
-		save(t, newFiles(mem, "ours"), 1, 2)
+	for _, restarts := range []bool{false, true} {
+		mem, damaged := vfs.NewCrashableMem(), map[string]bool{}
 		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Path == "map" || mem.PathDir(op.Path) == "map" {
+			if damaged[op.Path] || damaged[mem.PathDir(op.Path)] {
 				return syscall.EBADMSG
 			}
 			return nil
 		}))
-		if err := newFiles(fs, "ours").save(register.State{}); err != nil {
-			t.Fatalf("the map is not saved: %v", err)
+		f := reopen(t, fs, 0)
+		save(t, f, 1, 2, 3, 4, 5) // so its files have higher numbers than the next will
+		for i, folder := range []string{"/map", "/map.2"} {
+			if damaged[folder] = true; restarts {
+				f = reopen(t, fs, 0)
+			}
+			number := uint64(6 + i)
+			save(t, f, number)
+			reopen(t, fs, number)
+			reopen(t, mem.CrashClone(vfs.CrashCloneCfg{}), number) // where the damaged folders can be read again
 		}
-	})
+		if err := Remove(mem, "/"); err != nil {
+			t.Fatal(err)
+		}
+		reopen(t, mem, 0)
+	}
 }

@@ -160,7 +160,7 @@ func (p *Placer) openMember() error {
 		p.member = register.NewMember(name, incarnation, register.State{}, nil)
 		return nil
 	}
-	p.files = &files{fs: cfg.FS, dir: cfg.FS.PathJoin(cfg.Self.DataDir, Dir), last: saved{Cluster: cfg.Topology.Snapshot().Cluster}}
+	p.files = openFiles(cfg.FS, cfg.Self.DataDir, cfg.Topology.Snapshot().Cluster)
 	state, found, err := p.files.load()
 	state.Lost = state.Lost || !found && !cfg.IsUnused()
 	p.member = register.NewMember(name, incarnation, state, p.files.save)

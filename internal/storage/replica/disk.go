@@ -46,7 +46,7 @@ func format(fs vfs.FS, t *topology.Topology, node *topology.Node, version uint64
 		if isUnusedLog(opts) {
 			state := raft.NewState(false)
 			state.Version = version
-			return cmp.Or(fs.RemoveAll(fs.PathJoin(node.DataDir, placer.Dir)), wal.Create(opts, state))
+			return cmp.Or(placer.Remove(fs, node.DataDir), wal.Create(opts, state))
 		}
 		return fmt.Errorf("%s holds a log: %w", opts.Dir, os.ErrExist)
 	}
