@@ -42,8 +42,8 @@ type testimony struct {
 	// Revision and AddedSum are those of its layout.
 	Revision, AddedSum uint64           `json:",omitzero"`
 	Layout             *topology.Layout `json:",omitzero"`
-	// HasSites says that its topology file names sites.
-	HasSites bool `json:",omitzero"`
+	// Sites are those of its topology file.
+	Sites topology.Sites `json:",omitempty"`
 }
 
 func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) {
@@ -56,7 +56,7 @@ func (p *Placer) testify(_ *topology.Node, wantsLayout bool) (testimony, error) 
 	v, _ := p.member.Accepted()
 	layout := p.Topology.Snapshot().Layout()
 	t := testimony{Copy: v.Outline(), Placers: p.heardOf(), Revision: layout.Revision, AddedSum: layout.AddedSum}
-	t.HasSites = len(p.Topology.Snapshot().File().Sites) > 0
+	t.Sites = p.Topology.Snapshot().File().Sites
 	if wantsLayout {
 		t.Layout = &layout
 	}

@@ -171,7 +171,9 @@ type site struct {
 	apart  atomic.Pointer[[]string]
 	// cutLinks holds pairs of racks that do not reach each other.
 	cutLinks sync.Map
-	disks    map[string]*vfs.MemFS
+	// barredCalls holds pairs of racks of which the first cannot call the second, as behind a firewall.
+	barredCalls sync.Map
+	disks       map[string]*vfs.MemFS
 }
 
 func startPlacers(t *testing.T, cluster *topology.Topology) (*site, map[string]*Placer) {
@@ -211,7 +213,8 @@ func (s *site) cutOff(names []string) { s.apart.Store(&names) }
 func (s *site) separates(a, b *topology.Node) bool {
 	apart := s.apart.Load()
 	_, isCut := s.cutLinks.Load([2]string{min(a.Rack, b.Rack), max(a.Rack, b.Rack)})
-	return isCut || apart != nil && slices.Contains(*apart, a.Name) != slices.Contains(*apart, b.Name)
+	_, isBarred := s.barredCalls.Load([2]string{a.Rack, b.Rack})
+	return isCut || isBarred || apart != nil && slices.Contains(*apart, a.Name) != slices.Contains(*apart, b.Name)
 }
 
 // An outlet is one node's end of a site.

@@ -32,6 +32,9 @@ const fullSeats, fewestSeats = 3, 2
 type siteChoice struct {
 	t       *topology.Topology
 	current []string
+	// recorded are the sites in the map. Their order counts, and not that of the node's file, or placers whose files differ
+	// would hand the lead back and forth.
+	recorded topology.Sites
 	// isUsable is false for a node that has been silent for too long, or isBarred by an operator.
 	isUsable, isBarred func(name string) bool
 	// answers says whether a current placer has answered its last call.
@@ -115,10 +118,14 @@ func (c siteChoice) fewestInASite(chosen []*topology.Node) int {
 // inOrder returns the names in the order in which clients ask them. Silent placers come last, or every request would
 // wait for one while its site is dark. The others take turns by site, so that a site that has just failed costs one wait.
 func (c siteChoice) inOrder(chosen []*topology.Node) (names []string) {
+	order := c.recorded
+	if !containsAll(order, c.t.Sites) { // the map has yet to record them
+		order = c.t.Sites
+	}
 	turns, taken := map[string]int{}, map[string]int{}
 	for _, n := range c.t.Nodes {
 		if slices.ContainsFunc(chosen, n.Is) {
-			turns[n.Name] = taken[n.Rack]*len(c.t.Sites) + slices.Index(c.t.Sites, n.Rack)
+			turns[n.Name] = taken[n.Rack]*len(c.t.Sites) + slices.Index(order, n.Rack)
 			taken[n.Rack]++
 		}
 	}
@@ -142,10 +149,10 @@ func (c siteChoice) darkSites() topology.Sites {
 
 // recordSites copies the sites from the first placer's topology file into the map's layout, from which all nodes learn
 // them. Otherwise a node whose file is stale would heal across sites once it came to lead. For the same reason the
-// map forgets its sites only when all placers answer, and none has them in its file.
+// map changes its sites only when no placer that answers has other ones in its file, and forgets them only when all answer.
 func (p *Placer) recordSites(ctx context.Context, placers []string) {
 	filed := p.Topology.Snapshot().File().Sites
-	if m, ok := p.Accepted(); !ok || slices.Equal(m.Layout.Sites, filed) || len(filed) == 0 && p.mayHaveSites(ctx, placers) {
+	if m, ok := p.Accepted(); !ok || slices.Equal(m.Layout.Sites, filed) || len(m.Layout.Sites) > 0 && p.mayHaveOtherSites(ctx, placers, filed) {
 		return
 	}
 	_, err := p.change(ctx, register.Change{}, func(m *clustermap.Map) {
@@ -156,8 +163,12 @@ func (p *Placer) recordSites(ctx context.Context, placers []string) {
 	}
 }
 
-// mayHaveSites reports whether one of some nodes is silent, or has sites in its topology file.
-func (p *Placer) mayHaveSites(ctx context.Context, names []string) bool {
+// mayHaveOtherSites reports whether one of some nodes names other sites than these in its topology file, or in another order.
+// If these are none, a silent node counts too.
+func (p *Placer) mayHaveOtherSites(ctx context.Context, names []string, sites topology.Sites) bool {
 	heard := p.questionAll(ctx, names)
-	return slices.ContainsFunc(names, func(name string) bool { t, ok := heard[name]; return !ok || t.HasSites })
+	return slices.ContainsFunc(names, func(name string) bool {
+		t, ok := heard[name]
+		return !ok && len(sites) == 0 || len(t.Sites) > 0 && !slices.Equal(t.Sites, sites)
+	})
 }

@@ -9,8 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/placer/register"
 )
 
 // inSites returns a cluster with so many machines in the sites x, y and z. The machines are named x0, x1 and so on.
@@ -231,5 +234,44 @@ func TestSitesAreTakenUpAndGivenUpByARollingRestart(t *testing.T) {
 		}
 		roll(without, machines[8])
 		s.require("root-0", "x x y y z z")
+	})
+}
+
+func TestAPlacerThatTheFirstCannotCallBecomesReady(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		runInSites(t, inSites(3, 3, 3, 3), func(s *threeSites) {
+			s.network.barredCalls.Store([2]string{"x", "y"}, true)
+			time.Sleep(settleTime)
+			name := s.nodesOn("y1")[0].Name
+			if isEmptied {
+				s.network.emptied.Store(name, true)
+				s.network.disks[name] = vfs.NewCrashableMem()
+			}
+			s.powerOn(s.cluster, "y1")
+			time.Sleep(settleTime)
+			if _, isSure := s.placers[name].member.Accepted(); !isSure || s.placers[name].LacksMap() {
+				s.t.Errorf("%s lacks the map (emptied: %t)", name, isEmptied)
+			}
+		})
+	}
+}
+
+func TestTheMapRestsWhileARollingRestartChangesTheOrderOfSites(t *testing.T) {
+	before, after := inSites(3, 3, 3, 3), inSites(3, 3, 3, 3)
+	after.Cluster, after.Sites = before.Cluster, topology.Sites{"y", "x", "z"}
+	runInSites(t, before, func(s *threeSites) {
+		var last register.Value
+		for _, site := range []string{"x", "z", "y"} {
+			s.powerOn(after, site)
+			time.Sleep(settleTime)
+			last, _ = s.placers["storage-0-c"].member.Accepted()
+			time.Sleep(settleTime)
+			if now, _ := s.placers["storage-0-c"].member.Accepted(); now.Ballot != last.Ballot {
+				s.t.Fatalf("after the restart of %s, the map has gone from round %d to %d", site, last.Ballot.Number, now.Ballot.Number)
+			}
+		}
+		if first := after.Node(last.Members[0]); first.Rack != "y" {
+			s.t.Errorf("%s leads the map", first.Name)
+		}
 	})
 }

@@ -59,6 +59,8 @@ type tender struct {
 	settledAt time.Time
 	// beganEmpty says that it had accepted no value before its start.
 	beganEmpty bool
+	// nudgingSince is since when the node has asked to be taken into a round that the first placer could run.
+	nudgingSince time.Time
 	// keepsMap and lacksQuorum are the outcome of the last round of calls.
 	keepsMap, lacksQuorum bool
 	// waitsForNodes says that its last canvass has reached too few, and that it has accepted no value since.
@@ -247,7 +249,7 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 	case first >= 0 && v.Members[first] != self && !isLeaving:
 		t.noteRivals(promises[v.Members[first]].Rivals)
 		if slices.Contains(unsure, self) {
-			t.becomeSure(ctx, v.Members, first)
+			t.becomeSure(ctx, v.Members, first, promises[v.Members[first]].IsSure && v.HasQuorum(promises))
 		}
 		return true
 	case len(unsure) > 0 || v.Former != nil:
@@ -268,9 +270,13 @@ func (t *tender) tend(ctx context.Context, isLeaving bool) bool {
 
 // becomeSure gets this node into a round, which the first placer that answers it should run. But if the first of all has
 // long been silent here and is still the first, then it leads behind a cut link, and will never hear of this node.
-func (t *tender) becomeSure(ctx context.Context, placers []string, first int) {
+// And if a placer that could run that round has long been nudged in vain, it can be called but cannot call back.
+func (t *tender) becomeSure(ctx context.Context, placers []string, first int, firstCouldRun bool) {
 	t.mu.Lock()
-	isCutOff := t.silent[placers[0]].lasted > moveAfter
+	if !firstCouldRun || t.nudgingSince.IsZero() {
+		t.nudgingSince = time.Now()
+	}
+	isCutOff := t.silent[placers[0]].lasted > moveAfter || time.Since(t.nudgingSince) > moveAfter
 	t.mu.Unlock()
 	if isCutOff {
 		_, _ = t.change(ctx, register.Change{Ask: []string{t.cfg.Self.Name}}, nil) // or else in the next round of calls
@@ -391,7 +397,7 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 		return n != nil && n.Role == topology.Root && (vacated[n.Host()] || bars(&accepted, cluster, n))
 	}
 	staying := slices.DeleteFunc(slices.Clone(current), mayGo)
-	bySite := siteChoice{t: cluster, current: current, answers: t.answers}
+	bySite := siteChoice{t: cluster, current: current, recorded: accepted.Layout.Sites, answers: t.answers}
 	bySite.isBarred = func(name string) bool { return bars(&accepted, cluster, cluster.Node(name)) }
 	dark, answered := bySite.darkSites(), map[string]register.Promise{}
 	for search := range searches {

@@ -54,7 +54,11 @@ func (w *witness) try() {
 	case err != nil: // as with placers, only an emptied disk waits for a map that has no quorum
 		w.isExcused.Store(!w.isEmptied())
 	case slices.Contains(slices.Concat(reply.Placers, reply.Former), w.cfg.Self.Name):
-		w.isExcused.Store(false) // the first placer takes it into a round
+		w.isExcused.Store(false)
+		// The first placer takes it into a round, unless a cut link keeps it from calling this node.
+		if timing.Sleep(w.ctx, moveAfter) && w.isPending() {
+			_, _ = w.change(w.ctx, register.Change{Ask: []string{w.cfg.Self.Name}}, nil) // or else the next time
+		}
 	case w.member.Witness(reply.Round) != nil:
 		// No round waits for this save. A node whose disk is full must go on serving, and answering canvasses.
 		w.files.failingSince.Store(nil)
