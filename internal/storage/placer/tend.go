@@ -386,7 +386,8 @@ func (p *Placer) moveTo(ctx context.Context, current, chosen []string) bool {
 }
 
 // findSuccessors returns who should keep the map and has answered, or else the current placers.
-// A node that has been silent is tried again only in the first search, so that the others get ahead.
+// A node that has been silent is tried again only in the first search, so that the others get ahead. A search that tries one
+// again calls all that are due, at once. Otherwise the dead machines that are listed first would take every turn.
 func (t *tender) findSuccessors(ctx context.Context, current []string, patience time.Duration) []string {
 	cluster := t.cfg.Topology.Snapshot()
 	accepted, _ := t.Accepted()
@@ -400,6 +401,7 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 	bySite := siteChoice{t: cluster, current: current, recorded: accepted.Layout.Sites, answers: t.answers}
 	bySite.isBarred = func(name string) bool { return bars(&accepted, cluster, cluster.Node(name)) }
 	dark, answered := bySite.darkSites(), map[string]register.Promise{}
+	hasMissedCall := func(name string) bool { return !t.answers(name) }
 	for search := range searches {
 		isUsable := func(name string) bool {
 			if bySite.isBarred(name) {
@@ -425,8 +427,16 @@ func (t *tender) findSuccessors(ctx context.Context, current []string, patience 
 			}
 		}
 		newcomers := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(current, name) })
-		maps.Copy(answered, t.call(ctx, neighbours(cluster, newcomers), noValue)) // so a dead machine costs one timeout
-		if !slices.ContainsFunc(newcomers, func(name string) bool { return !t.answers(name) }) {
+		candidates := slices.Clone(newcomers)
+		if slices.ContainsFunc(newcomers, hasMissedCall) {
+			for _, n := range cluster.Nodes {
+				if hasMissedCall(n.Name) && !slices.Contains(current, n.Name) && isUsable(n.Name) {
+					candidates = append(candidates, n.Name)
+				}
+			}
+		}
+		maps.Copy(answered, t.call(ctx, neighbours(cluster, candidates), noValue)) // so a dead machine costs one timeout
+		if !slices.ContainsFunc(newcomers, hasMissedCall) {
 			return chosen
 		}
 	}
