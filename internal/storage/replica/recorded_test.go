@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/confirmed"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -257,5 +259,60 @@ func TestALossStopsTheShardOnceTheServerThatKnowsOfItReturns(t *testing.T) {
 		s.must(err)
 		reconnect()
 		s.requireOneOverride()
+	})
+}
+
+func TestARootThatStartsFirstPassesOnWhatALeafHasConfirmed(t *testing.T) {
+	requireNoReadWithoutALeafsWrite(t, 0)
+}
+
+func TestALateRootReadsNothingWithoutALeafsWrite(t *testing.T) {
+	long.Only(t)
+	knownbug.Expect(t, "serves the root without the confirmed write", func(t *testing.T) {
+		requireNoReadWithoutALeafsWrite(t, time.Second)
+	})
+}
+
+// requireNoReadWithoutALeafsWrite puts two disks back to before a write that the third replica has missed. The leaf that
+// confirmed it runs all along, and the only root starts rootDelay after the replicas.
+func requireNoReadWithoutALeafsWrite(t *testing.T, rootDelay time.Duration) {
+	inShard(t, options{writersRecord: true, writersAreLeaves: true}, func(s *shard) {
+		s.crash(C)
+		a, b := s.backup(A), s.backup(B)
+		s.save(x.with(1))
+		time.Sleep(2 * time.Second) // the leaf audits its new floor, and then rests for 30 s
+		s.restore(A, a)
+		s.restore(B, b)
+		// Questions that share an inquiry wait for a mutex, which would stop the simulated clock.
+		startInTurn := func() {
+			for i := range raft.Size {
+				s.start(i)
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+		if rootDelay > 0 {
+			startInTurn()
+			time.Sleep(rootDelay)
+		}
+		node := s.topology.Tier(2)[0]
+		network := s.newEndpoint(node)
+		s.plug(node, network)
+		root := confirmed.Open(confirmed.Config{Topology: topology.Hold(s.topology), Network: network, Log: slog.New(slog.DiscardHandler)})
+		defer root.Close()
+		if rootDelay == 0 {
+			startInTurn()
+		}
+		for second := range 60 {
+			time.Sleep(time.Second)
+			floors := root.For(s.topology.Placement(), s.topology.AllShards())
+			for i := range raft.Size {
+				if standing, err := s.standingFor(i, floors); err == nil && !standing.IsBehind {
+					s.t.Fatalf("after %d s, %s serves the root without the confirmed write", second+1, letter(i))
+				}
+			}
+		}
+		if !s.status(A).Blocked {
+			s.t.Error("the shard does not wait for an operator")
+		}
 	})
 }

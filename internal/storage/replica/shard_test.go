@@ -85,6 +85,8 @@ type options struct {
 	preferred *int
 	// hasThreeMachines puts the roots on the machine of A. Otherwise each node has its own.
 	hasThreeMachines bool
+	// writersAreLeaves puts one root above the writers, which the test must start itself.
+	writersAreLeaves bool
 	// writersRecord gives the writers disks. They then also show their floors unasked.
 	writersRecord bool
 	// healAfter, if set, makes it a cluster that heals: a second shard and spares, each node on a machine of its own.
@@ -136,6 +138,9 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 func newShard(t *testing.T, o options) *shard {
 	s := &shard{fabric: newFabric(o.seed), t: t, options: o, patience: time.Second}
 	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
+	if o.writersAreLeaves {
+		s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2, 1}})
+	}
 	if o.hasThreeMachines {
 		for i, node := range s.topology.Nodes {
 			node.Address = fmt.Sprintf("db%d:%d", node.Replica, 9400+i)
