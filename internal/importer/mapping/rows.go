@@ -254,7 +254,7 @@ func (m *mapper) parseValue(c *column, text string) (v float64, absent bool, err
 	v, err = m.parser.Number(text)
 	if err == nil {
 		return v, false, nil
-	} else if truth, ok := parseBoolean(text); ok && !c.presumed {
+	} else if truth, ok := parseBoolean(text); ok && (c.stated || c.words.isValue()) {
 		return truth, false, nil
 	}
 	return 0, false, m.askAboutValue(c, text, err)
@@ -274,7 +274,9 @@ func (m *mapper) askAboutValue(c *column, text string, cause error) error {
 		q.Choices = []Choice{{"a decimal point", []string{"--decimal", "."}}, {"a decimal comma", []string{"--decimal", ","}}}
 		return causedQuestion{q, cause}
 	}
-	if !strings.ContainsAny(text, "123456789") || strings.HasPrefix(text, "#") {
+	if _, isBoolean := parseBoolean(text); isBoolean {
+		q.Choices = m.choicesFor(mix{Reading: {c}})
+	} else if !strings.ContainsAny(text, "123456789") || strings.HasPrefix(text, "#") {
 		q.Choices = append(q.Choices, Choice{fmt.Sprintf("%.40q for no reading", text), []string{"--absent", text}})
 	}
 	if !c.stated && len(m.values) > 1 && !c.most(cell.IsNumber) {

@@ -41,15 +41,15 @@ type slotName struct {
 	clock *cell.Time
 	// digits are those of any other number, and minutes those after its point, as in 00.30.
 	digits, minutes string
-	// isRange says that an end follows, as in 0030-0100.
-	isRange bool
+	// end has the digits after a dash, as in 0030-0100.
+	end string
 }
 
 var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
 	const clock = `\d\d?:\d\d(?::\d\d)?(?: ?[ap]m\b)?`
 	return regexp.MustCompile(`(?i)^(\D*)(` + clock + `(?: ?[-–] ?` + clock + `)?)(\D*)$`)
 }), sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d))?( ?[-–] ?\d{1,4})?(\D*)$`)
+	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d))?(?: ?[-–] ?(\d{1,4}))?(\D*)$`)
 })
 
 var dottedHalf = regexp.MustCompile(`(?i)\b([ap])\. ?m\.`)
@@ -71,7 +71,7 @@ func slotNameOf(c *column) (_ slotName, ok bool) {
 	if m == nil {
 		return slotName{}, false
 	}
-	return slotName{stem: nameOf(m[1]+" "+m[5]).joined() + "#", digits: m[2], minutes: m[3], isRange: m[4] != ""}, true
+	return slotName{stem: nameOf(m[1]+" "+m[5]).joined() + "#", digits: m[2], minutes: m[3], end: m[4]}, true
 }
 
 // stemOf returns "" for a column that can be no slot.
@@ -158,7 +158,9 @@ func (l *layout) placeSlots() error {
 		n, _ := slotNameOf(c)
 		names = append(names, n)
 	}
-	if names[0].clock == nil && !names[0].isRange && l.Period != 0 {
+	if names[0].end != "" && l.Period != 0 {
+		return l.numberRanges(names)
+	} else if names[0].clock == nil && l.Period != 0 {
 		return l.numberPeriods(names)
 	}
 	arePacked := l.ClockDigits != 0 || slices.ContainsFunc(names, func(n slotName) bool { return len(n.digits+n.minutes) > 2 })
@@ -256,11 +258,47 @@ func (l *layout) numberPeriods(names []slotName) error {
 		if number < l.firstPeriod() {
 			return askAboutPeriodZero(l.values[i])
 		}
-		s := slot{period: number + 1 - l.firstPeriod()}
-		if l.PeriodsByClock {
-			s = slot{clock: l.clockOfPeriod(s.period)}
+		l.addPeriod(number + 1 - l.firstPeriod())
+	}
+	return nil
+}
+
+// addPeriod adds the slot of a period, which counts from 1.
+func (l *layout) addPeriod(n int) {
+	if l.PeriodsByClock {
+		l.slots = append(l.slots, slot{clock: l.clockOfPeriod(n)})
+	} else {
+		l.slots = append(l.slots, slot{period: n})
+	}
+}
+
+// numberRanges takes names like 0-1, 0-30 or 0030-0100 for the periods that they span. It tries hours, minutes, and both
+// together, and goes on if all that give each range the length of a period agree.
+func (l *layout) numberRanges(names []slotName) error {
+	length := max(int(l.Period/time.Minute), 1)
+	inHours := func(n slotName) (int, bool) { return 60 * n.number(), len(n.digits) <= 2 }
+	inMinutes := func(n slotName) (int, bool) { return n.number(), n.digits == strconv.Itoa(n.number()) }
+	var found []int
+	for _, minutesOf := range []func(slotName) (int, bool){inHours, inMinutes, slotName.packedMinutes} {
+		var periods []int
+		for _, n := range names {
+			from, fromOK := minutesOf(n)
+			to, toOK := minutesOf(slotName{digits: n.end})
+			if fromOK && toOK && n.end != "" && from%length == 0 && from < 25*60 && (to-from+dayMinutes)%dayMinutes == length%dayMinutes {
+				periods = append(periods, from/length+1)
+			}
 		}
-		l.slots = append(l.slots, s)
+		if len(periods) == len(names) && found != nil && !slices.Equal(found, periods) {
+			return fmt.Errorf("the columns %s may count minutes, or hours and minutes; write their times like 00:30", list(l.values...))
+		} else if len(periods) == len(names) {
+			found = periods
+		}
+	}
+	if found == nil {
+		return fmt.Errorf("the columns %s are no ranges of %v; leave out --period, or write their times like 00:30", list(l.values...), l.Period)
+	}
+	for _, n := range found {
+		l.addPeriod(n)
 	}
 	return nil
 }
