@@ -77,7 +77,7 @@ func findHeader(head []byte, o Options) (header, error) {
 		return header{}, ambiguity
 	}
 	// One row of facts may stand in a title. More may be a table, as may one that fits the header.
-	if rows := slices.DeleteFunc(slices.Clone(s.lines[:h.line-1]), func(line header) bool { return !isTimedRow(line.names) }); len(rows) > 1 || len(rows) == 1 && rows[0].line == 1 && h.fits(rows[0].names) {
+	if rows := slices.DeleteFunc(slices.Clone(s.lines[:h.line-1]), func(line header) bool { return !isTimedRow(line.names) }); len(rows) > 1 || len(rows) == 1 && h.fits(rows[0].names) {
 		return header{}, &HeaderError{Lines: []int{h.line}, reason: fmt.Sprintf("line %d has a time and a number, and so may be of "+
 			"another table than the header in line %d; if so, save each table as a file of its own", rows[0].line, h.line)}
 	}
