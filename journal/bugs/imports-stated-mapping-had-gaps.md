@@ -19,4 +19,4 @@ One fix also brought a panic at an empty column, which the tester's fuzzing foun
 
 **Test.** The last cases of each file in `internal/cli/testdata/import`, `TestAMappingFileDecidesEveryRole` in `internal/importer/mapping`, `TestTheOrderOfRowsSettlesTheRepeatedHour` in `internal/importer`, and `TestAHeaderKeepsTheSpellingThatTheClusterHas` in `internal/dev/e2e/planners`.
 
-**Cost.** Three more kinds of table need a flag. Without a mapping, a correction of a comma-separated file with decimal commas still reads a lone `1.250` as 1.25. Under `--skip-untimed`, a footer that names the meter is not compared between files. A lone time of day `1899-12-31 00:00` is read as 00:00, where the whole table shows it to be 24:00.
+**Cost.** Three more kinds of table need a flag. [Four spellings](a-correction-can-be-spelt-unlike-its-table.md) and [three omissions](import-leaves-out-three-things-that-tell-tables-apart.md) stay open.

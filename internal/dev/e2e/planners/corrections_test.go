@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // sheet writes a table that has bars for line feeds, and T1 and T2 for times.
@@ -146,6 +147,20 @@ func TestComputedValuesStayOutOfTheRawSamples(t *testing.T) {
 	if after := raw(); after != before {
 		t.Errorf("the raw samples were %s, and are %s", before, after)
 	}
+}
+
+func TestComputedValuesWithoutAManifestStayOutToo(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	c.Sluice("import", sheet(t, "time,meter,kwh|2027-01-03 10:07,m,2.5|2027-01-03 10:22,m,2.5")).Succeeded()
+	sums := c.Sluice("export", "--match", "kwh", "--step", "1h", "--agg", "sum", "--day", "2027-01-03", "--format", "ndjson").Succeeded()
+	path := filepath.Join(t.TempDir(), "sums.ndjson")
+	check(t, os.WriteFile(path, []byte(sums.Stdout), 0o666))
+	knownbug.Expect(t, "pass for raw samples", func(t *testing.T) {
+		if _, ok := (importer{T: t}).run("import --dry-run " + path); ok {
+			t.Error("the sums pass for raw samples")
+		}
+	})
 }
 
 func TestAFeedKeepsItsMappingFromTheDraftOn(t *testing.T) {
