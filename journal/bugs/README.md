@@ -1,25 +1,32 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open in whole or in part, and 937 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 36 are open in whole or in part, and 945 are fixed or closed.
 
 ## Open
 
 - [A map that forgets a fresh record](a-map-that-forgets-a-fresh-record.md) (loss)
+- [A correction can be read in another spelling than its table](a-correction-can-be-spelt-unlike-its-table.md) (wrong answer)
+- [A root that starts late hides a running leaf](a-late-root-hides-a-running-leaf.md) (wrong answer)
+- [Import leaves out three things that can tell tables apart](import-leaves-out-three-things-that-tell-tables-apart.md) (wrong answer)
+- [Sums without a manifest pass for raw samples](sums-without-a-manifest-pass-for-raw-samples.md) (wrong answer)
 - [A chunk without its ends needs the bucket](a-chunk-without-its-ends-needs-the-bucket.md) (hang)
-- [A damaged inode of the map's folder stops a cold start](a-damaged-inode-of-the-maps-folder-stops-a-cold-start.md) (hang)
 - [A follower whose seals fail confirms more than a full disk lets it apply](a-follower-whose-seals-fail-confirms-too-much.md) (hang)
 - [A full disk keeps the segment of a deleted replacement](a-full-disk-keeps-a-deleted-replacement.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
+- [A new voter that the map never heard of](a-new-voter-that-the-map-never-heard-of.md) (hang)
 - [A read error at a start can set sound logs aside](a-lasting-read-error-sets-sound-logs-aside.md) (hang)
 - [A restart beside a dead replica needs the map](a-restart-beside-a-dead-replica-needs-the-map.md) (hang)
+- [A site that has just returned stands in slowly](a-site-that-has-just-returned-stands-in-slowly.md) (hang)
 - [Failures that nobody has explained yet](failures-that-nobody-has-explained.md) (hang)
 - [nginx stays with a frozen root](nginx-stays-with-a-frozen-root.md) (hang)
 - [One stuck shard holds up a growth](one-stuck-shard-holds-up-a-growth.md) (hang)
+- [Restarts at both ends of a cut link stop a shard](restarts-at-both-ends-of-a-cut-link-stop-a-shard.md) (hang)
 - [Stores that were set aside mend no peer](stores-that-were-set-aside-mend-no-peer.md) (hang)
 - [Two moves still stall](two-moves-still-stall.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [Waits that the design still has](waits-that-the-design-still-has.md) (hang)
 - [A cut-off root can still have the last word for plain clients](a-cut-off-root-can-still-have-the-last-word.md) (promise)
+- [A lossy link pauses writes](a-lossy-link-pauses-writes.md) (promise)
 - [A lost last block in two logs stops the shard](a-lost-last-block-in-two-logs-stops-the-shard.md) (promise)
 - [A rebuilt map reports a loss in a whole shard](a-rebuilt-map-reports-a-loss-in-a-whole-shard.md) (promise)
 - [A row of splits keeps senders behind](a-row-of-splits-keeps-senders-behind.md) (promise)
@@ -206,6 +213,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The archive was known by its spelling](the-archive-was-known-by-its-spelling.md)
 - [The commands printed for a title did harm](the-commands-printed-for-a-title-did-harm.md)
+- [The manual's override dropped half of the copies after a growth](the-manuals-override-dropped-half-of-the-copies.md)
 - [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -353,6 +361,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override had adopted a mended store, a merge changed a saved value](a-merge-after-an-override-changed-a-saved-value.md)
 - [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md)
 - [After an override, deletions could get 204 and delete nothing](deletions-after-an-override-deleted-nothing.md)
+- [An emptied former placer vouched for old disks](an-emptied-former-placer-vouched-for-old-disks.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An export of sums went in among the raw samples](an-export-of-sums-went-in-among-raw-samples.md)
@@ -517,6 +526,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A cut manifest lost both of its copies](a-cut-manifest-lost-both-copies.md)
 - [A damaged draft of the manifest stops seals](a-damaged-draft-of-the-manifest-stops-seals.md)
 - [A damaged inode of the map stopped a cold start](a-damaged-inode-of-the-map-stopped-a-cold-start.md)
+- [A damaged inode of the map's folder stops a cold start](a-damaged-inode-of-the-maps-folder-stops-a-cold-start.md)
 - [A damaged inode stopped its node](a-damaged-inode-stopped-its-node.md)
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A day that the archive had lost could not be replaced from a second backup](a-lost-archived-day-could-not-be-replaced.md)
@@ -535,6 +545,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A file for each generator was refused](a-file-for-each-generator-was-refused.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
+- [A frozen replica did not say that it was blocked](a-frozen-replica-did-not-say-that-it-was-blocked.md)
 - [A harmless late reading failed the nightly job for days](a-harmless-reading-failed-the-job-for-days.md)
 - [A healed root waited for its frozen relay](a-healed-root-waited-for-its-frozen-relay.md)
 - [A job waited silently for a frozen one's lock](a-job-waited-silently-for-a-frozen-ones-lock.md)
@@ -553,15 +564,18 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
 - [A new cluster was ready before its map had moved, and two faults in turn then stopped it](a-new-cluster-was-ready-before-its-map-had-moved.md)
+- [A new order of sites moved the map without end](a-new-order-of-sites-moved-the-map-without-end.md)
 - [A new replica can misjudge its shard's retention](a-new-replica-can-misjudge-its-shards-retention.md)
 - [A passing read error gave up a sound file](a-passing-read-error-gave-up-a-sound-file.md)
 - [A patch just under the limit of memory stopped all backups](a-patch-just-under-the-limit-stopped-backups.md)
+- [A placer that could not be called was never ready](a-placer-that-could-not-be-called-was-never-ready.md)
 - [A placer that restarted behind a cut link never became ready](a-placer-behind-a-cut-link-never-became-ready.md)
 - [A placer whose disk hung held every request to the map](a-placer-whose-disk-hung-held-every-request.md)
 - [A power cut at the step to version 5 lost two logs](a-power-cut-at-the-step-to-version-5-lost-two-logs.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
 - [A rebuilt map refused every growth](a-rebuilt-map-refused-every-growth.md)
+- [A rebuilt site kept placers on its dead machines](a-rebuilt-site-kept-dead-placers.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
@@ -765,6 +779,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A quiet export printed an unasked answer](a-quiet-export-printed-an-unasked-answer.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
+- [A record from an undone upgrade stopped the next one](a-record-of-an-undone-upgrade-stopped-the-next.md)
 - [A refill copied the store twice](a-refill-copied-the-store-twice.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
