@@ -391,7 +391,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.contacts[peer].unanswered ||", "s.contacts[peer].isAway() ||"},
 		"a leader's reply restores trust": {"TestALeaderThatCannotCallItsPeersIsReplaced", "ping.go",
 			"p.leadership.Refused(p.loop.now)", ""},
-		"a complaint pads no ping": {"TestALeaderThatLosesLargePacketsIsReplaced", "peers.go",
+		"a complaint pads no ping": {"TestAFollowerPadsItsPingWhenTheOtherMissesTheLeader", "peers.go",
 			"s.leadership.HeardComplaint(s.now)", ""},
 		"a loss of version 4 is replayed": {"TestAStoreThatMissedALossOfVersion4IsRefilled", "apply/apply.go",
 			"if a.cfg.HasMissedLoss(e) {", "if false {"},

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -74,6 +76,29 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 			s.requireSavedWithin(3*time.Second, batch...)
 		})
 	}
+}
+
+// The leader that one follower misses may be losing only large packets, which the other's usual pings would not show.
+func TestAFollowerPadsItsPingWhenTheOtherMissesTheLeader(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, third := s.leader()
+		leading, missing, asked := s.machines[leader].node, s.machines[second].node, s.machines[third].node
+		var hasPadded atomic.Bool
+		s.impose(false, func(r route) bool {
+			if r.from == asked && r.to == leading && r.method == wire.Ping && r.bytes > 1500 {
+				hasPadded.Store(true)
+			}
+			return r.from == missing && r.to == leading && !r.isReply()
+		})
+		for range 100 {
+			s.live(second).session.Load().pinger.checkLeader()
+			time.Sleep(100 * time.Millisecond)
+		}
+		if !hasPadded.Load() {
+			s.t.Error("the third replica has sent the leader no large ping")
+		}
+	})
 }
 
 // Its slow answer to a small ping earns it a long time for the padded one, which is stuck behind the writes.
