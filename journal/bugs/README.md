@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 36 are open in whole or in part, and 945 are fixed or closed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 36 are open in whole or in part, and 946 are fixed or closed.
 
 ## Open
 
@@ -498,6 +498,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
 - [A waiting write kept the message that it had given back](a-waiting-write-kept-its-message.md)
 - [An archive could exhaust a small replica](an-archive-can-exhaust-a-small-replica.md)
+- [An empty line was taken for the header](an-empty-line-was-taken-for-the-header.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)

@@ -69,6 +69,9 @@ func findHeader(head []byte, o Options) (header, error) {
 		return header{}, err
 	}
 	h := candidates[0]
+	if len(h.names) == 0 {
+		return header{}, fmt.Errorf("the first %d lines are empty, and the header must be among them", headLines)
+	}
 	if len(candidates) > 1 {
 		ambiguity := &HeaderError{reason: fmt.Sprintf("lines %d and %d may each be the header", h.line, candidates[1].line)}
 		for _, candidate := range slices.Backward(candidates) {
@@ -139,6 +142,9 @@ func (s splitting) candidates() (found []header, _ error) {
 	case len(s.dated) == 0: // the mapping will find the times, or ask for them
 		width := widest(s.lines)
 		at := slices.IndexFunc(s.lines, func(h header) bool { return len(h.names) == width && (width < 2 || filled(h.names) > 1) })
+		if at < 0 {
+			at = slices.IndexFunc(s.lines, func(h header) bool { return len(h.names) > 0 })
+		}
 		return s.lines[max(at, 0):][:1], nil
 	}
 	row, nearest := s.dated[0], header{}

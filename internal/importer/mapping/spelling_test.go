@@ -283,6 +283,8 @@ func FuzzReader(f *testing.F) {
 	f.Add("date,0:30,1:00\n2027-01-03,1,2\n")
 	f.Add(",series_id,start (UTC+5.5),end,x,tz,0100,kWh_1,kWh_2\n0,8815514374937151000,2027-01-03 04:00-05:00,46000,AM,Europe/Oslo,1,2,3\n")
 	f.Add("a\ttime\tvalue\nb\t1799850600.5\t1 234\n")
+	f.Add("\n,3")
+	f.Add(strings.Repeat("\n", 501) + "time,value\n2027-01-03T10:30:00Z,1\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		samples, _ := read(text, settings{})
 		for _, sample := range samples {
