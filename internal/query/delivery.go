@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 // The window between the root's merge and its client's handler. No network lies
@@ -37,7 +38,7 @@ type delivery struct {
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
-	place      *place
+	place      *admission.Place
 	sentBytes  int // belongs to Send
 	sent       int // frames; belongs to Send
 
@@ -85,7 +86,7 @@ func (d *delivery) run(ctx context.Context, r *Result, req streamJob) (err error
 	defer d.runAccount.Close()
 	r.engine.own.Store(d, req.Ancestors[0])
 	defer r.engine.own.Delete(d)
-	if d.started, err = r.awaitStart(ctx, req); err != nil {
+	if d.started, err = r.engine.queue.AwaitStart(ctx, len(req.Shards), r.isInteractive); err != nil {
 		return context.Cause(ctx)
 	}
 	defer d.started()
@@ -171,9 +172,8 @@ func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	if d.sent == 2 { // by now every node below has begun
 		d.started()
 	}
-	if d.sentBytes += len(frame.Bytes); d.sentBytes > answerBytes {
-		d.place.free()
-	}
+	d.sentBytes += len(frame.Bytes)
+	d.place.Sent(d.sentBytes)
 	d.credit.Sent(frame)
 	// Credit has paid for what the frame holds, not for what it could have held.
 	if flow.BufferSize(len(frame.Bytes)) < cap(frame.Bytes) {
@@ -198,7 +198,7 @@ func (d *delivery) Need(bytes int) {
 
 func (d *delivery) WaitsFor(node string) {
 	if node == feed.WaitsForArchive {
-		d.place.stepAside()
+		d.place.StepAside()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

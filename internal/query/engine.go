@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -28,6 +29,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
@@ -48,8 +50,9 @@ type Config struct {
 
 // An Engine runs whole queries for clients, and subtrees for other query servers.
 type Engine struct {
-	admission
 	cfg        Config
+	queue      *admission.Queue
+	tableTurn  *semaphore.Weighted // see takeTurn
 	subtrees   *feed.Server
 	health     *hedge.Health
 	watch      *watch
@@ -61,7 +64,7 @@ type Engine struct {
 	standings sync.Map
 	lastRelay atomic.Pointer[relay]
 
-	guests guests
+	guests *admission.Guests
 	// own maps each delivery that runs to the id of its streams' first ancestor.
 	own sync.Map
 
@@ -79,13 +82,14 @@ func NewEngine(cfg Config) *Engine {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	e := &Engine{admission: newAdmission(cfg), cfg: cfg, spareCores: spareCores(cfg), results: make(map[string]*Result)}
+	e := &Engine{cfg: cfg, spareCores: spareCores(cfg), results: make(map[string]*Result)}
 	e.health = hedge.NewHealth(func(s hedge.Suspect) {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 		e.watch.start()
 	})
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
-	e.guests = guests{ledger: cfg.Ledger, open: make(map[guestID]*guest)}
+	e.queue = admission.NewQueue(cfg.Ledger, cfg.Topology.Snapshot().Nodes, cfg.SelectorBytes)
+	e.guests, e.tableTurn = admission.NewGuests(cfg.Ledger), semaphore.NewWeighted(1)
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.turn = slices.IndexFunc(cfg.Topology.Snapshot().Nodes, cfg.Self.Is)
@@ -106,14 +110,14 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
 		j = e.readingAhead(j, e.spareMemory()/int64(max(j.Streams, 1)))
 	}
-	g, floor, err := e.guests.enter(ctx, j, e.floor(j))
+	g, floor, err := e.guests.Enter(ctx, j.OpenRequest, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	defer e.guests.leave(g, floor)
+	defer e.guests.Leave(g, floor)
 	j.guest = g
 	return e.run(ctx, j, out, account, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 const (
@@ -53,7 +54,7 @@ func workersOn(cores int) int {
 // and most of that is divided among their tables. What they need and memory cannot get goes in excess.
 func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
-	limit := queryShare(ledger)
+	limit := admission.QueryShare(ledger)
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
 		limit = min(limit, max(ledger.Limit(flow.Large)-held-r.floor(r.req)-clientFloor, 0)*2/3)
 	}
@@ -76,26 +77,11 @@ func (r *streamRun) newEnv(memory, excess *flow.Reservation, tables, maxPasses, 
 	}
 	each := limit
 	if r.req.Streams > 1 {
-		reserve, each = r.withOtherStreams(reserve, limit), limit/int64(r.req.Streams)
+		reserve, each = r.req.guest.ShareLimit(reserve, r.req.Streams, limit), limit/int64(r.req.Streams)
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: each * 3 / 4 / int64(tables), MaxPasses: maxPasses,
 		Working: r.pump.Working, Sparse: r.out.Sparse, ReadsAhead: r.req.resamples, Workers: min(workers, int(each/8/promql.WorkerBytes)),
-	}
-}
-
-// withOtherStreams returns reserve, with one limit for all streams of the run's query on this server.
-func (r *streamRun) withOtherStreams(reserve func(int64, bool) error, limit int64) func(int64, bool) error {
-	var held int64
-	together := &r.req.guest.operatorBytes
-	return func(bytes int64, optional bool) (err error) {
-		if needed := together.Add(bytes - held); bytes > held && needed > limit {
-			err = tooManySelectors(r.req.Streams, needed, limit)
-		} else if err = reserve(bytes, optional); err == nil {
-			held = bytes
-		}
-		together.Add(held - bytes)
-		return err
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/model/vector"
+	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
@@ -63,7 +64,7 @@ const (
 // openInput asks the best node of route for req, ahead of the first read. If all nodes fail, it tries for as long as patience.
 func (r *streamRun) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
 	req.After = req.After.Clone()
-	in := &input{run: r, role: role, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
+	in := &input{run: r, role: role, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > admission.SmallTime}
 	if role == lookupRole {
 		in.limits.Floor = digestFloor // the run's floor has no more to spare
 	}

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 // The sizes of an input's window.
@@ -41,8 +42,8 @@ type streamJob struct {
 	feed.OpenRequest
 	// topology is the snapshot that the job works on, from its start to its end.
 	topology *topology.Topology
-	plan     *promql.Plan // set on the server that runs a client's PromQL
-	guest    *guest       // set on every other server
+	plan     *promql.Plan     // set on the server that runs a client's PromQL
+	guest    *admission.Guest // set on every other server
 	// retention is the plan's, and like it outlasts a run.
 	retention *retention
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its

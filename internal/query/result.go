@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/token"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 // A Client is whoever a query runs for.
@@ -61,7 +62,7 @@ type Result struct {
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
 	replacing     sync.Mutex               // held while Next may replace the delivery
-	place         *place                   // from awaitCores
+	place         *admission.Place         // among the queries that are being answered
 	retried       bool
 	gaps          *gapMemory
 }
@@ -84,7 +85,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Query, who Client) (*Resul
 	if who.Plan != nil {
 		req.Selectors = who.Plan.Selectors
 	}
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: partOf(req.Request), started: time.Now()}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), query: req, who: who, part: admission.PartOf(req.Request), started: time.Now()}
 	req.Shards = shardsToRead(t, req)
 	r.req, r.gaps = e.jobFor(t, req, who), newGapMemory(e.cfg.Ledger, req.Request)
 	if !who.Task {
@@ -154,7 +155,7 @@ func (r *Result) Close() {
 	r.delivery.Load().close()
 	r.replacing.Unlock()
 	r.gaps.close()
-	r.place.free()
+	r.place.Free()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)

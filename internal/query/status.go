@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query/admission"
 )
 
 // What a query can wait for, beside a node.
@@ -79,7 +80,7 @@ func (r *Result) status() QueryStatus {
 	case s.WaitsFor != "":
 	case d.isFull() || d.outcome != nil:
 		s.WaitsFor = WaitsForClient
-	case s.Bytes > smallBytes && r.engine.cfg.Network.InFlight().Rate > 0: // each of its waits is too short to show
+	case s.Bytes > admission.SmallBytes && r.engine.cfg.Network.InFlight().Rate > 0: // each of its waits is too short to show
 		s.WaitsFor = WaitsForPriority
 	}
 	return s

@@ -1,4 +1,4 @@
-package query
+package admission
 
 import (
 	"context"
@@ -7,11 +7,12 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
 )
 
-// A guest is the account of another server's query, which opens a stream here for each of its selectors.
+// A Guest is the account of another server's query, which opens a stream here for each of its selectors.
 // The first reserves the floors of all, so that a query never holds some while it is refused the rest.
-type guest struct {
+type Guest struct {
 	id guestID
 	// floors is what the query was admitted with, and inUse what its open streams have of that or beyond it.
 	floors, inUse int64
@@ -25,22 +26,27 @@ type guestID struct {
 	tier  int
 }
 
-// guests holds a server's guests while they have a stream open.
-type guests struct {
+// Guests holds a server's guests while they have a stream open.
+type Guests struct {
 	ledger *flow.Ledger
 
 	mu   sync.Mutex
-	open map[guestID]*guest
+	open map[guestID]*Guest
 }
 
-// queryShare limits the floors of one query's selectors on a server, and also what its operators hold there.
-func queryShare(ledger *flow.Ledger) int64 { return ledger.Size() * 2 / 5 }
+// NewGuests returns the guests of a server whose memory is on ledger.
+func NewGuests(ledger *flow.Ledger) *Guests {
+	return &Guests{ledger: ledger, open: make(map[guestID]*Guest)}
+}
 
-// enter returns the floor of one of j's streams, which the caller gives back with leave.
-func (gs *guests) enter(ctx context.Context, j streamJob, floor int64) (*guest, *flow.Reservation, error) {
+// QueryShare limits the floors of one query's selectors on a server, and also what its operators hold there.
+func QueryShare(ledger *flow.Ledger) int64 { return ledger.Size() * 2 / 5 }
+
+// Enter returns the floor of one of j's streams, which the caller gives back with Leave.
+func (gs *Guests) Enter(ctx context.Context, j feed.OpenRequest, floor int64) (*Guest, *flow.Reservation, error) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	id, floors, limit := guestID{j.Ancestors[0], j.Tier}, floor*int64(max(j.Streams, 1)), queryShare(gs.ledger)
+	id, floors, limit := guestID{j.Ancestors[0], j.Tier}, floor*int64(max(j.Streams, 1)), QueryShare(gs.ledger)
 	if j.Streams <= 2 || floors <= limit { // a ratio of two cannot be asked for in parts
 		return gs.join(ctx, id, j, floor, floors)
 	}
@@ -55,14 +61,14 @@ func (gs *guests) enter(ctx context.Context, j streamJob, floor int64) (*guest, 
 }
 
 // join takes a stream's floor from its guest. A new guest is first admitted with floors.
-func (gs *guests) join(ctx context.Context, id guestID, j streamJob, floor, floors int64) (*guest, *flow.Reservation, error) {
+func (gs *Guests) join(ctx context.Context, id guestID, j feed.OpenRequest, floor, floors int64) (*Guest, *flow.Reservation, error) {
 	g := gs.open[id]
 	if g == nil {
 		memory, err := gs.admit(ctx, j, floors)
 		if err != nil {
 			return nil, nil, err
 		}
-		g = &guest{id: id, floors: floors, unused: memory}
+		g = &Guest{id: id, floors: floors, unused: memory}
 		gs.open[id] = g
 	}
 	// This grows for a longer selector, or if the server also stands in for another.
@@ -75,7 +81,7 @@ func (gs *guests) join(ctx context.Context, id guestID, j streamJob, floor, floo
 
 // admit never waits, so that no tier queues while another holds memory for it. But a client
 // that it refuses keeps its place here, before the later ones of every root.
-func (gs *guests) admit(ctx context.Context, j streamJob, floors int64) (*flow.Reservation, error) {
+func (gs *Guests) admit(ctx context.Context, j feed.OpenRequest, floors int64) (*flow.Reservation, error) {
 	switch {
 	case j.Brief && floors <= gs.ledger.Own(flow.Small): // a larger one would take what is kept for an earlier client
 		return gs.ledger.Reserve(flow.Small, floors)
@@ -86,7 +92,8 @@ func (gs *guests) admit(ctx context.Context, j streamJob, floors int64) (*flow.R
 	}
 }
 
-func (gs *guests) leave(g *guest, floor *flow.Reservation) {
+// Leave gives back the floor of a stream that has ended.
+func (gs *Guests) Leave(g *Guest, floor *flow.Reservation) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	g.inUse -= floor.Bytes()
@@ -96,6 +103,23 @@ func (gs *guests) leave(g *guest, floor *flow.Reservation) {
 		delete(gs.open, g.id)
 	}
 	_ = g.unused.Resize(max(0, g.floors-g.inUse)) // shrinking cannot fail
+}
+
+// A Reserver sets the memory that the operators of one stream hold. They can do without memory that is optional.
+type Reserver = func(bytes int64, optional bool) error
+
+// ShareLimit returns the reserve of one of the guest's streams, with one limit for all of them.
+func (g *Guest) ShareLimit(reserve Reserver, streams int, limit int64) Reserver {
+	var held int64
+	return func(bytes int64, optional bool) (err error) {
+		if needed := g.operatorBytes.Add(bytes - held); bytes > held && needed > limit {
+			err = tooManySelectors(streams, needed, limit)
+		} else if err = reserve(bytes, optional); err == nil {
+			held = bytes
+		}
+		g.operatorBytes.Add(held - bytes)
+		return err
+	}
 }
 
 func tooManySelectors(selectors int, needed, limit int64) error {

@@ -1,4 +1,4 @@
-package query
+package admission
 
 import (
 	"testing"
@@ -7,9 +7,9 @@ import (
 )
 
 func TestTheOperatorsOfAQuerysStreamsShareOneLimit(t *testing.T) {
-	r := &streamRun{req: streamJob{guest: new(guest)}}
+	g := new(Guest)
 	plenty := func(int64, bool) error { return nil }
-	first, second := r.withOtherStreams(plenty, 100), r.withOtherStreams(plenty, 100)
+	first, second := g.ShareLimit(plenty, 2, 100), g.ShareLimit(plenty, 2, 100)
 	if err := first(60, false); err != nil {
 		t.Fatal(err)
 	}

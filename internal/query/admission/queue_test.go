@@ -1,4 +1,4 @@
-package query
+package admission
 
 import (
 	"context"
@@ -9,21 +9,20 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := &Engine{cfg: Config{Ledger: flow.NewLedger(30 << 20)}}
-		e.selectors = e.cfg.Ledger.NewQuota(512<<10, "the storage nodes'")
+		q := NewQueue(flow.NewLedger(30<<20), nil, 512<<10)
 		// run admits a query that lasts a second, and returns how long it waited.
 		run := func(match string) (time.Duration, error) {
-			r, began := &Result{engine: e}, time.Now()
-			r.req.Selectors, _ = selector.Parse(match)
-			r.ctx, r.cancel = context.WithCancelCause(t.Context())
-			queueing, cancel := context.WithTimeout(r.ctx, queueTime)
-			defer cancel()
-			err := r.awaitSelectors(queueing)
-			time.AfterFunc(time.Second, func() { r.cancel(nil) })
+			selectors, _ := selector.Parse(match)
+			began := time.Now()
+			ctx, cancel := context.WithCancel(t.Context())
+			floor, err := q.Admit(ctx, Query{Request: stream.Request{Selectors: selectors}, Floor: 1})
+			floor.Release()
+			time.AfterFunc(time.Second, cancel)
 			return time.Since(began), err
 		}
 		for i := range 5 {
@@ -41,7 +40,7 @@ func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 			t.Errorf("a cheap query waited %v: %v", waited, err)
 		}
 		time.Sleep(time.Minute)
-		if _, err := e.selectors.Await(t.Context(), flow.Large, 512<<10); err != nil {
+		if _, err := q.selectors.Await(t.Context(), flow.Large, 512<<10); err != nil {
 			t.Errorf("the quota is not all free at the end: %v", err)
 		}
 	})

@@ -1,0 +1,114 @@
+package admission
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// Memory admits hundreds of queries. Beyond the cluster's capacity, each then gets so little of the cores that its
+// client gives up first, and none is answered. So only a few of the queries that somebody waits for run at once.
+const (
+	// maxAnswering is for queries of all shards. Others count by their part of the shards.
+	maxAnswering = 40
+	allShards    = 1 << 20
+	// answerWait leaves two thirds of Grafana's timeout to run in.
+	answerWait = 10 * time.Second
+	// A query stops counting after answerTime or answerBytes, since its reader may be what holds it up.
+	answerTime, answerBytes = 30 * time.Second, 1 << 20
+	// maxTrials is how many of those that wait are tried as small ones at once. The work on the others is lost.
+	maxTrials = 2
+)
+
+// awaitCores waits until the query may be among those that are being answered.
+// A small query may end meanwhile, which awaitCores reports.
+func (q *Queue) awaitCores(ctx context.Context, query Query) (ended bool, err error) {
+	if !query.IsImpatient {
+		return false, nil
+	}
+	shards := allShards * int64(len(query.Request.Shards)) / int64(query.ShardCount)
+	waiting, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	share, err := awaitOrRun(waiting, q.answering, shards, func(ctx context.Context) bool { return q.tryAsSmall(ctx, query) })
+	if err != nil {
+		return false, fault.New(fault.MemoryBudget,
+			"this server runs %d queries at once, and more are waiting; retry later, "+
+				"and see in `sluice status` whether they wait for a shard, or the cluster needs more machines", maxAnswering)
+	}
+	release := sync.OnceFunc(share.Release)
+	query.Placed(&Place{queue: q, ctx: ctx, cancel: query.Cancel, release: release, timer: time.AfterFunc(answerTime, release)})
+	return share == nil, nil
+}
+
+// A Place is a query's among those that are being answered. Its methods accept nil, and may be called again.
+type Place struct {
+	queue   *Queue
+	ctx     context.Context // the query's
+	cancel  context.CancelCauseFunc
+	release func()
+	timer   *time.Timer
+	isAside atomic.Bool
+}
+
+// Sent tells the place how many bytes of result the query has made so far.
+func (p *Place) Sent(bytes int) {
+	if bytes > answerBytes {
+		p.Free()
+	}
+}
+
+// Free gives the place to the next query.
+func (p *Place) Free() {
+	if p != nil {
+		p.timer.Stop()
+		p.release()
+	}
+}
+
+// StepAside frees the place of a query that waits for the archive, and so for no core.
+// It keeps its memory. So a crowd of them is refused before it takes what the queries of local days need.
+func (p *Place) StepAside() {
+	if p == nil || p.isAside.Swap(true) {
+		return
+	}
+	p.Free()
+	aside, ledger := &p.queue.aside, p.queue.ledger
+	if aside.Add(1) > maxAnswering && ledger.Free(flow.Large) < ledger.Limit(flow.Large)/2 {
+		p.cancel(fault.New(fault.MemoryBudget, "over %d queries are waiting for the archive on this server; retry later", maxAnswering))
+	}
+	context.AfterFunc(p.ctx, func() { aside.Add(-1) })
+}
+
+// tryAsSmall reports whether a waiting query has ended in its trial. Dashboards repeat their queries, so
+// an expression has one trial at a time, and after a failure none for a while. That leaves the trials to the others.
+func (q *Queue) tryAsSmall(ctx context.Context, query Query) (ended bool) {
+	key := trialKey{maphash.String(trialSeed, query.PromQL), query.Request.End - query.Request.Start}
+	if _, isTaken := q.onTrial.LoadOrStore(key, nil); isTaken {
+		return false
+	}
+	var pause time.Duration
+	defer func() { time.AfterFunc(pause, func() { q.onTrial.Delete(key) }) }()
+	waiting, cancel := context.WithTimeout(ctx, SmallTime)
+	defer cancel()
+	if q.trials.Acquire(waiting, 1) != nil {
+		return false
+	}
+	defer q.trials.Release(1)
+	if ended = query.RunIfSmall(ctx); !ended && ctx.Err() == nil {
+		pause = answerWait
+	}
+	return ended
+}
+
+// A trialKey stands for an expression, and the length of its range.
+type trialKey struct {
+	expression uint64
+	span       int64
+}
+
+var trialSeed = maphash.MakeSeed()
