@@ -24,7 +24,7 @@
 //
 // # How a shard learns of a loss
 //
-// A replica that starts asks the roots for its shard's floor, and a root asks the mids and leaves. A server that was away at
+// A replica that starts asks the query servers for its shard's floor, by [LastSaved]. A server that was away at
 // that moment shows its floors with its next read or write, and unasked every 30 s. A replica that finds a floor missing from
 // its log refuses every server, so that those which know nothing of the write cannot answer without it either.
 //

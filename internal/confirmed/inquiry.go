@@ -14,9 +14,30 @@ const (
 	// inquiryDelay is how long a root gathers replicas' questions. Thousands start at once, and
 	// an inquiry for each would take millions of calls.
 	inquiryDelay = 100 * time.Millisecond
-	// inquiryTimeout leaves the root time to answer, since a replica waits 2 s.
+	// inquiryTimeout is how long the mids and leaves get to answer.
 	inquiryTimeout = time.Second
+	// rootTimeout leaves a root time for its inquiry.
+	rootTimeout = 2 * inquiryTimeout
 )
+
+// LastSaved returns the last entry of a shard that any query server within reach has confirmed. A replica calls it as it starts.
+//
+// One root's answer covers all mids and leaves, so a replica asks those itself only if no root answers.
+// The answers can only reveal a loss, which takes two bad disks, so it does not wait for servers that stay silent.
+func LastSaved(ctx context.Context, network wire.Network, t *topology.Topology, shard int) wire.Position {
+	ask := func(servers []*topology.Node, timeout time.Duration, req wire.LastSavedRequest) []wire.Remembered {
+		return askAll[wire.Remembered](ctx, network, servers, timeout, wire.LastSaved, req)
+	}
+	answers := ask(t.Tier(t.Height()), rootTimeout, wire.LastSavedRequest{Shard: shard})
+	if len(answers) == 0 {
+		answers = ask(belowRoots(t), inquiryTimeout, wire.LastSavedRequest{Shard: shard, OwnOnly: true})
+	}
+	var last wire.Remembered
+	for _, answer := range answers {
+		last = latest(last, answer)
+	}
+	return last.Position
+}
 
 // inquiries lets the questions that come at about the same time share one inquiry.
 type inquiries struct {
@@ -28,6 +49,9 @@ type inquiries struct {
 // answerLastSaved answers wire.LastSaved. If two disks of a shard go back in time, and the third had missed
 // what they lose, only the servers that were told of those writes still know of them.
 func (k *Keeper) answerLastSaved(_ *topology.Node, req wire.LastSavedRequest) (wire.Remembered, error) {
+	if req.OwnOnly {
+		return k.remembered(req.Shard), nil
+	}
 	return latest(k.confirmedBelow()[req.Shard], k.remembered(req.Shard)), nil
 }
 
@@ -86,28 +110,44 @@ func (k *Keeper) confirmedBelow() map[int]wire.Remembered {
 	return inquiry()
 }
 
-// inquire does without the servers that do not answer.
+// inquire asks all mids and leaves for their floors, and returns the highest of each shard.
 func (k *Keeper) inquire() map[int]wire.Remembered {
-	ctx, cancel := context.WithTimeout(k.ctx, inquiryTimeout)
+	servers := belowRoots(k.cfg.Topology.Snapshot())
+	last := make(map[int]wire.Remembered)
+	for _, floors := range askAll[map[int]wire.Remembered](k.ctx, k.cfg.Network, servers, inquiryTimeout, wire.Confirmed, struct{}{}) {
+		for shard, floor := range floors {
+			last[shard] = latest(last[shard], floor)
+		}
+	}
+	return last
+}
+
+func belowRoots(t *topology.Topology) (servers []*topology.Node) {
+	for tier := 1; tier < t.Height(); tier++ {
+		servers = append(servers, t.Tier(tier)...)
+	}
+	return servers
+}
+
+// askAll calls some servers at once, and returns the answers of those that give one in time.
+func askAll[Answer any](
+	ctx context.Context, network wire.Network, servers []*topology.Node, timeout time.Duration, method string, req any,
+) (answers []Answer) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var (
 		calls sync.WaitGroup
 		mu    sync.Mutex
-		last  = make(map[int]wire.Remembered)
 	)
-	t := k.cfg.Topology.Snapshot()
-	for tier := 1; tier < t.Height(); tier++ {
-		for _, server := range t.Tier(tier) {
-			calls.Go(func() {
-				saved, _ := wire.CallJSON[map[int]wire.Remembered](ctx, k.cfg.Network, server, wire.Confirmed, struct{}{})
+	for _, server := range servers {
+		calls.Go(func() {
+			if answer, err := wire.CallJSON[Answer](ctx, network, server, method, req); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				for shard, remembered := range saved {
-					last[shard] = latest(last[shard], remembered)
-				}
-			})
-		}
+				answers = append(answers, answer)
+			}
+		})
 	}
 	calls.Wait()
-	return last
+	return answers
 }

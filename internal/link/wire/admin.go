@@ -5,7 +5,11 @@ import (
 )
 
 // A LastSavedRequest names the asker's shard.
-type LastSavedRequest struct{ Shard int }
+type LastSavedRequest struct {
+	Shard int
+	// OwnOnly says that the replica asks each server itself, so this one need not pass the question on.
+	OwnOnly bool `json:",omitempty"`
+}
 
 // An OverrideReply says whether a replica was waiting, and so took the override.
 type OverrideReply struct {

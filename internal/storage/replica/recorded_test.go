@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/confirmed"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -268,9 +267,7 @@ func TestARootThatStartsFirstPassesOnWhatALeafHasConfirmed(t *testing.T) {
 
 func TestALateRootReadsNothingWithoutALeafsWrite(t *testing.T) {
 	long.Only(t)
-	knownbug.Expect(t, "serves the root without the confirmed write", func(t *testing.T) {
-		requireNoReadWithoutALeafsWrite(t, time.Second)
-	})
+	requireNoReadWithoutALeafsWrite(t, time.Second)
 }
 
 // requireNoReadWithoutALeafsWrite puts two disks back to before a write that the third replica has missed. The leaf that
