@@ -44,7 +44,7 @@ It must not fail for a write on its way, a deletion, or a replica that lags. Tho
 | Read the series from both at one index of the log | A store shows no past index, and beside writes two replicas never stand at one. |
 | Make the replica that lacks the sample wait for the other's index | `MinEdit` takes only the index of an edit. A new field would be refused by the last release, whose replicas are down in turn during an upgrade. |
 | Open both of the quorum's streams again | It throws away all that they have read ahead, for each series that differs. |
-| **Read the two in turn, each at least as far in the log as the other was** | Chosen (`internal/query/recheck.go`). It needs nothing new from a replica. |
+| **Read the two in turn, each at least as far in the log as the other was** | Chosen (`internal/query/quorum/recheck.go`). It needs nothing new from a replica. |
 
 A write ends the difference by reaching the one, and a deletion by reaching the other. The rule has to hold both ways: a holder that has missed a deletion is behind, and not odd.
 While one of the two stays behind or fails, the leaf waits for it or for the third, for `shard_wait`, and then fails.

@@ -9,7 +9,7 @@ The first case was [a replaced process](bugs/a-replaced-process-answered-reads.m
 | Leases, so that a stale replica knows | They need bounds on clocks, and stop reads when the leader is away. |
 | **Each of the two streams must acknowledge the other** | Chosen. Every change takes two of the three voters, so of any two, one knows. |
 
-A stream's opening record names its shard, its history, its voters and their incarnations (`internal/query/pairing.go`). A replica that knows what the leaf expects still sends no record, so a small query costs what it did. The check runs once for each pair of streams, where the old one ran for each record.
+A stream's opening record names its shard, its history, its voters and their incarnations (`internal/query/quorum/pairing.go`). A replica that knows what the leaf expects still sends no record, so a small query costs what it did. The check runs once for each pair of streams, where the old one ran for each record.
 
 - The record does not name its sender. The link's handshake has, and replicas that agree would otherwise need different tokens.
 - It does name the shard. Two nodes that were given to another shard acknowledge each other.

@@ -5,7 +5,7 @@ An earlier experiment, with replicas that always agreed, had the witness saving 
 
 ## Both sides
 
-Both are in the leaf, and `query/quorum.go` chooses. Each was forced in a build of its own, by setting `frequent` to a constant (and, for two streams, starting with it set).
+Both are in the leaf, and `query/quorum/reader.go` chooses. Each was forced in a build of its own, by setting `frequent` to a constant (and, for two streams, starting with it set).
 
 ```sh
 sluice-bench export --shards 2 --leaves 2 --mids 1 --stored-series 200000 --repeat 3 --stored-differ SHARE --sluice BUILD

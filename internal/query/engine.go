@@ -1,8 +1,8 @@
 // Package query is the query server: the same code is root, mid and leaf.
 //
 // A stream on a server is one goroutine, a run (plan.go). It pulls from a merge of inputs, each a window
-// onto a child's stream, and pushes into a feed.Pump. On a leaf, each input of the merge is a quorum of
-// two replicas. On the root, the pump feeds a client's Result, once that has passed admission.
+// onto a child's stream, and pushes into a feed.Pump. On a leaf, each input of the merge is a shard, which
+// package quorum reads from two replicas. On the root, the pump feeds a client's Result, once that has passed admission.
 //
 // An input that runs dry waits in place (wait.go), and that wait is where a dead, frozen or slow
 // child is replaced: the input's buffer is empty, so its cursor is all there is to carry over.
@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // Config is what an Engine needs.
@@ -59,17 +60,16 @@ type Engine struct {
 	spareCores int
 	sweeps     *rate.Limiter
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
-	turn int
-	// standings maps each shard to its *stream.Standing as of this server's last read of it. A wrong one only costs a frame.
-	standings sync.Map
-	lastRelay atomic.Pointer[relay]
+	turn       int
+	confirming quorum.Server
+	lastRelay  atomic.Pointer[relay]
 
 	guests *admission.Guests
 	// own maps each delivery that runs to the id of its streams' first ancestor.
 	own sync.Map
 
-	waiting           atomic.Int64 // runs that wait for an input
-	fetches, refusals atomic.Int64
+	waiting  atomic.Int64 // runs that wait for an input
+	refusals atomic.Int64
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -87,6 +87,7 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 		e.watch.start()
 	})
+	e.confirming = quorum.Server{Topology: cfg.Topology, Health: e.health}
 	e.sweeps = rate.NewLimiter(1, sweepBurst)
 	e.queue = admission.NewQueue(cfg.Ledger, cfg.Topology.Snapshot().Nodes, cfg.SelectorBytes)
 	e.guests, e.tableTurn = admission.NewGuests(cfg.Ledger), semaphore.NewWeighted(1)
@@ -230,5 +231,5 @@ type Stats struct {
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{e.health.Switches.Load(), e.health.Races.Load(), e.fetches.Load(), e.refusals.Load()}
+	return Stats{e.health.Switches.Load(), e.health.Races.Load(), e.confirming.Fetches(), e.refusals.Load()}
 }

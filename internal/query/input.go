@@ -2,7 +2,6 @@ package query
 
 import (
 	"io"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -14,23 +13,24 @@ import (
 	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/query/admission"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // An input is one logical stream from below, which outlives the nodes that serve it.
 // It goes on from another node only after a whole frame, so all that it holds is from one node.
 type input struct {
 	run      *streamRun
-	role     role
+	role     quorum.Role
 	rest     stream.Request // asks for what follows the frames consumed so far
 	keyBytes int            // required for the cursor in rest
 	limits   flow.WindowLimits
 	// late says that the run had worked for long when it opened the input, as for a further pass. A refusal would undo all that.
 	late bool
-	// peers are the inputs whose records this one confirms. It must not share a node with them.
-	peers []*input
+	// peer, if set, is the input with which this one must not share a node.
+	peer quorum.Input
 	// deadline, if set, ends a wait. Only a lookup has one, and the shard can do without that.
 	deadline time.Time
-	// isObsolete, if set, ends a wait with errObsolete once it reports that the route has changed.
+	// isObsolete, if set, ends a wait with quorum.ErrObsolete once it reports that the route has changed.
 	isObsolete func() bool
 
 	hedge          *hedge.Machine
@@ -46,31 +46,25 @@ type input struct {
 	frame    *flow.Buffer
 	starved  bool          // the merge had to wait for frame
 	unread   []byte        // of frame
-	head     stream.Record // peeked, and not yet popped
+	head     stream.Record // Peeked, and not yet popped
 	last     stream.Record // frame's last record that moves the cursor
 	ended    bool
 }
 
-// A role is what an input does for its run.
-type role int
-
-const (
-	dataRole    role = iota // it is a subtree, or the first replica of a quorum
-	witnessRole             // it confirms that replica
-	fetchRole               // it does so for one series, with its samples
-	lookupRole              // it decides where those two differ
-)
-
-// openInput asks the best node of route for req, ahead of the first read. If all nodes fail, it tries for as long as patience.
-func (r *streamRun) openInput(req stream.Request, route hedge.Route, role role, patience time.Duration, peers ...*input) *input {
+// openInput asks the best node of the route, ahead of the first read.
+func (r *streamRun) openInput(spec quorum.InputSpec) *input {
+	req := spec.Request
 	req.After = req.After.Clone()
-	in := &input{run: r, role: role, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > admission.SmallTime}
-	if role == lookupRole {
+	in := &input{
+		run: r, role: spec.Role, rest: req, peer: spec.Avoid, isObsolete: spec.IsObsolete,
+		limits: r.windowLimits(req, spec.Role), late: time.Since(r.began) > admission.SmallTime,
+	}
+	if in.role == quorum.Lookup {
 		in.limits.Floor = digestFloor // the run's floor has no more to spare
 	}
 	in.hedge = hedge.New(hedge.Config{
-		Route: route, Health: r.health, Patience: patience,
-		Barred:   func(node *topology.Node) bool { return in.servesPeer(node) || r.shuns(node) },
+		Route: spec.Route, Health: r.health, Patience: spec.Patience,
+		Barred:   func(node *topology.Node) bool { return in.servesPeer(node) || r.quorums.Excludes(node) },
 		Answered: func(node *topology.Node) bool { return in.pings[node.Name] != nil && in.pings[node.Name]() },
 	}, time.Now())
 	_ = in.follow() // if it fails, the first read tries again
@@ -78,11 +72,21 @@ func (r *streamRun) openInput(req stream.Request, route hedge.Route, role role, 
 }
 
 func (in *input) servesPeer(node *topology.Node) bool {
-	return slices.ContainsFunc(in.peers, func(peer *input) bool { return peer.hedge.Primary().Is(node) })
+	return in.peer != nil && in.peer.Primary().Is(node)
 }
 
-// peek returns the next record without consuming it, or nil at the end.
-func (in *input) peek() (stream.Record, error) {
+// These methods complete quorum.Input, which describes them.
+
+func (in *input) Node() *topology.Node           { return in.node }
+func (in *input) StreamID() uint64               { return in.streamID }
+func (in *input) Standing() *stream.Standing     { return in.standing }
+func (in *input) Primary() *topology.Node        { return in.hedge.Primary() }
+func (in *input) Avoid(peer quorum.Input)        { in.peer = peer }
+func (in *input) RequireEdit(edit uint64)        { in.rest.MinEdit = edit }
+func (in *input) SetDeadline(deadline time.Time) { in.deadline = deadline }
+
+// Peek returns the next record without consuming it, or nil at the end.
+func (in *input) Peek() (stream.Record, error) {
 	if in.head != nil {
 		return in.head, nil
 	}
@@ -101,7 +105,7 @@ func (in *input) peek() (stream.Record, error) {
 	}
 	if record.Kind() == stream.Edit {
 		in.standing, in.unread = record.Standing(), unread
-		return in.peek()
+		return in.Peek()
 	}
 	if err := in.run.account.Raise(&in.keyBytes, feed.KeyBytes(record)); err != nil {
 		return nil, err
@@ -121,37 +125,37 @@ func (in *input) peek() (stream.Record, error) {
 	return record, nil
 }
 
-// peekInFrame follows a pop. It peeks if a piece or a digest is next in the frame at hand, and returns nil otherwise.
-func (in *input) peekInFrame() stream.Record {
+// PeekInFrame follows a pop. It peeks if a piece or a digest is next in the frame at hand, and returns nil otherwise.
+func (in *input) PeekInFrame() stream.Record {
 	record, _, err := stream.Cut(in.unread)
 	if err != nil || record.Kind() != stream.Piece && record.Kind() != stream.Digest {
 		return nil
 	}
-	record, _ = in.peek() // the next peek meets the same error
+	record, _ = in.Peek() // the next peek meets the same error
 	return record
 }
 
-// peekAfter skips the records that cursor covers, and peeks.
-func (in *input) peekAfter(cursor series.Cursor) (stream.Record, error) {
+// PeekAfter skips the records that cursor covers, and peeks.
+func (in *input) PeekAfter(cursor series.Cursor) (stream.Record, error) {
 	for {
-		record, err := in.peek()
+		record, err := in.Peek()
 		if record == nil || !cursor.Covers(record.Position()) {
 			return record, err
 		}
-		in.pop()
+		in.Pop()
 	}
 }
 
-// pop consumes the record that peek returned. It stays valid until the next peek.
-func (in *input) pop() { in.head = nil }
+// Pop consumes the record that Peek returned. It stays valid until the next peek.
+func (in *input) Pop() { in.head = nil }
 
 // Next makes an input a stream.Source.
 func (in *input) Next() (stream.Record, error) {
-	record, err := in.peek()
+	record, err := in.Peek()
 	if record == nil && err == nil {
 		err = io.EOF
 	}
-	in.pop()
+	in.Pop()
 	return record, err
 }
 
@@ -198,7 +202,7 @@ func (in *input) afterFrame() stream.Request {
 	rest, last := in.rest, in.last
 	for record, err := range stream.All(in.unread) {
 		switch {
-		case err != nil || record.Kind() == stream.Edit: // peek will meet it
+		case err != nil || record.Kind() == stream.Edit: // Peek will meet it
 		case record.Kind() == stream.Gap:
 			rest.DropShard(record.Shard())
 		default:
@@ -211,11 +215,8 @@ func (in *input) afterFrame() stream.Request {
 	return rest
 }
 
-// Close discards whatever has not been consumed. It accepts nil, and may be called again.
+// Close discards whatever has not been consumed. It may be called again.
 func (in *input) Close() {
-	if in == nil {
-		return
-	}
 	if in.frame != nil {
 		in.run.pump.Release(in.frame)
 	}

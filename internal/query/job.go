@@ -11,12 +11,15 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query/admission"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // The sizes of an input's window.
 const (
 	windowFloor = 16 << 10
 	digestFloor = 4 << 10
+	// reconcileFloor covers a fetch's window, and a piece that unites two replicas.
+	reconcileFloor = 2 * windowFloor
 	// A tier's windows divide tierWindows by their shards, within these bounds.
 	tierWindows          = 768 << 20
 	windowMin, windowMax = 1 << 20, 8 << 20
@@ -86,16 +89,16 @@ func (j streamJob) leastWindow() int {
 
 // windowLimits sizes the window of an input for req. In a wide tree each input
 // carries a small part of the stream, and needs no more than that for its bursts.
-func (r *streamRun) windowLimits(req stream.Request, role role) flow.WindowLimits {
+func (r *streamRun) windowLimits(req stream.Request, role quorum.Role) flow.WindowLimits {
 	limits := flow.WindowLimits{Floor: r.req.leastWindow(), MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	limits.Max = min(max(tierWindows/r.req.topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
-	if role != dataRole {
+	if role != quorum.Data {
 		limits.Max /= secondShare
 	}
 	switch {
-	case r.req.readAhead > 0 && role == dataRole:
+	case r.req.readAhead > 0 && role == quorum.Data:
 		limits.Floor, limits.ReadsAhead = r.req.readAhead, true
-	case r.req.readAhead > 0 && role == witnessRole:
+	case r.req.readAhead > 0 && role == quorum.Witness:
 		limits.Floor, limits.ReadsAhead = readAheadMin, true
 	case req.Content == stream.Digests:
 		limits.Floor = digestFloor
@@ -131,7 +134,7 @@ func (e *Engine) overhead(j streamJob) int {
 	}
 	once := runBytes + len(j.Confirmed)*confirmedBytes
 	if j.Tier == 1 {
-		each, once = 2*each, once+unionBytes
+		each, once = 2*each, once+quorum.ScratchBytes
 	}
 	if j.plan != nil || j.Stage != nil {
 		once += operatorFloor

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // A streamRun is one stream being served: its inputs share one goroutine and one account.
@@ -41,10 +42,8 @@ type streamRun struct {
 	// crowdedOut is the refusal that its tables get while another query has the turn.
 	crowdedOut *fault.Error
 	hasTurn    bool
-	// shunned has the time until which each replica that seems stale gets no stream.
-	shunned map[string]time.Time
-	// waitedForThirds is how long third replicas have held up its quorums.
-	waitedForThirds time.Duration
+	// quorums reads the shards, if the run does a leaf's job.
+	quorums quorum.Group
 }
 
 // run serves req to out.
@@ -58,6 +57,7 @@ func (e *Engine) run(ctx context.Context, req streamJob, out feed.Outlet, accoun
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
 	r.began, r.relay = time.Now(), r.recentRelay()
+	r.quorums = quorum.Group{Server: &e.confirming, Run: r, QueryTopology: req.topology, ShardWait: req.ShardWait, Began: r.began}
 	if req.plan != nil || req.Stage != nil {
 		return r.evaluate(req.plan)
 	}
@@ -80,7 +80,8 @@ func (r *streamRun) merge(req stream.Request) stream.Source {
 		part := req
 		part.Shards = shards
 		if r.req.Tier > 1 {
-			sources = append(sources, r.openInput(part, r.route(r.req.topology, r.req.Tier-1, shards[0]), dataRole, r.req.ShardWait))
+			route := r.route(r.req.topology, r.req.Tier-1, shards[0])
+			sources = append(sources, r.openInput(quorum.InputSpec{Request: part, Route: route, Patience: r.req.ShardWait}))
 		} else {
 			sources = append(sources, r.openShard(part))
 		}

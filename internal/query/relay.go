@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // A plain HTTP client knows only one root. If that is cut off from a shard and from the leaves that reach it,
@@ -73,8 +74,8 @@ func (s *residueSource) openRelay(req stream.Request) {
 	r := s.run
 	req.AllowPartial = false // a gap is this server's to make
 	req.Modulus, req.KnownEdit, req.ShardWait = 0, 0, r.req.ShardWait
-	s.relayed = r.openInput(req, hedge.Route{Tier: 1, Shard: s.shard, Nodes: []*topology.Node{r.relay}}, dataRole, 0)
-	s.relayed.isObsolete = s.shouldLeaveRelay
+	route := hedge.Route{Tier: 1, Shard: s.shard, Nodes: []*topology.Node{r.relay}}
+	s.relayed = r.openInput(quorum.InputSpec{Request: req, Route: route, IsObsolete: s.shouldLeaveRelay})
 	s.Source = s.relayed
 }
 
@@ -83,7 +84,7 @@ func (s *residueSource) openRelay(req stream.Request) {
 func (s *residueSource) shouldLeaveRelay() bool {
 	r, a := s.run, s.relayed.primary
 	isSilent := a != nil && a.stream.Liveness().Unanswered >= relaySilence
-	return (isSilent || r.relay == nil) && r.countReplicas(r.ctx, r.cfg.Topology.Snapshot(), s.shard) >= quorumSize
+	return (isSilent || r.relay == nil) && r.countReplicas(r.ctx, r.cfg.Topology.Snapshot(), s.shard) >= quorum.Size
 }
 
 // leaveRelay goes back to the replicas after the other root has failed. The cut may have healed since they had their turn.

@@ -7,15 +7,12 @@ import (
 	"kestrelgrid.example/sluice/internal/model/merge"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // A query numbers its shards as of one count, on every tier and to its end. Each number thus stands for a residue of
 // the hashes, and they cover every hash once. Only the leaf knows that a residue may lie on several shards by now.
 // A replica refuses a stream unless it holds exactly the residue that the leaf asks for, whenever its scan opens.
-
-// errSplit ends a quorum whose residue no longer lies on one shard.
-var errSplit = errors.New("the shard has been split")
 
 // A residueSource reads the series of a residue from its shard, and after a split from the two halves.
 type residueSource struct {
@@ -25,7 +22,7 @@ type residueSource struct {
 	// shard is the query's own, of which the residue is a part.
 	shard int
 	// The Source is one of these until the split.
-	whole   *quorum
+	whole   *quorum.Reader
 	relayed *input
 	// hasTurned says that no data has come since the last turn to a relay. Further turns might then go on for ever.
 	hasTurned bool
@@ -43,18 +40,14 @@ func (r *streamRun) openResidue(residue series.Residue, req stream.Request) stre
 
 func (s *residueSource) openReplicas(req stream.Request) {
 	r, residue := s.run, s.residue
-	if isSplit(r.cfg.Topology.Snapshot(), residue) {
+	if quorum.IsSplit(r.cfg.Topology.Snapshot(), residue) {
 		s.Source = r.openHalves(residue, req)
 		return
 	}
-	s.whole = r.openQuorum(residue, req)
+	s.whole = r.quorums.Open(residue, req)
 	if s.Source = s.whole; req.Tally != nil {
-		s.Source = &shardTally{quorum: s.whole}
+		s.Source = s.whole.Tally()
 	}
-}
-
-func isSplit(t *topology.Topology, residue series.Residue) bool {
-	return t.Placement().Residue(residue.Remainder) != residue
 }
 
 func (r *streamRun) openHalves(residue series.Residue, req stream.Request) stream.Source {
@@ -65,18 +58,18 @@ func (r *streamRun) openHalves(residue series.Residue, req stream.Request) strea
 // Next implements stream.Source.
 func (s *residueSource) Next() (stream.Record, error) {
 	record, err := s.Source.Next()
-	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable) || errors.Is(err, errObsolete)) {
+	if s.relayed != nil && (fault.Is(err, fault.Unavailable) || fault.Is(err, fault.ShardUnavailable) || errors.Is(err, quorum.ErrObsolete)) {
 		s.leaveRelay()
 		return s.Next()
 	}
 	switch {
 	case err == nil:
 		s.hasTurned = s.hasTurned && record.Kind() == stream.Progress
-	case errors.Is(err, errSplit):
+	case errors.Is(err, quorum.ErrSplit):
 		s.divide()
 		return s.Next()
 	case fault.Is(err, fault.ShardUnavailable):
-		if elsewhere, ok := errors.AsType[relayError](err); ok && !s.hasTurned && s.whole != nil && s.mayRelay(s.whole.req) {
+		if elsewhere, ok := errors.AsType[relayError](err); ok && !s.hasTurned && s.whole != nil && s.mayRelay(s.whole.Rest()) {
 			s.turnToRelay(elsewhere)
 			return s.Next()
 		}
@@ -95,10 +88,9 @@ func (s *residueSource) divide() {
 
 // leaveQuorum returns the request for what the quorum has not delivered.
 func (s *residueSource) leaveQuorum() stream.Request {
-	q := s.whole
-	q.Close()
-	rest := q.req
-	rest.After, rest.Shards, rest.MinEdit, s.whole = q.cursor, []int{s.shard}, 0, nil
+	s.whole.Close()
+	rest := s.whole.Rest()
+	rest.Shards, s.whole = []int{s.shard}, nil
 	return rest
 }
 

@@ -12,7 +12,10 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/query/hedge"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
+
+var errLookupIsSlow = errors.New("the replica is slow")
 
 // awaitFrame gets the input's next frame, or its end. While the input is dry it holds up its
 // whole run, and awaitFrame does the I/O for the hedge.Machine that decides which nodes to ask.
@@ -36,12 +39,12 @@ func (in *input) awaitFrame() error {
 	if err == nil {
 		return nil
 	}
-	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, errObsolete) {
+	if in.hangUp(); !in.deadline.IsZero() || errors.Is(err, quorum.ErrObsolete) {
 		return err
 	}
 	r.missedShard = true
 	if route := in.hedge.Route; route.Tier == 0 && fault.Is(err, fault.ShardUnavailable) {
-		return r.doubt(route.Shard, err)
+		return r.verifyMissing(route.Shard, err)
 	}
 	return err
 }
@@ -75,7 +78,7 @@ func (in *input) wait() error {
 			err = in.poll(in.spare)
 		case <-r.timer.C:
 			if err = in.tick(); in.isObsolete != nil && in.isObsolete() {
-				err = errObsolete
+				err = quorum.ErrObsolete
 			}
 		case <-r.ctx.Done():
 			err = context.Cause(r.ctx)
@@ -198,7 +201,7 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 		in.hangUp()
 		return nil
 	}
-	if r := in.run; r.req.ending != nil && in.role == dataRole && a.stream.IsDrained() {
+	if r := in.run; r.req.ending != nil && in.role == quorum.Data && a.stream.IsDrained() {
 		if r.lastFrames++; r.lastFrames == r.inputs/2+1 {
 			r.req.ending()
 		}

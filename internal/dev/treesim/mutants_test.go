@@ -19,10 +19,12 @@ const (
 	pace    = "query/hedge/pace.go"
 	stuck   = "query/hedge/stuck.go"
 	choose  = "query/hedge/choose.go"
-	opinion = "query/opinion.go"
-	pairing = "query/pairing.go"
-	third   = "query/third.go"
-	lookup  = "query/lookup.go"
+	reach   = "query/reachability.go"
+	reader  = "query/quorum/reader.go"
+	recheck = "query/quorum/recheck.go"
+	pairing = "query/quorum/pairing.go"
+	third   = "query/quorum/tiebreak.go"
+	lookup  = "query/quorum/lookup.go"
 )
 
 // slip moves a cursor by some milliseconds. One at the end of its series stays, or the fault would be a gross one.
@@ -48,9 +50,9 @@ var mutations = map[string]mutation{
 	"an input repeats a millisecond": slip("query/input.go", "in", -1, " follows "),
 	"a pump skips a millisecond":     slip("link/feed/pump.go", "p", 1, "wrong answer"),
 	"a pump repeats a millisecond":   slip("link/feed/pump.go", "p", -1, " follows "),
-	"a witness confirms itself": {"query/quorum.go", "case !q.data.node.Is(second.node):", "case true:",
+	"a witness confirms itself": {reader, "case !q.data.Node().Is(second.Node()):", "case true:",
 		here, "TestTheDataMovesOntoTheWitness", "want"},
-	"a replica that has missed an edit is believed": {"query/quorum.go",
+	"a replica that has missed an edit is believed": {reader,
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestAReplicaThatHasMissedAnEditIsNotBelieved", "wrong answer"},
 	"a replaced process is believed": {pairing, "if other.IsReplaced(", "if false && other.IsReplaced(",
 		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
@@ -68,9 +70,9 @@ var mutations = map[string]mutation{
 		here, "TestAStaleReplicaTakesOverNoStream", "wrong answer"},
 	"a stale third decides": {third, "answered && q.mayVote()", "answered",
 		here, "TestAStaleThirdDecidesNothing", "wrong answer"},
-	"one rejection shuns a replica": {pairing, "p.rejections == 1 {", "p.rejections == -1 { p.rejections++ } else if p.rejections == 1 { p.rejections++ }; if false {",
+	"one rejection excludes a replica": {pairing, "p.rejections == 1 {", "p.rejections == -1 { p.rejections++ } else if p.rejections == 1 { p.rejections++ }; if false {",
 		here, "TestAVoterThatHasReturnedTakesOverWithoutAWait", "quorum"},
-	"a stale replica is asked by every query": {pairing, "q.run.health.Failed(time.Now(), p.stale, p.reason)", "",
+	"a stale replica is asked by every query": {pairing, "q.group.Server.Health.Failed(time.Now(), p.stale, p.reason)", "",
 		here, "TestAStaleReplicaIsNotBelieved", "again and again"},
 	"the third replica is not asked": {third, "q.isLabels() || !key.Generated()", "q.isLabels()",
 		here, "TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported", "want"},
@@ -79,11 +81,11 @@ var mutations = map[string]mutation{
 		here, "TestAnOddSampleIsLeftOutWhileAReplicaIsDown", "wrong answer"},
 	"a sample stays beside a replica that is behind": {third, "if open == nil {", "if !isLasting {",
 		here, "TestAnOddSampleIsLeftOutBesideADeadReplicaAndOneThatIsBehind", "wrong answer"},
-	"a look at a replica that is behind counts": {"query/recheck.go", "case now >= applied ||", "case now >= applied || true ||",
+	"a look at a replica that is behind counts": {recheck, "case now >= applied ||", "case now >= applied || true ||",
 		here, "TestAReplicaThatLagsFailsNoRead", "no third replica"},
-	"a third that is needed is not waited for": {third, "patience = q.run.req.ShardWait + maxThirdWait", "",
+	"a third that is needed is not waited for": {third, "patience = q.group.ShardWait + maxThirdWait", "",
 		here, "TestAReadThatNeedsTheThirdReplicaWaitsForIt", "no third replica"},
-	"each difference takes a new look": {"query/recheck.go", "if l.isOn(lacker.node) {", "if false {",
+	"each difference takes a new look": {recheck, "if l.isOn(lacker.node) {", "if false {",
 		here, "TestAThirdThatIsNeverLateByATickHasALimitToo", "took"},
 	"a third replica that is behind decides": {third, "applied[2] >= t.saved &&", "",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
@@ -115,13 +117,13 @@ var mutations = map[string]mutation{
 		here, "TestAnAggregateGoesOnInsideABlock", "wrong answer"},
 	"a moved input repeats the frame at hand": {"query/input.go", "rest.After = last.Position()", "_ = last",
 		here, "TestALostMachineCostsOneTimeout/subtrees/killed", " follows "},
-	"a leaf states no modulus": {"query/quorum.go", "	req.Modulus = r.req.topology.ModulusOf(residue)\n", "",
+	"a leaf states no modulus": {reader, "	req.Modulus = g.QueryTopology.ModulusOf(residue)\n", "",
 		here, "TestGrowthSchedules", "the query failed"},
 	"a split shard answers for the whole": {"model/topology/placement.go", "case stated < held.Modulus:", "case false:",
 		here, "TestGrowthSchedules", "wrong answer"},
 	"a replica that has missed a split answers for a half": {"model/topology/placement.go", "case stated > held.Modulus:", "case false:",
 		here, "TestAReplicaThatHasMissedASplitIsNotRead", "the tallies"},
-	"the halves begin at the start": {"query/split.go", "= q.cursor, []int", "= q.req.After, []int",
+	"the halves begin at the start": {reader, "rest.MinEdit = q.cursor, 0", "rest.MinEdit = q.req.After, 0",
 		here, "TestGrowthSchedules", "follows"},
 	"a subtree counts the shards anew": {"query/engine.go", "AsOf(ctx, req.ShardCount,", "AsOf(ctx, max(req.ShardCount, e.cfg.Topology.Snapshot().Shards),",
 		here, "TestGrowthSchedules", "wrong answer"},
@@ -143,8 +145,8 @@ var mutations = map[string]mutation{
 	// These make a query wait for ever.
 	"an opening edit counts as a delivery": {"query/attempt.go", "ok && a.takeLoneEdit(frame)", "false",
 		here, "TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit", "does not fail with the cause"},
-	"the witness keeps meeting a frame from the data's old node": {"query/quorum.go",
-		"case !q.data.node.Is(q.data.hedge.Primary()):", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
+	"the witness keeps meeting a frame from the data's old node": {reader,
+		"case !q.data.Node().Is(q.data.Primary()):", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
 	"work that always fails renews the patience": script(machine, " && m.wait.breaks < maxBreaks", "", "stuck"),
 
 	// These fail a query that a spare could answer.
@@ -170,11 +172,11 @@ var mutations = map[string]mutation{
 	"a node may keep a cancelled stream": {"query/attempt.go", "health.Stuck(time.Now(), node)", "",
 		here, "TestReadsGoOnBesideAHungDisk/impatient_clients", "were late"},
 	"a shard is given up before its spare's turn": script(choose, " && !slices.ContainsFunc(m.Route.Nodes, hasHope)", " && hasHope != nil", "silent"),
-	"a server asks for no second opinion": {opinion, "o.replicas > own &&", "false &&",
+	"a server asks no other server": {reach, "o.replicas > own &&", "false &&",
 		here, "TestReadsGoOnBesideAServerThatCannotReachStorage/a_mid/0s", "queries failed"},
-	"a server that reaches nobody is believed": {opinion, "own == 0 && !answered", "own < 0 && !answered",
+	"a server that reaches nobody is believed": {reach, "own == 0 && !answered", "own < 0 && !answered",
 		here, "TestReadsGoOnBesideAServerThatCannotReachStorage/a_leaf_that_cannot_dial/0s", "queries failed"},
-	"a root seeks no relay": {opinion, "offer.isBetterThan(own)", "offer.isBetterThan(3)",
+	"a root seeks no relay": {reach, "offer.isBetterThan(own)", "offer.isBetterThan(3)",
 		here, "TestARootGoesBackToTheReplicasWhenItsRelayFails/killed", "shard"},
 	"a root forgets its relay": {"query/relay.go", "time.Since(last.found) < relayFor", "false",
 		here, "TestARootGoesBackToTheReplicasWhenItsRelayFails/killed", "the second query took"},
@@ -238,7 +240,7 @@ var mutations = map[string]mutation{
 	"ticks do not stretch":     script(machine, "min(1+waiting/16, 16)", "1", "overload"),
 	"a slower spare is kept":   script(pace, "p.revertTo = t.replaced", "", "slow"),
 	"a suspect is never tried": script(pace, "|| rank <= slow && lag.length >= lastingPeriods*period", "", "slow"),
-	"the witness never sends data": {"query/quorum.go", "frequent := q.mismatch > mismatchLimit", "frequent := false",
+	"the witness never sends data": {reader, "frequent := q.mismatch > mismatchLimit", "frequent := false",
 		here, "TestReplicasThatOftenDifferBothSendData", "one by one"},
 	"large windows are never parked": {"link/feed/parking.go", "excess > 1<<20", "false",
 		"link/feed", "TestWindowsThatAreTooLargeForTheReaderAreParked", "was opened"},
@@ -289,9 +291,9 @@ var mutations = map[string]mutation{
 		here, "TestATaskFillsItsLinkWithAShortQueue/alone", "the queue grows"},
 	"reading ahead takes the operators' memory": {"query/reach.go", "if who.Plan != nil && !j.resamples {", "if false {",
 		here, "TestATaskLeavesItsOperatorsTheirMemory", "bytes of memory"},
-	"a task reads its own machine's data from afar": {"query/quorum.go", "first = local", "",
+	"a task reads its own machine's data from afar": {"query/replicas.go", "first = local", "",
 		"query", "TestATaskTakesTheDataFromItsOwnMachine", "from afar"},
-	"a lost replica's load goes to one other": {"query/quorum.go", "slices.Reverse(nodes)", "",
+	"a lost replica's load goes to one other": {"query/replicas.go", "slices.Reverse(nodes)", "",
 		"query", "TestTwoReplicasShareTheLoadOfALostOne", "is the spare"},
 	"all tasks begin with the first shard": {"query/plan.go", "groups = slices.Concat(groups[first:], groups[:first])", "_ = slices.Clip(groups[first:])",
 		here, "TestTasksBeginAtDifferentShards", "the same quarters"},

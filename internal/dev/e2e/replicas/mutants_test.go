@@ -14,8 +14,8 @@ func TestFaultTestsCatchMutants(t *testing.T) {
 	const here = "dev/e2e/replicas"
 	// The leaf reads the witness's samples, and then keeps only those of the replica that sends data.
 	const reconcile = "if record, err := q.reconcile(a, b);"
-	noUnion := []string{"query/quorum.go", reconcile,
-		"if b != nil && b.Kind() == stream.Piece { q.second().pop(); continue }\n" + reconcile}
+	noUnion := []string{"query/quorum/reader.go", reconcile,
+		"if b != nil && b.Kind() == stream.Piece { q.second().Pop(); continue }\n" + reconcile}
 	for name, m := range map[string]struct {
 		pkg, test, symptom string
 		// edit is a file, and pairs of its text and what replaces it. Paths are below internal.

@@ -1,4 +1,4 @@
-package query
+package quorum
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// Reads go on without a third replica. So a run waits for third replicas for thirdPatience plus half of its time,
+// Reads go on without a third replica. So a Group waits for third replicas for thirdPatience plus half of its time,
 // and for maxThirdWait on end. One that is behind is asked maxCatchUps times, after pauses that double.
 const (
 	thirdPatience = 500 * time.Millisecond
@@ -24,7 +24,7 @@ const (
 	restPerWait = 20
 )
 
-// A third is the replica that decides on a sample which only one of a quorum's two has. Mostly that is a new write.
+// A tiebreaker is the third replica of a shard. It decides on a sample which only one of the other two has. Mostly that is a new write.
 // But a bug or bad memory may have given it to the one, or taken it from the other.
 //
 // If the third has the sample too, it stays. Otherwise it is left out, provided that both replicas which lack it have applied
@@ -34,7 +34,7 @@ const (
 // So a sample that only one replica keeps is never shown, and is never left out without a vote.
 //
 // A Name counts as a sample at the end of its series.
-type third struct {
+type tiebreaker struct {
 	lookup
 	// saved is an index of the log that covers every write from before the query, or 0 until it is needed.
 	saved     uint64
@@ -43,53 +43,53 @@ type third struct {
 	restUntil time.Time
 }
 
-// A doubt is the time of a sample that one of the two inputs lacks.
-type doubt struct {
+// A discrepancy is a sample that one of the two inputs lacks.
+type discrepancy struct {
 	at     int64
 	lacker int // 0 for the data input, 1 for the second
 }
 
-// mayDoubt reports whether a difference in this series needs a reason. Generated series differ on purpose.
-func (q *quorum) mayDoubt(key series.Key) bool { return q.isLabels() || !key.Generated() }
+// mustAgree reports whether a difference in this series needs a reason. Generated series differ on purpose.
+func (q *Reader) mustAgree(key series.Key) bool { return q.isLabels() || !key.Generated() }
 
-func (q *quorum) isLabels() bool {
+func (q *Reader) isLabels() bool {
 	return q.req.Content == stream.LabelNames || q.req.Content == stream.LabelValues
 }
 
-// judge returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
+// judge returns those of the discrepancies, which are in order, whose samples are to be left out. Unless it has
 // reopened the inputs instead, the caller must move the cursor past them all.
-func (q *quorum) judge(key series.Key, doubts []doubt, decoder *chunk.Decoder) (out []doubt, reopened bool, _ error) {
+func (q *Reader) judge(key series.Key, discrepancies []discrepancy, decoder *chunk.Decoder) (out []discrepancy, reopened bool, _ error) {
 	defer func() {
 		if !reopened {
 			q.recheck.waitsSince = time.Time{}
 		}
 	}()
-	patience := q.run.patienceForThird()
+	patience := q.group.patienceForThird()
 	if q.recheck.waitsIn(key) {
 		patience, q.third.restUntil = maxThirdWait, time.Time{}
 	}
 	if !time.Now().Before(q.third.restUntil) {
-		if out, reopened, decided := q.outvote(key, doubts, decoder, patience, false); decided {
+		if out, reopened, decided := q.outvote(key, discrepancies, decoder, patience, false); decided {
 			return out, reopened, nil
 		}
 	}
-	open, isLasting := q.findOpen(key, doubts, decoder)
+	open, isLasting := q.findOpen(key, discrepancies, decoder)
 	if open == nil {
 		return nil, false, nil
 	}
 	if !isLasting {
 		return nil, true, q.awaitAgreement(key, *open)
 	}
-	patience = q.run.req.ShardWait + maxThirdWait
-	if out, reopened, decided := q.outvote(key, doubts, decoder, patience, true); decided {
+	patience = q.group.ShardWait + maxThirdWait
+	if out, reopened, decided := q.outvote(key, discrepancies, decoder, patience, true); decided {
 		return out, reopened, nil
 	}
 	return nil, false, fault.New(fault.Internal, "%s, and no third replica can say which is right; "+
 		"see the runbook for SluiceReplicasDiffer", q.describe(key, *open))
 }
 
-func (q *quorum) describe(key series.Key, d doubt) string {
-	nodes, what := [...]*topology.Node{q.data.node, q.second().node}, fmt.Sprintf("a sample of %s at %d", key, d.at)
+func (q *Reader) describe(key series.Key, d discrepancy) string {
+	nodes, what := [...]*topology.Node{q.data.Node(), q.second().Node()}, fmt.Sprintf("a sample of %s at %d", key, d.at)
 	if q.isLabels() {
 		what = "a label"
 	} else if d.at == series.EndOfSeries {
@@ -99,12 +99,12 @@ func (q *quorum) describe(key series.Key, d doubt) string {
 }
 
 // outvote is judge by the third replica alone. If it is needed, the read waits for it as for a shard.
-func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder, patience time.Duration, isNeeded bool) (_ []doubt, reopened, decided bool) {
+func (q *Reader) outvote(key series.Key, discrepancies []discrepancy, decoder *chunk.Decoder, patience time.Duration, isNeeded bool) (_ []discrepancy, reopened, decided bool) {
 	t, began := &q.third, time.Now()
-	var lone []doubt
+	var lone []discrepancy
 	answered := q.turnToThird(isNeeded)
 	if answered {
-		lone, answered = t.lacks(key, doubts, decoder, patience)
+		lone, answered = t.lacks(key, discrepancies, decoder, patience)
 		q.countWait(began)
 	}
 	mayVote := answered && q.mayVote()
@@ -120,13 +120,13 @@ func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder,
 		return nil, true, true
 	}
 	t.close()
-	*t = third{saved: t.saved, restUntil: restAfter(t.waited)}
+	*t = tiebreaker{saved: t.saved, restUntil: restAfter(t.waited)}
 	return nil, false, false
 }
 
 // turnToThird puts the input on the replica that the two records at hand are not from, unless that is known to be away.
-func (q *quorum) turnToThird(isNeeded bool) bool {
-	i := slices.IndexFunc(q.route.Nodes, func(node *topology.Node) bool { return !node.Is(q.data.node) && !node.Is(q.second().node) })
+func (q *Reader) turnToThird(isNeeded bool) bool {
+	i := slices.IndexFunc(q.route.Nodes, func(node *topology.Node) bool { return !node.Is(q.data.Node()) && !node.Is(q.second().Node()) })
 	if i < 0 {
 		return false
 	}
@@ -136,9 +136,9 @@ func (q *quorum) turnToThird(isNeeded bool) bool {
 	}
 	switch {
 	case isNeeded:
-		q.third.open(q, req, node, q.run.req.ShardWait)
+		q.third.open(q, req, node, q.group.ShardWait)
 	case q.third.isOn(node):
-	case slices.ContainsFunc(q.run.health.SilentNodes(time.Now()), node.Is):
+	case slices.ContainsFunc(q.group.Server.Health.SilentNodes(time.Now()), node.Is):
 		return false
 	default:
 		q.third.open(q, req, node, 0)
@@ -148,8 +148,8 @@ func (q *quorum) turnToThird(isNeeded bool) bool {
 
 // applied returns how far the data input's, the second and the third replica had come when their streams opened.
 // It is nil unless all three have said so.
-func (q *quorum) applied() []uint64 {
-	a, b, c := q.data.standing, q.second().standing, q.third.in.standing
+func (q *Reader) applied() []uint64 {
+	a, b, c := q.data.Standing(), q.second().Standing(), q.third.in.Standing()
 	if a == nil || b == nil || c == nil {
 		return nil
 	}
@@ -157,15 +157,15 @@ func (q *quorum) applied() []uint64 {
 }
 
 // mayVote reports whether the third could be paired with each of the two.
-func (q *quorum) mayVote() bool {
-	return !slices.ContainsFunc([]*input{q.data, q.second()}, func(in *input) bool {
+func (q *Reader) mayVote() bool {
+	return !slices.ContainsFunc([]Input{q.data, q.second()}, func(in Input) bool {
 		stale, _ := q.findStale(q.member(in), q.member(q.third.in))
 		return stale != nil
 	})
 }
 
 // areCurrent reports whether the replicas that lack these samples had every saved write when their streams opened.
-func (q *quorum) areCurrent(lone []doubt) bool {
+func (q *Reader) areCurrent(lone []discrepancy) bool {
 	t, applied := &q.third, q.applied()
 	if applied == nil {
 		return false
@@ -173,11 +173,11 @@ func (q *quorum) areCurrent(lone []doubt) bool {
 	if t.saved == 0 {
 		t.saved = slices.Max(applied)
 	}
-	return applied[2] >= t.saved && !slices.ContainsFunc(lone, func(d doubt) bool { return applied[d.lacker] < t.saved })
+	return applied[2] >= t.saved && !slices.ContainsFunc(lone, func(d discrepancy) bool { return applied[d.lacker] < t.saved })
 }
 
 // awaitCatchUp gives the replicas a moment, also to hear of a new voter, and reports whether to ask them again.
-func (q *quorum) awaitCatchUp(patience time.Duration) bool {
+func (q *Reader) awaitCatchUp(patience time.Duration) bool {
 	t, applied := &q.third, q.applied()
 	pause := catchUpPause << t.catchUps
 	switch {
@@ -188,29 +188,17 @@ func (q *quorum) awaitCatchUp(patience time.Duration) bool {
 	}
 	t.catchUps++
 	defer q.countWait(time.Now())
-	return q.run.pause(pause)
-}
-
-// pause waits for a replica to catch up, and reports whether the run goes on.
-func (r *streamRun) pause(length time.Duration) bool {
-	r.pump.Flush()
-	r.out.Worked()
-	select {
-	case <-time.After(length):
-		return true
-	case <-r.ctx.Done():
-		return false
-	}
+	return q.group.Run.Pause(pause)
 }
 
 func restAfter(waited time.Duration) time.Time { return time.Now().Add(minRest + restPerWait*waited) }
 
-func (q *quorum) countWait(began time.Time) {
+func (q *Reader) countWait(began time.Time) {
 	waited := time.Since(began)
 	q.third.waited += waited
-	q.run.waitedForThirds += waited
+	q.group.waitedForThirds += waited
 }
 
-func (r *streamRun) patienceForThird() time.Duration {
-	return min(thirdPatience+time.Since(r.began)/2-r.waitedForThirds, maxThirdWait)
+func (g *Group) patienceForThird() time.Duration {
+	return min(thirdPatience+time.Since(g.Began)/2-g.waitedForThirds, maxThirdWait)
 }

@@ -1,9 +1,8 @@
-package query
+package quorum
 
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -16,38 +15,35 @@ import (
 // A lookup's stream stays open for idlePerOpening times as long as opening it took, so that openings cannot use up the patience.
 const idlePerOpening = 4
 
-// A lookup is a further stream from one replica, in which a quorum looks for the samples that it doubts.
+// A lookup is a further stream from one replica, in which a reader looks for the samples on which its two inputs differ.
 type lookup struct {
-	in     *input // open while the quorum's two differ often
-	unused int    // records in which they have agreed since it was last asked
+	in     Input          // open while the reader's two replicas differ often
+	node   *topology.Node // that in reads
+	unused int            // records in which they have agreed since it was last asked
 	// used is when in last answered, and opening how long its first answer took.
 	used    time.Time
 	opening time.Duration
 }
 
-var errLookupIsSlow = errors.New("the replica is slow")
-
-// open replaces the stream by one that reads a node from the quorum's cursor. If the node fails, it tries for as long as patience.
-func (l *lookup) open(q *quorum, req stream.Request, node *topology.Node, patience time.Duration) {
+// open replaces the stream by one that reads a node from the reader's cursor. If the node fails, it tries for as long as patience.
+func (l *lookup) open(q *Reader, req stream.Request, node *topology.Node, patience time.Duration) {
 	route := q.route
 	route.Nodes, req.After = []*topology.Node{node}, q.cursor
-	q.run.racedReplica = true // a spare may go to that replica too, and all three may be opened again
 	l.close()
-	l.in = q.run.openInput(req, route, lookupRole, patience)
+	l.in, l.node = q.group.Run.OpenInput(InputSpec{Request: req, Route: route, Role: Lookup, Patience: patience}), node
 }
 
-func (l *lookup) isOn(node *topology.Node) bool {
-	return l.in != nil && l.in.hedge.Route.Nodes[0].Is(node)
-}
+func (l *lookup) isOn(node *topology.Node) bool { return l.node.Is(node) }
 
-// lacks reads the input up to the last of the doubts, and returns those whose samples it does not have.
-func (l *lookup) lacks(key series.Key, doubts []doubt, decoder *chunk.Decoder, patience time.Duration) (_ []doubt, answered bool) {
+// lacks reads the input up to the last of the discrepancies, and returns those whose samples it does not have.
+func (l *lookup) lacks(key series.Key, discrepancies []discrepancy, decoder *chunk.Decoder, patience time.Duration) (_ []discrepancy, answered bool) {
 	in, began := l.in, time.Now()
 	l.unused = 0
-	in.deadline, doubts = began.Add(patience), slices.Clone(doubts)
-	last := series.Cursor{Key: key, Time: doubts[len(doubts)-1].at}
-	for len(doubts) > 0 {
-		record, err := in.peek()
+	in.SetDeadline(began.Add(patience))
+	discrepancies = slices.Clone(discrepancies)
+	last := series.Cursor{Key: key, Time: discrepancies[len(discrepancies)-1].at}
+	for len(discrepancies) > 0 {
+		record, err := in.Peek()
 		if err != nil {
 			return nil, false
 		}
@@ -61,7 +57,7 @@ func (l *lookup) lacks(key series.Key, doubts []doubt, decoder *chunk.Decoder, p
 					return nil, false
 				}
 			}
-			doubts = slices.DeleteFunc(doubts, func(d doubt) bool {
+			discrepancies = slices.DeleteFunc(discrepancies, func(d discrepancy) bool {
 				_, found := slices.BinarySearch(held.Times, d.at)
 				return found
 			})
@@ -69,11 +65,11 @@ func (l *lookup) lacks(key series.Key, doubts []doubt, decoder *chunk.Decoder, p
 		if !last.Covers(record.Position()) {
 			break
 		}
-		in.pop()
+		in.Pop()
 	}
 	l.used = time.Now()
 	l.opening = cmp.Or(l.opening, l.used.Sub(began))
-	return doubts, true
+	return discrepancies, true
 }
 
 // noteAgreement closes the stream once reading on would cost more than opening it again.
@@ -88,6 +84,6 @@ func (l *lookup) noteAgreement() {
 }
 
 func (l *lookup) close() {
-	l.in.Close()
+	closeInputs(l.in)
 	*l = lookup{}
 }

@@ -1,4 +1,4 @@
-package query
+package quorum
 
 import (
 	"math"
@@ -10,14 +10,14 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// A dispute is two replicas with different values for one sample. Mostly it was replaced while they were read.
+// A conflict is two replicas with different values for one sample. Mostly it was replaced while they were read.
 // But a bug or bad memory looks the same, and then only the value that two replicas hold is right.
 //
-// So the quorum reads on from its cursor with each pair of replicas in turn, until one agrees. Each time both must
+// So the reader goes on from its cursor with each pair of replicas in turn, until one agrees. Each time both must
 // have the edits that either had before. If a pair then differs in another way than it did, replacements
 // are passing through that piece, and either value will do. A difference that stays is no replacement.
-type dispute struct {
-	at    series.Cursor // the quorum's, when the dispute began
+type conflict struct {
+	at    series.Cursor // the reader's, when the conflict began
 	tries int
 	// last has each pair's latest difference, under the replica that is not in it.
 	last [topology.Replicas]*difference
@@ -49,12 +49,12 @@ func firstDifference(a, b chunk.Samples) (_ difference, found bool) {
 }
 
 // arbitrate acts on a sample in which the two inputs differ. Unless it has reopened them or fails, either value will do.
-func (q *quorum) arbitrate(key series.Key, found difference) (reopened bool, _ error) {
-	d := &q.dispute
+func (q *Reader) arbitrate(key series.Key, found difference) (reopened bool, _ error) {
+	d := &q.conflict
 	if d.at.Compare(q.cursor) != 0 {
-		*d = dispute{at: q.cursor.Clone()}
+		*d = conflict{at: q.cursor.Clone()}
 	}
-	a, b := q.data.node, q.second().node
+	a, b := q.data.Node(), q.second().Node()
 	if a.Replica > b.Replica {
 		slices.Reverse(found.bits[:])
 	}

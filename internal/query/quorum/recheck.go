@@ -1,4 +1,4 @@
-package query
+package quorum
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// A recheck asks a quorum's two replicas again about a sample that only one has, when the third cannot decide.
+// A recheck asks a reader's two replicas again about a sample that only one has, when the third cannot decide.
 // Sound replicas are alike at any one index of their log. Beside writes they never stand at one, so they are read
 // in turn, and a look counts only if its replica has applied as much as the one before it had:
 //
@@ -39,28 +39,28 @@ func (r *recheck) waitsIn(key series.Key) bool {
 }
 
 // awaitAgreement opens the inputs again, since one of them may have failed or been split, or fails once the shard has been waited for.
-func (q *quorum) awaitAgreement(key series.Key, open doubt) error {
+func (q *Reader) awaitAgreement(key series.Key, open discrepancy) error {
 	r := &q.recheck
 	if !r.waitsIn(key) {
 		r.waitsSince, r.waitsAt = time.Now(), slices.Clone(key)
-	} else if waited := time.Since(r.waitsSince); waited >= q.run.req.ShardWait {
-		message := fmt.Sprintf("waited %v for two replicas of shard %d that agree (%s)", waited.Round(minShun), q.shard, q.describe(key, open))
+	} else if waited := time.Since(r.waitsSince); waited >= q.group.ShardWait {
+		message := fmt.Sprintf("waited %v for two replicas of shard %d that agree (%s)", waited.Round(minExclusion), q.shard, q.describe(key, open))
 		return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{q.shard}}
 	} else {
-		q.run.pause(minShun)
+		q.group.Run.Pause(minExclusion)
 	}
 	q.openInputs()
 	return nil
 }
 
-// findOpen returns a doubt on which the two inputs' replicas do not come to agree, or nil. isLasting says that they differ for good.
-func (q *quorum) findOpen(key series.Key, doubts []doubt, decoder *chunk.Decoder) (_ *doubt, isLasting bool) {
-	if q.isLabels() && q.run.req.topology.Synthetic.Series > 0 { // the label may be that of a generated series
+// findOpen returns a discrepancy on which the two inputs' replicas do not come to agree, or nil. isLasting says that they differ for good.
+func (q *Reader) findOpen(key series.Key, discrepancies []discrepancy, decoder *chunk.Decoder) (_ *discrepancy, isLasting bool) {
+	if q.isLabels() && q.group.QueryTopology.Synthetic.Series > 0 { // the label may be that of a generated series
 		return nil, false
 	}
 	members := [...]member{q.member(q.data), q.member(q.second())}
 	for lacker := range members {
-		own := slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool { return d.lacker != lacker })
+		own := slices.DeleteFunc(slices.Clone(discrepancies), func(d discrepancy) bool { return d.lacker != lacker })
 		if len(own) == 0 {
 			continue
 		}
@@ -77,39 +77,39 @@ func (q *quorum) findOpen(key series.Key, doubts []doubt, decoder *chunk.Decoder
 	return nil, false
 }
 
-// lookInTurn returns those of the doubts that outlast maxLooks.
-func (q *quorum) lookInTurn(l *lookup, lacker, holder member,
-	key series.Key, doubts []doubt, decoder *chunk.Decoder,
-) (_ []doubt, isKnown bool) {
+// lookInTurn returns those of the discrepancies that outlast maxLooks.
+func (q *Reader) lookInTurn(l *lookup, lacker, holder member,
+	key series.Key, discrepancies []discrepancy, decoder *chunk.Decoder,
+) (_ []discrepancy, isKnown bool) {
 	// The last look has seen all that the holder's stream had read ahead by then. So beside writes, most series need no new one.
 	if l.isOn(lacker.node) {
-		if lacked, answered := l.lacks(key, doubts, decoder, maxThirdWait); answered {
-			doubts = lacked
+		if lacked, answered := l.lacks(key, discrepancies, decoder, maxThirdWait); answered {
+			discrepancies = lacked
 		}
 	}
 	var applied uint64
-	for looks, catchUps := 0, 0; looks < maxLooks && len(doubts) > 0; {
+	for looks, catchUps := 0, 0; looks < maxLooks && len(discrepancies) > 0; {
 		next := [...]member{lacker, holder}[looks%2]
 		req := q.req
 		req.KnownEdit = stream.NoEditKnown
 		l.open(q, req, next.node, 0)
-		lacked, answered := l.lacks(key, doubts, decoder, maxThirdWait)
-		if !answered || l.in.standing == nil || l.in.standing.History != next.History {
+		lacked, answered := l.lacks(key, discrepancies, decoder, maxThirdWait)
+		if !answered || l.in.Standing() == nil || l.in.Standing().History != next.History {
 			return nil, false
 		}
 		if looks%2 == 0 {
-			doubts = lacked
+			discrepancies = lacked
 		} else {
-			doubts = slices.DeleteFunc(doubts, func(d doubt) bool { return slices.Contains(lacked, d) })
+			discrepancies = slices.DeleteFunc(discrepancies, func(d discrepancy) bool { return slices.Contains(lacked, d) })
 		}
-		switch now := l.in.standing.Applied; {
-		case now >= applied || len(doubts) == 0:
+		switch now := l.in.Standing().Applied; {
+		case now >= applied || len(discrepancies) == 0:
 			applied, looks, catchUps = now, looks+1, 0
-		case catchUps < maxCatchUps && q.run.pause(catchUpPause<<catchUps):
+		case catchUps < maxCatchUps && q.group.Run.Pause(catchUpPause<<catchUps):
 			catchUps++
 		default:
 			return nil, false
 		}
 	}
-	return doubts, true
+	return discrepancies, true
 }

@@ -16,9 +16,7 @@ func taskOrders(host string) (orders [][]*topology.Node) {
 	r := &streamRun{Engine: &Engine{cfg: Config{Self: &topology.Node{Address: host + ":1"}}}, req: streamJob{topology: cluster, readAhead: readAheadMin}}
 	r.req.Ancestors = []uint64{0}
 	for shard := range cluster.Shards {
-		route := r.route(cluster, 0, shard)
-		r.orderReplicas(&route)
-		orders = append(orders, route.Nodes)
+		orders = append(orders, r.Replicas(cluster, shard).Nodes)
 	}
 	return orders
 }

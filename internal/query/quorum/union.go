@@ -1,4 +1,4 @@
-package query
+package quorum
 
 import (
 	"bytes"
@@ -7,29 +7,28 @@ import (
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// unionBytes is the size of a union in use.
-const unionBytes = 320 << 10
+// ScratchBytes is the memory in which the readers of one Group unite replicas that differ.
+const ScratchBytes = 320 << 10
 
 // A union is the scratch space in which a leaf unites replicas that differ.
 type union struct {
-	decoders [2]chunk.Decoder
-	samples  chunk.Samples
-	encoder  chunk.Encoder
-	encoded  []byte
-	doubts   []doubt
+	decoders      [2]chunk.Decoder
+	samples       chunk.Samples
+	encoder       chunk.Encoder
+	encoded       []byte
+	discrepancies []discrepancy
 }
 
 var unions = sync.Pool{New: func() any { return new(union) }}
 
 // unite returns one piece with the samples of a and b that follow the cursor, as
 // far as both reach, and moves the cursor there. Either may be nil. It returns nil if it has reopened the inputs, or left all out.
-func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
+func (q *Reader) unite(a, b stream.Record) (stream.Record, error) {
 	u, _ := unions.Get().(*union)
 	defer unions.Put(u)
 
@@ -64,8 +63,8 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 		}
 	}
 	end := series.Cursor{Key: key, Time: samples.Times[samples.Len()-1]}
-	if u.findDoubts(samples.Times, data.Times, second.Times); len(u.doubts) > 0 && q.mayDoubt(key) {
-		out, reopened, err := q.judge(key, u.doubts, &u.decoders[0])
+	if u.findDiscrepancies(samples.Times, data.Times, second.Times); len(u.discrepancies) > 0 && q.mustAgree(key) {
+		out, reopened, err := q.judge(key, u.discrepancies, &u.decoders[0])
 		if reopened || err != nil {
 			return nil, err
 		}
@@ -83,17 +82,13 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 }
 
 // makeRoom readies q.united for a record whose key and body have so many bytes.
-func (q *quorum) makeRoom(bytes int) error {
-	size := flow.BufferSize(stream.HeaderBytes + bytes)
-	if err := q.run.account.Require(size); err != nil {
-		return err
-	}
-	q.united = flow.NewBuffer(size)
-	return nil
+func (q *Reader) makeRoom(bytes int) (err error) {
+	q.united, err = q.group.Run.NewBuffer(stream.HeaderBytes + bytes)
+	return err
 }
 
 // nameDifference is reconcile for a reader of digests, which cannot be united. A Name stands for the rest of the series.
-func (q *quorum) nameDifference(a, b stream.Record) (stream.Record, error) {
+func (q *Reader) nameDifference(a, b stream.Record) (stream.Record, error) {
 	if a == nil {
 		a = b
 	}
@@ -107,22 +102,22 @@ func (q *quorum) nameDifference(a, b stream.Record) (stream.Record, error) {
 	return a, nil
 }
 
-// findDoubts lists the times of a union that the data input or the second one lacks.
-func (u *union) findDoubts(all []int64, sides ...[]int64) {
-	u.doubts = u.doubts[:0]
+// findDiscrepancies lists the times of a union that the data input or the second one lacks.
+func (u *union) findDiscrepancies(all []int64, sides ...[]int64) {
+	u.discrepancies = u.discrepancies[:0]
 	for _, t := range all {
 		for side, times := range sides {
 			if len(times) > 0 && times[0] == t {
 				sides[side] = times[1:]
 			} else {
-				u.doubts = append(u.doubts, doubt{t, side})
+				u.discrepancies = append(u.discrepancies, discrepancy{t, side})
 			}
 		}
 	}
 }
 
-// without removes the samples of some doubts from s, in place.
-func without(s chunk.Samples, out []doubt) chunk.Samples {
+// without removes the samples of some discrepancies from s, in place.
+func without(s chunk.Samples, out []discrepancy) chunk.Samples {
 	kept := 0
 	for i, t := range s.Times {
 		if len(out) > 0 && out[0].at == t {

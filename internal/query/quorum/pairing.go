@@ -1,4 +1,4 @@
-package query
+package quorum
 
 import (
 	"fmt"
@@ -13,8 +13,8 @@ import (
 const (
 	// maxRejections gives each pair of replicas two turns, however short the query's patience.
 	maxRejections = 2 * topology.Replicas
-	// A replica that seems stale is shunned for minShun, and twice as long with each further rejection.
-	minShun, maxShun = 100 * time.Millisecond, 4 * time.Second
+	// A replica that seems stale is excluded for minExclusion, and twice as long with each further rejection.
+	minExclusion, maxExclusion = 100 * time.Millisecond, 4 * time.Second
 )
 
 // A pairing finds two streams whose replicas hold every saved write between them.
@@ -24,14 +24,14 @@ const (
 // so of any two, one knows. Two streams therefore pass only if each one's Standing acknowledges the other.
 //
 // Voters change all the time, and a Standing is as old as its stream. So the first rejection only opens both again.
-// After that the run shuns the one that seems stale, briefly, since it may be back among the voters at any moment.
+// After that the group excludes the one that seems stale, briefly, since it may be back among the voters at any moment.
 type pairing struct {
 	passed [2]uint64 // the ids of the streams that have last passed
 
 	rejections int // since then
 	since      time.Time
 	last       [2]*topology.Node // of the last rejection
-	stale      *topology.Node    // the one of them that is shunned
+	stale      *topology.Node    // the one of them that is excluded
 	reason     string
 }
 
@@ -41,7 +41,7 @@ type member struct {
 	*stream.Standing
 }
 
-func (q *quorum) member(in *input) member { return member{in.node, q.standing(in)} }
+func (q *Reader) member(in Input) member { return member{in.Node(), q.standing(in)} }
 
 // disowns returns why m does not take another node for a replica of its shard, or nothing if it does.
 func (m member) disowns(other member) string {
@@ -68,7 +68,7 @@ func (m member) disowns(other member) string {
 }
 
 // findStale returns the one of two members that seems stale and why, or nil if they may be read together.
-func (q *quorum) findStale(a, b member) (stale *topology.Node, reason string) {
+func (q *Reader) findStale(a, b member) (stale *topology.Node, reason string) {
 	for _, pair := range [...][2]member{{a, b}, {b, a}} {
 		m, other := pair[0], pair[1]
 		if m.HasVoters() && (m.Shard != q.shard || !slices.Contains(m.Voters[:], m.node.ID())) {
@@ -85,17 +85,17 @@ func (q *quorum) findStale(a, b member) (stale *topology.Node, reason string) {
 }
 
 // pair reports whether the data input and a second one, on another node, may be read together. If not, both must be opened again.
-func (q *quorum) pair(second *input) (bool, error) {
-	p, streams := &q.pairing, [...]uint64{q.data.streamID, second.streamID}
+func (q *Reader) pair(second Input) (bool, error) {
+	p, streams := &q.pairing, [...]uint64{q.data.StreamID(), second.StreamID()}
 	if streams == p.passed {
 		return true, nil
 	}
-	nodes := [...]*topology.Node{q.data.node, second.node}
+	nodes := [...]*topology.Node{q.data.Node(), second.Node()}
 	if stale, reason := q.findStale(q.member(q.data), q.member(second)); stale != nil {
-		return false, q.shun(nodes, stale, reason)
+		return false, q.exclude(nodes, stale, reason)
 	}
 	if p.stale != nil && !slices.ContainsFunc(nodes[:], p.stale.Is) {
-		q.run.health.Failed(time.Now(), p.stale, p.reason) // so later queries begin with these two
+		q.group.Server.Health.Failed(time.Now(), p.stale, p.reason) // so later queries begin with these two
 	}
 	if *p = (pairing{}); !q.haveEdits(second) {
 		return false, nil
@@ -104,9 +104,9 @@ func (q *quorum) pair(second *input) (bool, error) {
 	return true, nil
 }
 
-// shun keeps the next streams off one of two nodes that do not match, or fails if no two have for as long as a shard is waited for.
-func (q *quorum) shun(nodes [2]*topology.Node, stale *topology.Node, reason string) error {
-	p, r := &q.pairing, q.run
+// exclude keeps the next streams off one of two nodes that do not match, or fails if no two have for as long as a shard is waited for.
+func (q *Reader) exclude(nodes [2]*topology.Node, stale *topology.Node, reason string) error {
+	p, g := &q.pairing, q.group
 	// Two histories look alike from here. But the stale node is in each pair that fails.
 	if wasIn := func(n *topology.Node) bool { return slices.ContainsFunc(p.last[:], n.Is) }; wasIn(nodes[0]) && !wasIn(nodes[1]) {
 		stale = nodes[0]
@@ -118,23 +118,18 @@ func (q *quorum) shun(nodes [2]*topology.Node, stale *topology.Node, reason stri
 		return nil
 	}
 	if p.rejections > maxRejections {
-		if waited := time.Since(p.since); waited >= r.req.ShardWait {
-			message := fmt.Sprintf("waited %v for two replicas of shard %d that acknowledge each other (%s)", waited.Round(minShun), q.shard, reason)
+		if waited := time.Since(p.since); waited >= g.ShardWait {
+			message := fmt.Sprintf("waited %v for two replicas of shard %d that acknowledge each other (%s)", waited.Round(minExclusion), q.shard, reason)
 			return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{q.shard}}
 		}
-		r.pause(minShun)
+		g.Run.Pause(minExclusion)
 	}
 	if p.stale != nil {
-		delete(r.shunned, p.stale.Name)
-	} else if r.shunned == nil {
-		r.shunned = make(map[string]time.Time)
+		delete(g.excluded, p.stale.Name)
+	} else if g.excluded == nil {
+		g.excluded = make(map[string]time.Time)
 	}
 	p.stale, p.reason = stale, reason
-	r.shunned[stale.Name] = time.Now().Add(min(minShun<<min(p.rejections-2, 8), maxShun))
+	g.excluded[stale.Name] = time.Now().Add(min(minExclusion<<min(p.rejections-2, 8), maxExclusion))
 	return nil
-}
-
-func (r *streamRun) shuns(node *topology.Node) bool {
-	until, ok := r.shunned[node.Name]
-	return ok && time.Now().Before(until)
 }

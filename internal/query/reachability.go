@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/quorum"
 )
 
 // A server that hears nothing from a shard cannot tell whose fault that is. Its parent would believe it, and the
@@ -18,35 +19,34 @@ import (
 // A root also asks the other roots: see relay.go. If it reaches none, it leaves the last word to its client, which may reach them.
 const (
 	reachMethod = "query.reach" // a shard and a query; the number of its replicas that answer
-	// pingWait is how long a replica may take to answer, and opinionWait a server that counts them.
-	pingWait, opinionWait = 300 * time.Millisecond, 700 * time.Millisecond
-	quorumSize            = 2
+	// pingWait is how long a replica may take to answer, and reportWait a server that counts them.
+	pingWait, reportWait = 300 * time.Millisecond, 700 * time.Millisecond
 )
 
-// An opinion is how many of a shard's replicas a server reaches.
-type opinion struct {
+// A reachReport says how many of a shard's replicas a server reaches.
+type reachReport struct {
 	server   *topology.Node
 	answered bool
 	replicas int
 }
 
-func (o opinion) isBetterThan(own int) bool { return o.replicas > own && o.replicas >= quorumSize }
+func (o reachReport) isBetterThan(own int) bool { return o.replicas > own && o.replicas >= quorum.Size }
 
-// doubt returns missing, the error of a shard without a quorum, unless the fault is this server's own.
+// verifyMissing returns missing, the error of a shard without a quorum, unless the fault is this server's own.
 // It then returns one that sends the parent to a spare. That goes only to a server which reaches
 // more replicas, so the one that reaches most has the last word.
-func (r *streamRun) doubt(shard int, missing error) error {
-	ctx, cancel := context.WithTimeout(r.ctx, opinionWait)
+func (r *streamRun) verifyMissing(shard int, missing error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, reportWait)
 	defer cancel()
 	servers := r.standIns(r.req.topology.Placement().ShardOfHash(uint64(shard))) // the query may count it as part of another
 	relays := r.relays()
-	opinions, offers := r.askAll(ctx, servers, reachMethod, shard), r.askAll(ctx, relays, relayMethod, shard)
+	reports, offers := r.askAll(ctx, servers, reachMethod, shard), r.askAll(ctx, relays, relayMethod, shard)
 	own, answered := r.countReplicas(ctx, r.cfg.Topology.Snapshot(), shard), false
 	if own == topology.Replicas {
 		return missing
 	}
 	for range servers {
-		other := <-opinions
+		other := <-reports
 		if answered = answered || other.answered; other.isBetterThan(own) {
 			return fault.New(fault.Unavailable, "it reaches %d replicas of shard %d, and %s reaches %d",
 				own, shard, other.server.Name, other.replicas)
@@ -84,21 +84,21 @@ func (r *streamRun) standIns(shard int) []*topology.Node {
 	return slices.DeleteFunc(servers, r.cfg.Self.Is)
 }
 
-// askAll returns where each server's opinion will arrive.
-func (r *streamRun) askAll(ctx context.Context, servers []*topology.Node, method string, shard int) <-chan opinion {
-	opinions := make(chan opinion, len(servers))
+// askAll returns where each server's report will arrive.
+func (r *streamRun) askAll(ctx context.Context, servers []*topology.Node, method string, shard int) <-chan reachReport {
+	reports := make(chan reachReport, len(servers))
 	for _, server := range servers {
-		go func() { opinions <- r.ask(ctx, server, method, shard) }()
+		go func() { reports <- r.ask(ctx, server, method, shard) }()
 	}
-	return opinions
+	return reports
 }
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy.
-func (r *streamRun) ask(ctx context.Context, server *topology.Node, method string, shard int) opinion {
+func (r *streamRun) ask(ctx context.Context, server *topology.Node, method string, shard int) reachReport {
 	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Ancestors[0])
 	reply, err := r.cfg.Network.Call(ctx, server, method, request)
 	replicas, _ := binary.Uvarint(reply)
-	return opinion{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}
+	return reachReport{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}
 }
 
 func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
@@ -106,7 +106,7 @@ func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []by
 	return e.answerCount(ctx, request, mayStandIn)
 }
 
-// answerCount gives an opinion. It has no replicas if this server is of no use to the query.
+// answerCount answers with a report. It has no replicas if this server is of no use to the query.
 func (e *Engine) answerCount(ctx context.Context, request []byte, isOfUse func(query uint64) bool) ([]byte, error) {
 	shard, n := binary.Uvarint(request)
 	query, _ := binary.Uvarint(request[max(n, 0):])
