@@ -23,7 +23,7 @@ const archiveWait = 3 * time.Second
 func (r *Replica) ReadyStore() (*store.Store, error) {
 	s := r.session.Load()
 	switch v := s.view.Load(); {
-	case !v.readable || !v.caughtUp || v.behind || v.needed > 0 || s.ctx.Err() != nil:
+	case !v.readable || !v.caughtUp || v.behind || v.needed > 0 || s.Ctx.Err() != nil:
 		return nil, s.notReady()
 	case s.lostEntry.stops(v):
 		return nil, errLacksConfirmed
@@ -36,7 +36,7 @@ func (r *Replica) ReadyStore() (*store.Store, error) {
 // SetLacksArchive implements archive.Replica.
 func (r *Replica) SetLacksArchive(lacks bool) {
 	if r.lacksArchive.Swap(lacks) != lacks {
-		r.session.Load().wakeLoop()
+		r.session.Load().Wake()
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) StubScanBytes() int64 { return r.session.Load().store.Load().S
 func (r *Replica) Leads(shard int) (wire.Edit, bool) {
 	s := r.session.Load()
 	v := s.view.Load()
-	return v.edit(s.store.Load().LastEdit()), v.leader == r.self && shard == r.cfg.Self.Shard && !s.isStalled() // a stalled loop's view is old
+	return v.edit(s.store.Load().LastEdit()), v.leader == r.self && shard == r.cfg.Self.Shard && !s.IsStalled() // a stalled loop's view is old
 }
 
 // Attach implements archive.Replica. It takes some series of an archived day through the log, on a write's conditions.

@@ -32,7 +32,7 @@ func (s *shard) attachAndFetch() map[point]float64 {
 	values := map[point]float64{{"a", daysAgo(1)}: 1, {"b", daysAgo(1)}: 2, {"c", daysAgo(1)}: 3, {"d", daysAgo(1)}: 4}
 	for _, replica := range []int{A, B, C} { // their logs keep the attachment, as those of cbf88cf3 have
 		running := s.live(replica).session.Load()
-		running.tell(func() { running.trimmer.lastRoll = time.Now().Add(24 * time.Hour) })
+		running.Tell(func() { running.trimmer.lastRoll = time.Now().Add(24 * time.Hour) })
 	}
 	_, err := s.attachDay(s.publish(values).Days[0])
 	s.must(err)
@@ -134,7 +134,7 @@ func TestAnHeirInheritsStubsWithoutTheBucket(t *testing.T) {
 		s.publish(values)
 		s.awaitArchivedDays(3)
 		running := s.live(A).session.Load() // its heir has to copy its store, while the others replay their logs
-		running.tell(func() { running.node.Trim(running.store.Load().Durable()) })
+		running.Tell(func() { running.node.Trim(running.store.Load().Durable()) })
 		s.bucket.isHung.Store(true)
 		s.must(s.grow(2))
 		s.awaitMoves("grown", func() bool { return s.shards() == 2 && s.areReady(s.holders(1)) })

@@ -24,7 +24,7 @@ func TestTheArchiveCatchesMutants(t *testing.T) {
 		"a replica that lags answers":    {"TestNothingIsReleasedWhileAReplicaHasYetToApplyAnAttachment", "../archive/held.go", "s.Applied() < request.Applied", "false"},
 		"overridden stores hold nothing": {"TestAnOverriddenStoreHoldsTheFilesThatAreLeft", "../archive/overridden.go", "return reply.Lists, nil", "return nil, nil"},
 		"silence is a mark":              {"TestOneSilentReplicaLeavesOpenWhereTheArchiveIs", "../archive/marks.go", "calls.Wait() != nil", "calls.Wait() != nil && false"},
-		"a stalled replica leads":        {"TestALeaderWhoseDiskHangsHoldsUpNoAttachment", "archive.go", " && !s.isStalled()", ""},
+		"a stalled replica leads":        {"TestALeaderWhoseDiskHangsHoldsUpNoAttachment", "archive.go", " && !s.IsStalled()", ""},
 		"only stubs need the archive":    {"TestALeaderThatCannotAttachHandsOver", "../archive/watch.go", "(seen.failure != nil)", "(len(sources) > 0 && seen.failure != nil)"},
 		"days are looked for in turn":    {"TestAStartLooksForManyDaysAtOnce", "../archive/audit.go", "findsAtOnce = 32", "findsAtOnce = 1"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -19,7 +20,7 @@ type borrower struct {
 
 // borrowers keeps the Raft node's knowledge of the store in step with both.
 type borrowers struct {
-	loop         *loop
+	loop         *eventloop.Loop
 	node         *raft.Node
 	store        *datadir.Store
 	refill, mend borrower
@@ -27,12 +28,12 @@ type borrowers struct {
 
 // run makes one attempt of b, which must not wait for the loop.
 func (bs *borrowers) run(b *borrower, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(bs.loop.ctx)
+	ctx, cancel := context.WithCancel(bs.loop.Ctx)
 	defer cancel()
 	ended := make(chan struct{})
 	defer close(ended)
 	isFrozen := make(chan bool, 1)
-	err := bs.loop.post(ctx, func() {
+	err := bs.loop.Post(ctx, func() {
 		b.stop = func() { cancel(); <-ended }
 		isFrozen <- bs.node.State().Frozen != 0
 	})

@@ -7,7 +7,7 @@ import "kestrelgrid.example/sluice/internal/storage/replica/raft"
 func (r *Replica) Committed() (_ raft.Leaps, commit raft.Position, ok bool) {
 	s := r.session.Load()
 	v := s.view.Load()
-	return v.Leaps, v.Commit, v.readable && !v.isGuest && s.ctx.Err() == nil && !v.Commit.IsAdopted()
+	return v.Leaps, v.Commit, v.readable && !v.isGuest && s.Ctx.Err() == nil && !v.Commit.IsAdopted()
 }
 
 // LastEdit returns the index of the last deletion or replacement that the store has applied.

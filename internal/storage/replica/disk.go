@@ -90,11 +90,11 @@ func (r *Replica) mount(ctx context.Context) error {
 	opened := s.store.Load()
 	log, contents, err := r.openLog()
 	if err != nil {
-		s.end(err)
+		s.End(err)
 		return errors.Join(err, opened.Close())
 	}
 	if err := s.matchHistories(log, &contents); err != nil {
-		s.end(err)
+		s.End(err)
 		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil {
 			return errors.Join(err, closeErr)
 		}
@@ -203,20 +203,20 @@ func (s *session) recoveredStore() string {
 // probeIfIdle has an idle replica try its own disk, so that it falls silent if that hangs, and is fenced before a peer needs it.
 // Any replica starts again from its disk if a file of its log is gone.
 func (s *session) probeIfIdle() {
-	if !s.due(s.probedAt.Add(greetEvery)) {
+	if !s.Due(s.probedAt.Add(greetEvery)) {
 		return
 	}
 	switch err := s.log.CheckNames(); {
 	case err != nil:
 		s.noteDamage(err)
 		s.flush(closeFlushTimeout) // the store may soon have the only copy of its entries
-		s.end(err)
+		s.End(err)
 	case s.recoveredStore() != "":
-		s.end(errStoreRecovered)
+		s.End(errStoreRecovered)
 	case s.syncedAt.After(s.probedAt): // it is not idle
 		s.probedAt = s.syncedAt
 		s.room.check()
-		s.due(s.probedAt.Add(greetEvery))
+		s.Due(s.probedAt.Add(greetEvery))
 	default:
 		s.probeDisk()
 	}
@@ -224,10 +224,10 @@ func (s *session) probeIfIdle() {
 
 // probeDisk syncs, since a device that hangs still takes writes into the page cache.
 func (s *session) probeDisk() {
-	s.probedAt = s.now
+	s.probedAt = s.Now
 	s.room.check()
 	if err := s.log.Probe(); err != nil {
-		s.end(err)
+		s.End(err)
 	}
 }
 

@@ -20,9 +20,9 @@ func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeE
 	if history := s.view.Load().edit(0).History; req.Shard != r.cfg.Self.Shard || req.After.History != history || req.Through.History != history {
 		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, editedTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, editedTimeout)
 	defer cancel()
-	if err := s.await(ctx, func() bool { return s.store.Load().Applied() >= max(req.After.Index, req.Through.Index) }); err != nil {
+	if err := s.Await(ctx, func() bool { return s.store.Load().Applied() >= max(req.After.Index, req.Through.Index) }); err != nil {
 		return true, err
 	}
 	memory, err := s.cfg.Ledger.Await(ctx, flow.Small, store.ScanBytes)
@@ -46,13 +46,13 @@ func (r *Replica) answerEdited(_ *topology.Node, req wire.EditedRequest) (mayBeE
 // answerCutoff answers wire.ConfirmCutoff. A later leader may have taken the cutoff back.
 func (r *Replica) answerCutoff(_ *topology.Node, shard int) (cutoff int64, _ error) {
 	s := r.session.Load()
-	ctx, cancel := context.WithTimeout(s.ctx, editedTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, editedTimeout)
 	defer cancel()
 	var v *view
-	err := s.await(ctx, func() bool { v = s.view.Load(); return v.leader != s.self || s.commitsIn(v) })
+	err := s.Await(ctx, func() bool { v = s.view.Load(); return v.leader != s.self || s.commitsIn(v) })
 	if err != nil || shard != r.cfg.Self.Shard || !s.stillLeads(v) {
 		return 0, fault.New(fault.ShardUnavailable, "it is not known to lead shard %d", shard)
 	}
-	err = s.await(ctx, func() bool { return s.store.Load().Applied() >= v.Commit.Index })
+	err = s.Await(ctx, func() bool { return s.store.Load().Applied() >= v.Commit.Index })
 	return s.store.Load().Cutoff(), err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
@@ -12,7 +13,7 @@ const readAttempts = 3
 
 // A logReader reads the log's entries, and remembers damage among them. It belongs to the loop.
 type logReader struct {
-	loop       *loop
+	loop       *eventloop.Loop
 	log        *wal.Log
 	node       *raft.Node
 	batchBytes int
@@ -52,11 +53,11 @@ func (r *logReader) readUpTo(first, last uint64, bytes int) []raft.Entry {
 	case damaged && damage.Index <= r.Commit():
 		if damage.Index != r.damaged {
 			r.onDamage(err)
-			r.loop.wakeLoop()
+			r.loop.Wake()
 		}
 		r.damaged = damage.Index
 	case err != nil:
-		r.loop.end(err)
+		r.loop.End(err)
 	}
 	return entries
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 )
@@ -25,7 +26,7 @@ func (r *Replica) EndAbstention() { r.abstains.Store(false) }
 // RetentionVotes returns nil unless the replica has caught up.
 func (r *Replica) RetentionVotes(ctx context.Context) *retention.Votes {
 	s := r.session.Load()
-	votes, _ := ask(ctx, s.loop, func() func() *retention.Votes { return s.retentionVotes })
+	votes, _ := eventloop.Ask(ctx, s.Loop, func() func() *retention.Votes { return s.retentionVotes })
 	return votes
 }
 
@@ -48,8 +49,8 @@ func (s *session) retentionVotes() *retention.Votes {
 // expire makes a leader move the cutoff, or make it final. That comes before any further samples.
 func (s *session) expire() {
 	if s.readiness.caughtUp || s.rounds.current { // a store that replays passes through old cutoffs
-		if err := s.retention.Count(s.now, s.store.Load()); err != nil {
-			s.end(err)
+		if err := s.retention.Count(s.Now, s.store.Load()); err != nil {
+			s.End(err)
 		}
 	}
 	if !s.rounds.current || s.decided.Pause {
@@ -69,12 +70,12 @@ func (s *session) expire() {
 // sweep makes a leader drop the series that deletions and retention have left without samples.
 func (s *session) sweep() {
 	source := s.store.Load()
-	if s.sweeping.running || !s.rounds.current || !source.SweepDue() {
+	if s.sweeping.IsRunning() || !s.rounds.current || !source.SweepDue() {
 		return
 	}
 	term := s.rounds.term
-	s.start(&s.sweeping, "a sweep", func() error {
-		return source.Sweep(s.ctx, func(ctx context.Context, command []byte) error {
+	s.Start(&s.sweeping, "a sweep", func() error {
+		return source.Sweep(s.Ctx, func(ctx context.Context, command []byte) error {
 			return s.proposeOwn(ctx, term, command)
 		})
 	})

@@ -183,7 +183,7 @@ func TestTheLayoutFollowsAShardWhoseOverrideWasForgotten(t *testing.T) {
 			c.pass(time.Minute)
 			for _, i := range []int{A, B} { // or either may hear of the record before its disk hangs
 				for ownLoop(c.shard, i, func(s *session) (wasAsking bool) {
-					wasAsking, s.liaison.isAsking = s.liaison.isAsking, true
+					wasAsking, s.mapSync.IsAsking = s.mapSync.IsAsking, true
 					return wasAsking
 				}) {
 					c.pass(100 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/continuity"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -24,10 +25,10 @@ type visit struct {
 
 func (g *guestList) noteVisit(m *raft.Message) {
 	g.visits = slices.DeleteFunc(g.visits, func(v visit) bool { return v.Node == m.Node || g.hasLeft(&v) })
-	g.visits = append(g.visits, visit{m.Status, m.From, g.loop.now})
+	g.visits = append(g.visits, visit{m.Status, m.From, g.loop.Now})
 }
 
-func (g *guestList) hasLeft(v *visit) bool { return g.loop.now.Sub(v.at) > learnerTimeout }
+func (g *guestList) hasLeft(v *visit) bool { return g.loop.Now.Sub(v.at) > learnerTimeout }
 
 // maySupply reports whether a guest's store is known to be made of entries that a replica has committed.
 func maySupply(guest, own *raft.Status) bool {
@@ -48,6 +49,6 @@ func (g *guestList) mendSources(ctx context.Context, peers *peerSet, losses uint
 		}
 		return sources
 	}
-	sources, _ := ask(ctx, g.loop, func() func() []store.Peer { return list }) // it fails only if the mend has ended
+	sources, _ := eventloop.Ask(ctx, g.loop, func() func() []store.Peer { return list }) // it fails only if the mend has ended
 	return sources
 }

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -23,7 +24,7 @@ const learnerTimeout = 3 * maxPause
 
 // A guestList tells the Raft node of the learner. It belongs to the loop.
 type guestList struct {
-	loop  *loop
+	loop  *eventloop.Loop
 	node  *raft.Node
 	nodes *topology.Holder
 	shard int
@@ -47,7 +48,7 @@ func learnerOf(t *topology.Topology, shard int) (node *topology.Node, seat int) 
 
 func (g *guestList) step() {
 	learner, wanted := learnerOf(g.nodes.Snapshot(), g.shard)
-	isSilent := !g.heard.IsZero() && g.loop.due(g.heard.Add(learnerTimeout))
+	isSilent := !g.heard.IsZero() && g.loop.Due(g.heard.Add(learnerTimeout))
 	for seat := range raft.Size {
 		if learner == nil || seat != wanted || isSilent {
 			g.node.Prefer(seat, 0)
@@ -72,7 +73,7 @@ func (g *guestList) isUnseated(seat int) bool {
 // hear comes before the node gets a guest's request.
 func (g *guestList) hear(e *envelope) {
 	if learner, seat := learnerOf(g.nodes.Snapshot(), g.shard); learner != nil && raft.NodeID(learner.ID()) == e.Node {
-		g.heard, g.isSound = g.loop.now, !e.Damaged && !e.Unfit && !e.Stuck
+		g.heard, g.isSound = g.loop.Now, !e.Damaged && !e.Unfit && !e.Stuck
 		isCutOff := e.LacksLink && g.reachesPeerOf(seat)
 		g.isCutOff.Store(isCutOff)
 		e.Refills = e.Refills || isCutOff // either keeps it from the seat
@@ -164,13 +165,13 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 		return voters, fault.New(fault.Unavailable, "it holds shard %d", r.cfg.Self.Shard)
 	}
 	s := r.session.Load()
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, callTimeout)
 	defer cancel()
-	isSettled, err := ask(ctx, s.loop, func() func() bool {
+	isSettled, err := eventloop.Ask(ctx, s.Loop, func() func() bool {
 		s.guests.step()
-		s.liaison.wantedMark = s.node.Roster().Index
+		s.mapSync.WantedMark = s.node.Roster().Index
 		return func() bool {
-			return s.node.CanDoWithout(cmp.Or(req.Leaver, raft.NodeID(from.ID()))) && s.liaison.mark >= s.node.Roster().Index
+			return s.node.CanDoWithout(cmp.Or(req.Leaver, raft.NodeID(from.ID()))) && s.mapSync.Mark >= s.node.Roster().Index
 		}
 	})
 	switch v := s.view.Load(); {
@@ -181,8 +182,8 @@ func (r *Replica) answerRelease(from *topology.Node, req releaseRequest) (voters
 	case req.Founding != 0 && req.Founding != v.History.Founding:
 		return voters, fault.New(fault.Unavailable, "it is of another founding of the shard")
 	case req.ServesSince > v.History.LostAt:
-		s.end(errOverriddenElsewhere)
-		return voters, s.ended()
+		s.End(errOverriddenElsewhere)
+		return voters, s.Ended()
 	case !isSettled:
 		return voters, fault.New(fault.Unavailable, "the shard's roster has yet to be settled without it")
 	case v.excluded == req.Seat.Replica:

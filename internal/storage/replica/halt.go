@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -54,16 +55,29 @@ func (s *session) answerHalt(ctx context.Context, from int, request []byte) ([]b
 	if answering, err := s.identities.identify(ctx, from); err != nil || answering != incarnation {
 		return nil, cmp.Or(err, error(wire.ErrTwin))
 	}
-	if s.end(errPeerHalted); !s.isForked() {
-		return nil, s.ended()
+	if s.End(errPeerHalted); !isFork(context.Cause(s.Ctx)) {
+		return nil, s.Ended()
 	}
 	return nil, nil
 }
 
-func (l *loop) isForked() bool {
-	cause := context.Cause(l.ctx)
+func isFork(cause error) bool {
 	return errors.Is(cause, errContradicted) || errors.Is(cause, errPeerHalted) || errors.Is(cause, errOverriddenElsewhere)
 }
 
-// isHalted reports whether the session has ended for a reason that starting again does not remove.
-func (l *loop) isHalted() bool { return l.isForked() || wire.IsTwin(context.Cause(l.ctx)) }
+// isHalt reports whether a session has ended for a reason that starting again does not remove.
+func isHalt(cause error) bool { return isFork(cause) || wire.IsTwin(cause) }
+
+func (s *session) isHalted() bool { return isHalt(context.Cause(s.Ctx)) }
+
+// explainEnd returns the error for a caller of a session that has ended.
+func explainEnd(cause error) error {
+	switch {
+	case errors.Is(cause, context.Canceled):
+		return fault.New(fault.Unavailable, "the replica is stopping")
+	case isHalt(cause):
+		return fault.New(fault.Unavailable, "the replica has halted: %v", cause)
+	default:
+		return fault.New(fault.Unavailable, "the replica starts again from its disk: %v", cause)
+	}
+}

@@ -28,12 +28,12 @@ func TestMovesCatchMutants(t *testing.T) {
 
 		"an override takes no guest": {"TestAnOverrideKeepsTheWritesOfAStandInThatTheMapHasForgotten", "../override/survey.go",
 			" && s.isOutdoneBy(seat, v)", " && false"},
-		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "liaison.go", "return l.contacts[own.Roster.Seat].isAway()", "return false"},
-		"a parent keeps only its last cut":  {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
+		"only a leader reports a new voter": {"TestAFollowerTellsTheMapOfANewVoterThatHasLostItsDisk", "recovery/map_sync.go", "return m.IsAway(own.Roster.Seat)", "return false"},
+		"a parent keeps only its last cut":  {"TestAParentTellsOfAnEarlierCutThatTheMapHasForgotten", "split/cutter.go", "*cut, c.cuts()}", "*cut, nil}"},
 
-		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "bequest.go", "b.propose(nil)", ""},
-		"a parent releases at once":       {underWay, "bequest.go", "return b.applied() > req.Applied })", "return true })"},
-		"a parent that is cut releases":   {underWay, "bequest.go", "err != nil || b.hasCutOff(req.Seat.Shard)", "err != nil"},
+		"an idle parent releases nobody":  {"TestHeirsOfAnIdleShardCanChangeSeats", "split/source.go", "s.Propose(nil)", ""},
+		"a parent releases at once":       {underWay, "split/source.go", "return s.applied() > req.Applied })", "return true })"},
+		"a parent that is cut releases":   {underWay, "split/source.go", "err != nil || s.hasCutOff(req.Seat.Shard)", "err != nil"},
 		"an heir that has resigned holds": {"TestNoCutCountsOnAnHeirThatHasResigned", "heir/heir.go", "h.isResigning.Load() || ", ""},
 	})
 }

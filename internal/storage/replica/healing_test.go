@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 )
@@ -208,7 +209,7 @@ func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
 		}
 		letThrough()
 		// E is D's peer, and calls it as it would from a disk on which both had shard 0.
-		peer, node, v := c.process(c.machines[E].node), c.machines[D].node, c.live(E).session.Load().view.Load()
+		caller, node, v := c.process(c.machines[E].node), c.machines[D].node, c.live(E).session.Load().view.Load()
 		hello := envelope{Message: raft.Message{Header: raft.Header{Kind: raft.Hello, From: B, Status: v.Status}}}
 		release := func(shard int) error {
 			_, err := wire.CallJSON[any](ctx, root, node, releaseCall, releaseRequest{Seat: topology.Seat{Shard: shard}})
@@ -217,10 +218,10 @@ func TestANodeAnswersNoCallForAnotherSeatThanItsOwn(t *testing.T) {
 		c.await("settled", func() bool { return release(1) == nil })
 		for shard, isOwn := range []bool{false, true} {
 			hello.shard = shard
-			_, raftErr := peer.Call(ctx, node, wire.Raft, hello.encode())
-			_, storeErr := peer.Call(ctx, node, scrub.TallyCall+inHistory, storeName(shard, v))
+			_, raftErr := caller.Call(ctx, node, wire.Raft, hello.encode())
+			_, storeErr := caller.Call(ctx, node, scrub.TallyCall+inHistory, storeName(shard, v))
 			releaseErr := release(shard)
-			if (raftErr == nil) != isOwn || errors.Is(storeErr, errOtherStore) == isOwn || (releaseErr == nil) != isOwn {
+			if (raftErr == nil) != isOwn || errors.Is(storeErr, peer.ErrOtherStore) == isOwn || (releaseErr == nil) != isOwn {
 				c.t.Errorf("for shard %d, D answers %v, %v and %v", shard, raftErr, storeErr, releaseErr)
 			}
 		}

@@ -91,11 +91,11 @@ func (s *session) checkOutcome() {
 	switch s.node.Outcome() {
 	case raft.GoesOn, raft.Restart:
 	case raft.Contradicted:
-		s.end(errContradicted)
+		s.End(errContradicted)
 	case raft.LogGivenUp:
-		s.end(errLogGivenUp)
+		s.End(errLogGivenUp)
 	case raft.GivenUp:
 		s.frozenFor = s.node.State().Frozen
-		s.end(errGivenUp)
+		s.End(errGivenUp)
 	}
 }

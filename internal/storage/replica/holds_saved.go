@@ -73,13 +73,13 @@ func (r *Replica) answerHoldsSaved(_ *topology.Node, req wire.HoldsRequest) (non
 		return none, fault.New(fault.ShardUnavailable, "it holds shard %d now", r.cfg.Self.Shard)
 	}
 	s := r.session.Load()
-	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, fetchTimeout)
 	defer cancel()
 	var (
 		v      *view
 		isHeld bool
 	)
-	_ = s.await(ctx, func() bool { // v and isHeld say how that ended
+	_ = s.Await(ctx, func() bool { // v and isHeld say how that ended
 		v = s.view.Load()
 		isHeld = s.lostEntry.check(v, req.Floor) == continuity.Held
 		return isHeld || s.lostEntry.stops(v) || s.commitsIn(v) && v.Term != req.Floor.Term
@@ -137,7 +137,7 @@ func (s *session) stillLeads(v *view) bool {
 
 // tellLack calls both peers, and reports whether a reply was enough. It waits for no other then.
 func (s *session) tellLack(lost raft.Position, isEnough func(lacksReply) bool) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, confirmTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, confirmTimeout)
 	defer cancel()
 	request, _ := json.Marshal(lost) // two numbers
 	for answer := range s.askPeers(ctx, lacksCall, request) {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"sync"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 )
 
 // A session in a shard that has yet to be split off begins with an heir. Its log is blank, and its loop does not run,
@@ -22,7 +26,7 @@ func newHeir(s *session) *heir.Heir {
 	if cfg.Self.Shard < t.FirstShards() || status.History.ID != 0 || !t.IsHeir(cfg.Self) && s.store.Load().Applied() == 0 {
 		return nil
 	}
-	return heir.New(s.ctx, heir.Config{
+	return heir.New(s.Ctx, heir.Config{
 		Nodes: cfg.Nodes, Self: cfg.Self, Network: cfg.Network, AskMap: cfg.Placers.Do, Store: s.store, Incarnation: status.Incarnation,
 		Ledger: cfg.Ledger, Log: cfg.Log, BatchBytes: cfg.limits.batchBytes, Fetched: &s.fetchedBytes, Random: cfg.random,
 		Prove: func(ctx context.Context) (datadir.Proof, error) { return prove(ctx, s) },
@@ -36,24 +40,24 @@ func inherit(s *session) {
 		return
 	}
 	var scrubbing sync.WaitGroup
-	ctx, stop := context.WithCancel(s.ctx)
+	ctx, stop := context.WithCancel(s.Ctx)
 	scrubbing.Go(func() { s.scrubber.Run(ctx) })
 	inheritance, err := h.Run()
 	stop()
 	scrubbing.Wait()
 	switch {
 	case err != nil:
-		s.end(err)
+		s.End(err)
 	case inheritance == nil:
-		s.end(errRestart)
+		s.End(errRestart)
 	default:
 		s.cfg.Log.Info("the shard has been split off", "series", s.store.Load().Residue())
 		s.node.Inherit(inheritance.Birth, inheritance.From, inheritance.Leaps, inheritance.IsSure)
-		if s.liaison.mark = inheritance.Birth.Roster.Index; *s.cfg.preferred == s.self {
+		if s.mapSync.Mark = inheritance.Birth.Roster.Index; *s.cfg.preferred == s.self {
 			s.node.Campaign()
 		}
 		s.heir.Store(nil)
-		s.step(nil)
+		s.Step(greetEvery, func() { s.step(nil) })
 	}
 }
 
@@ -77,4 +81,44 @@ func mayAbandon(ctx context.Context, s *session, next topology.Seat) error {
 		return h.Resign(ctx)
 	}
 	return fault.New(fault.Unavailable, "it keeps its copy until shard %d has been split off", s.cfg.Self.Shard)
+}
+
+// handleHeirs registers a call that heirs make.
+func (r *Replica) handleHeirs(method string, answer func(*split.Source, context.Context, *topology.Node, heir.Request) ([]byte, error)) {
+	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
+		var req heir.Request
+		if err := cbor.Unmarshal(encoded, &req); err != nil {
+			return nil, errMalformed
+		}
+		return answer(r.session.Load().splitSource, ctx, from, req)
+	})
+}
+
+// awaitCut waits briefly for a replica that is about to make a cut of which its reader knows, or to begin after that.
+func awaitCut(ctx context.Context, s *session, stated int) {
+	if stated == 0 || stated <= s.store.Load().Residue().Modulus && s.heir.Load() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	_ = s.Await(ctx, func() bool { // the caller's checks say how that ended
+		return stated <= s.store.Load().Residue().Modulus && s.view.Load().readable || s.splitSource.LacksCut()
+	})
+}
+
+// newSplitting returns a session's parts for splitting its own shard.
+func newSplitting(s *session) (*split.Source, *split.Cutter) {
+	source := &split.Source{
+		Loop: s.Loop, Shard: s.cfg.Self.Shard, Nodes: s.cfg.Nodes, Store: s.store, Lender: s.lender, Node: s.node,
+		View: func() *split.View {
+			v := s.view.Load()
+			return &split.View{Status: v.Status, Confirmed: v.confirmed, CaughtUp: v.readable && v.caughtUp, PeerCommit: v.peerCommit, Reseed: v.reseed}
+		},
+		IsCurrent: func() bool { return s.isCurrent() && s.stubFailure(s.store.Load()) == nil },
+		Read: func(first, last uint64) []raft.Entry {
+			return s.entries.readUpTo(first, last, max(1, s.entries.batchBytes>>learnerHalvings))
+		},
+		MayPropose: func() bool { return s.rounds.current && !s.decided.Pause }, Propose: s.proposeFirst,
+	}
+	return source, &split.Cutter{Source: source, Network: s.cfg.Network, AskMap: s.cfg.Placers.Do, Random: s.cfg.random}
 }

@@ -20,7 +20,7 @@ func TestHeirsThatInheritStubsReadNoArchivedDay(t *testing.T) {
 		s.awaitArchivedDays(3)
 		for _, parent := range []int{A, B, C} { // so that no heir can replay the samples
 			running := s.live(parent).session.Load()
-			running.tell(func() { running.node.Trim(running.store.Load().Durable()) })
+			running.Tell(func() { running.node.Trim(running.store.Load().Durable()) })
 		}
 		s.bucket.onReadAt.Store(new(func(key string, bytes int) {
 			if strings.HasSuffix(key, ".day") && bytes > 1 { // one byte shows that the file is there

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 )
 
 func TestOneOverrideSufficesAfterWritersWereSilent(t *testing.T) {
@@ -17,7 +18,7 @@ func TestOneOverrideSufficesAfterWritersWereSilent(t *testing.T) {
 			s.start(A, B, C)
 			time.Sleep(noticeTime)
 			answer()
-			time.Sleep(callTimeout + pollEvery)
+			time.Sleep(callTimeout + recovery.PollEvery)
 			s.mustOverride()
 			if s.awaitReady(A, B, C); s.live(A).Era() != era {
 				s.t.Fatalf("override %d has begun era %d", era, s.live(A).Era())

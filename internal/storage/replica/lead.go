@@ -39,7 +39,7 @@ func (s *session) lead() {
 			shard.Peers[peer].Called = c.called
 		}
 	}
-	s.decided = s.leadership.Tick(s.now, shard)
+	s.decided = s.leadership.Tick(s.Now, shard)
 	s.act(&s.decided)
 }
 
@@ -49,7 +49,7 @@ func (s *session) act(do *leadership.Actions) {
 	}
 	for _, peer := range raft.Peers(s.self) {
 		if do.Miss[peer] {
-			s.messenger.miss(peer, s.now, errors.New("no answer"))
+			s.messenger.miss(peer, s.Now, errors.New("no answer"))
 		}
 		if do.Greet[peer] {
 			s.node.Greet(peer)
@@ -79,8 +79,8 @@ func (s *session) act(do *leadership.Actions) {
 	if do.ProbeDisk {
 		s.timeDisk()
 	}
-	if !do.WakeAt.IsZero() && s.due(do.WakeAt) {
-		s.wakeLoop()
+	if !do.WakeAt.IsZero() && s.Due(do.WakeAt) {
+		s.Wake()
 	}
 }
 
@@ -92,12 +92,12 @@ func (s *session) reportProgress() {
 		held, _ := s.node.Peer(peer)
 		at.Held[peer] = held.Last.Index
 	}
-	s.leadership.Advanced(s.now, at)
+	s.leadership.Advanced(s.Now, at)
 }
 
 // notes returns what the replica now tells its peers beside Raft.
 func (s *session) notes() notes {
-	n := notes{Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room()}
+	n := notes{Report: s.leadership.Report(s.Now), due: s.dueCutoff(), full: s.room.isLacking(), room: s.log.Room()}
 	n.Fitness, n.Damaged, n.LacksLink = s.fitness(), s.mender.IsBusy(), s.lacksLink()
 	return n
 }
@@ -117,7 +117,7 @@ func (s *session) fitness() leadership.Fitness {
 func (s *session) watchStore(patience time.Duration) (done func()) {
 	alarm := time.AfterFunc(patience, func() {
 		s.stuckReads.Add(1)
-		s.wakeLoop()
+		s.Wake()
 	})
 	return func() {
 		if !alarm.Stop() {

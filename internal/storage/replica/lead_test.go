@@ -269,7 +269,7 @@ func TestALeaderDoesNotBlameItsFollowersForItsOwnSyncs(t *testing.T) {
 		s.machines[B].faults.slowSync.Store(int64(sync))
 		leader := s.live(B).session.Load()
 		for i := int64(0); s.leading() == B; i++ {
-			time.AfterFunc(sync/2, func() { leader.tell(leader.probeDisk) })
+			time.AfterFunc(sync/2, func() { leader.Tell(leader.probeDisk) })
 			if s.save(point{"y", i}.with(1)); i == 10 {
 				s.t.Fatal("B still leads")
 			}

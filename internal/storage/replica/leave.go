@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/timing"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 )
 
 const (
@@ -24,9 +25,9 @@ func (r *Replica) Leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
 	led := s.view.Load().leader == r.self
-	err := s.post(ctx, func() { s.leadership.Leave(s.now) })
+	err := s.Post(ctx, func() { s.leadership.Leave(s.Now) })
 	if err == nil {
-		err = s.await(ctx, func() bool { return s.view.Load().mayStop })
+		err = s.Await(ctx, func() bool { return s.view.Load().mayStop })
 	}
 	if err != nil && s.heir.Load() == nil {
 		r.cfg.Log.Warn("stopping without having handed over", "error", err)
@@ -40,14 +41,14 @@ func (r *Replica) Leave() {
 
 // flush makes the store durable, if the disk allows. It only saves time: the log has every entry.
 func (s *session) flush(timeout time.Duration) {
-	if s.ctx.Err() != nil || s.isStalled() {
+	if s.Ctx.Err() != nil || s.IsStalled() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, timeout)
 	defer cancel()
 	if err := s.store.Load().Flush(ctx); err != nil {
 		s.cfg.Log.Warn("the next start will replay the log", "error", err)
 	}
 	// One more step has the log note how far the store is, so that it can do without those entries.
-	_, _ = ask(ctx, s.loop, func() func() bool { return func() bool { return true } })
+	_, _ = eventloop.Ask(ctx, s.Loop, func() func() bool { return func() bool { return true } })
 }

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/long"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -81,7 +82,7 @@ func (s *shard) leaveCBehind(all values) {
 
 func ownLoop[T any](s *shard, replica int, read func(*session) T) T {
 	r := s.live(replica).session.Load()
-	value, err := ask(s.t.Context(), r.loop, func() func() T { return func() T { return read(r) } })
+	value, err := eventloop.Ask(s.t.Context(), r.Loop, func() func() T { return func() T { return read(r) } })
 	s.must(err)
 	return value
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 )
 
 // The lift of a fence needs the replica behind the narrow link, so whatever else takes that link holds up writes.
@@ -47,7 +48,7 @@ func TestAReplicaThatReturnsIsSentLittleAtFirst(t *testing.T) {
 		for i := range 50 {
 			s.save(manySeries(fmt.Sprint("batch", i, "_"))[:10]...)
 		}
-		if halvings, err := ask(s.t.Context(), s.live(leader).session.Load().loop, func() func() int {
+		if halvings, err := eventloop.Ask(s.t.Context(), s.live(leader).session.Load().Loop, func() func() int {
 			return func() int { return s.live(leader).session.Load().contacts[away].halvings }
 		}); err != nil || halvings != maxHalvings {
 			s.t.Errorf("its first call would have 1/2^%d of a batch: %v", halvings, err)

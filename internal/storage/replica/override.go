@@ -11,7 +11,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/clustermap"
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -39,7 +41,7 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	if err := s.checkSeat(seat, true); err != nil {
 		return override.Survey{}, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, rollCallTimeout)
+	ctx, cancel := context.WithTimeout(s.Ctx, rollCallTimeout)
 	defer cancel()
 	var survey override.Survey
 	var calls sync.WaitGroup
@@ -55,14 +57,14 @@ func (r *Replica) answerSurvey(_ *topology.Node, seat topology.Seat) (override.S
 	survey.Waiting, survey.IsHalted, survey.History = s.waiting(), s.isHalted(), v.History.ID
 	survey.HasRecovered, survey.MayStandIn = v.Role != raft.Recovering, v.Vouches != raft.None && !v.Roster.IsFixed()
 	survey.IsUnmendable = s.mender.Unmendable() != "" && !errors.Is(s.mender.Failure(), store.ErrFull)
-	survey.LacksCut, survey.LacksConfirmed = s.bequest.lacksCut(), s.lostEntry.stops(v)
+	survey.LacksCut, survey.LacksConfirmed = s.splitSource.LacksCut(), s.lostEntry.stops(v)
 	survey.Unreadable = s.applier.Unreadable()
 	survey.NeedsRefill = s.store.Load().Applied() < v.needed || survey.Unreadable > 0
 	survey.Needed, survey.Lendable = v.needed, s.store.Load().Applied()
 	if survey.Lendable >= v.base {
 		survey.Lendable = max(survey.Lendable, v.Commit.Index)
 	}
-	survey.IsBusy = s.ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
+	survey.IsBusy = s.Ctx.Err() != nil || v.Frozen || v.obstacle == raft.MapAway || v.mayYetWait(survey.Running)
 	if v.blocked {
 		survey.Obstacle = v.obstacle
 	}
@@ -83,18 +85,18 @@ func (r *Replica) answerFreeze(from *topology.Node, req override.Freeze) (raft.D
 	if req.IfWaiting && s.waiting() == "" {
 		return raft.Disk{}, fault.New(fault.Unavailable, "it no longer waits")
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, freezeTimeout/2)
+	ctx, cancel := context.WithTimeout(s.Ctx, recovery.FreezeTimeout/2)
 	defer cancel()
 	if from.Role != topology.Storage { // a peer asks only for a reseed that loses nothing
 		r.cfg.Log.Warn("an operator overrides the shard; saved writes may be lost", "through", from.Name, "wait", s.waiting())
 	}
-	return ask(ctx, s.loop, func() func() raft.Disk {
+	return eventloop.Ask(ctx, s.Loop, func() func() raft.Disk {
 		s.borrowers.stop()
 		disk := s.node.Freeze(req.History)
 		if lost := s.lostEntry.in(s.view.Load()); disk.Saved.Less(lost) {
 			disk.Saved = lost
 		}
-		s.liaison.noteFreeze()
+		s.mapSync.NoteFreeze()
 		return func() raft.Disk { return disk }
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 )
 
 // expectOverrideToFail overrides, and checks whether the command would fail, whatever it had done for other shards.
@@ -72,7 +73,7 @@ func TestOneOverrideSufficesWhenAllDisksAreLostAgain(t *testing.T) {
 			s.setMaxDelay(30 * time.Millisecond)
 			for range 2 {
 				s.loseAllDisks()
-				time.Sleep(5*s.syncTime + time.Duration(seed)*pollEvery/12)
+				time.Sleep(5*s.syncTime + time.Duration(seed)*recovery.PollEvery/12)
 				s.mustOverride()
 				s.awaitReady(A, B, C)
 				time.Sleep(time.Minute) // for the roots to get a copy of the map
@@ -96,7 +97,7 @@ func TestAVoidedOverrideDoesNotWaitForItsOwnFreeze(t *testing.T) {
 		finish := s.overrideUntilItsFreeze()
 		_, err := s.roots[1].Do(s.t.Context(), placer.Request{Voids: true})
 		s.must(err)
-		if began := time.Now(); !finish() || time.Since(began) >= freezeTimeout {
+		if began := time.Now(); !finish() || time.Since(began) >= recovery.FreezeTimeout {
 			s.t.Errorf("the override ends after %v", time.Since(began))
 		}
 		s.awaitReady(A, B, C)

@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/override"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -473,7 +474,7 @@ func TestAnOverrideTakesEmptyDisksThatLearnTheirFoundingMeanwhile(t *testing.T) 
 		var lift func()
 		lift = s.impose(true, func(r route) bool {
 			if r.method == override.FreezeCall {
-				time.AfterFunc(pollEvery*5/4, lift) // they have heard from the rebuilt map by then
+				time.AfterFunc(recovery.PollEvery*5/4, lift) // they have heard from the rebuilt map by then
 			}
 			return r.method == override.FreezeCall
 		})

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/storage/replica/refill"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -36,7 +37,7 @@ func newParts(s *session) (p parts) {
 	p.scrubber = scrub.NewFiles(p.store, s.cfg.Log, func() func() { return s.watchStore(scrubStuckAfter) }, func() {
 		s.checked.Store(new(s.cfg.now()))
 		s.dir.RetryRemovals()
-		if proof, _ := vouchFor(s, inventory{Damaged: remainsIn(s.dir)}); proof == datadir.AllHeld { // or else after a later pass
+		if proof, _ := vouchFor(s, inventory{Damaged: recovery.ReadDamaged(s.dir)}); proof == datadir.AllHeld { // or else after a later pass
 			s.dir.Discard(datadir.DamagedDir)
 		}
 	})
@@ -55,8 +56,8 @@ func newParts(s *session) (p parts) {
 	p.applier = apply.New(apply.Config{
 		Store: p.store, Refiller: p.refiller, Log: s.cfg.Log, IsReady: s.isReady,
 		OnChange: func() {
-			s.changed.fire()
-			s.wakeLoop()
+			s.Notify()
+			s.Wake()
 		},
 		HasMissedLoss: s.hasMissedLoss,
 	})
@@ -70,11 +71,11 @@ func newStore(s *session) *datadir.Store {
 		Options: store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Ledger: cfg.Ledger, Log: cfg.Log,
 			DailyJobs: func() []daily.Job { return cfg.Nodes.Snapshot().DailyJobs(cfg.now()) },
-			OnDurable: s.wakeLoop, Replicated: s.replicated, KeepWarm: true, Archive: cfg.Archive,
+			OnDurable: s.Wake, Replicated: s.replicated, KeepWarm: true, Archive: cfg.Archive,
 			OnDamage: func(error) {
 				s.damages.Add(1) // the store has logged it
 				s.mender.Notice()
-				s.wakeLoop()
+				s.Wake()
 			},
 		},
 	}
@@ -89,7 +90,7 @@ func newMending(s *session, held *datadir.Store) (*mend.Mender, *mend.Supplier) 
 			if err != nil {
 				s.applier.SetNeedsCopy(errors.Is(err, store.ErrOutOfStep) || s.salvager.hasToBeCopied())
 			}
-			s.wakeLoop()
+			s.Wake()
 		},
 		Sources: func() (sources []store.Peer) {
 			for _, slot := range raft.Peers(s.self) {
@@ -123,12 +124,12 @@ func newRefilling(s *session, held *datadir.Store) (*refill.Refiller, *refill.Le
 				err = s.nameStore(s.view.Load().History)
 			}
 			if err != nil {
-				s.end(err)
+				s.End(err)
 				return
 			}
 			s.mender.Notice() // damage that the store reported as it opened may have been looked for in the old one
 			s.scrubber.Hurry()
-			s.wakeLoop()
+			s.Wake()
 		},
 	})
 	return refiller, &refill.Lender{
@@ -149,8 +150,22 @@ func (s *session) replicated() uint64 {
 func (s *session) storeAt(ctx context.Context, index uint64) *store.Store {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	_ = s.await(ctx, func() bool {
+	_ = s.Await(ctx, func() bool {
 		return s.store.Load().Applied() >= index || s.applier.Failure() != nil
 	})
 	return s.store.Load()
+}
+
+func newRecovery(s *session) (*recovery.MapSync, *recovery.StandIn) {
+	cfg := recovery.Config{
+		Loop: s.Loop, Node: s.node, Shard: s.cfg.Self.Shard, Seat: s.self, AskMap: s.cfg.Placers.Do,
+		IsAway:    func(seat int) bool { return s.contacts[seat].isAway() },
+		WantsNews: func() bool { return s.guests.isUnseated(s.self) }, WantsUpgrade: s.mayUpgrade, StopCopying: s.borrowers.stop,
+	}
+	mapSync := recovery.NewMapSync(cfg)
+	return mapSync, &recovery.StandIn{
+		Config: cfg, Map: mapSync, Network: s.cfg.Network, Random: s.cfg.random, Occupant: s.peers.node,
+		IsUnanswered: func(seat int) bool { return s.contacts[seat].unanswered },
+		Hurry:        func(seat int) { s.contacts[seat].endPause() },
+	}
 }

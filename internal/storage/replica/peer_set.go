@@ -13,13 +13,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-var (
-	errUnknownStore = errors.New("its store is not known to be of this shard's history")
-	errOtherStore   = fault.New(fault.Unavailable, "its store is of another shard or history")
-)
+var errUnknownStore = errors.New("its store is not known to be of this shard's history")
 
 // A peerSet is a session's peer.Set. Every call to a peer goes through it.
 type peerSet struct {
@@ -108,14 +106,14 @@ func (p storePeers) Call(ctx context.Context, slot int, method string, request [
 func (r *Replica) handleStore(method string, h peerHandler) {
 	r.handlePeer(method, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
 		if s.view.Load().Version >= raft.NamesNodes {
-			return nil, errOtherStore
+			return nil, peer.ErrOtherStore
 		}
 		return h(s, ctx, from, request)
 	})
 	r.handlePeer(method+inHistory, func(s *session, ctx context.Context, from int, request []byte) ([]byte, error) {
 		request, isMeant := bytes.CutPrefix(request, storeName(r.cfg.Self.Shard, s.view.Load()))
 		if !isMeant {
-			return nil, errOtherStore
+			return nil, peer.ErrOtherStore
 		}
 		return h(s, ctx, from, request)
 	})

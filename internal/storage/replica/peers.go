@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/peer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -83,13 +84,13 @@ func (r *Replica) Suspect(node *topology.Node) {
 	s := r.session.Load()
 	if seat := s.seatOf(node); seat != raft.None && s.view.Load().occupants[seat] == raft.NodeID(node.ID()) {
 		s.messenger.suspected[seat].Store(true)
-		s.wakeLoop()
+		s.Wake()
 	}
 }
 
 // A messenger carries the Raft node's requests to its peers, and their replies back. It belongs to the loop.
 type messenger struct {
-	loop       *loop
+	loop       *eventloop.Loop
 	self       int
 	node       *raft.Node
 	peers      *peerSet
@@ -127,8 +128,8 @@ func (m *messenger) greet() {
 			wait += greetEvery / 10
 		}
 		suspected := m.suspected[peer].Swap(false) && !m.contacts[peer].isAway()
-		if suspected || m.loop.due(c.heard.Add(wait)) && m.loop.due(c.greeted.Add(wait)) {
-			c.greeted = m.loop.now
+		if suspected || m.loop.Due(c.heard.Add(wait)) && m.loop.Due(c.greeted.Add(wait)) {
+			c.greeted = m.loop.Now
 			m.node.Greet(peer)
 		}
 		if c.unanswered && m.node.Leader() == m.self {
@@ -152,10 +153,10 @@ func (m *messenger) callPeers() {
 		if (request{next.Kind, next.Term}) != c.latest {
 			c.latest, c.notBefore = request{next.Kind, next.Term}, time.Time{}
 		}
-		if !m.loop.due(c.notBefore) {
+		if !m.loop.Due(c.notBefore) {
 			continue
 		}
-		c.calling, c.called = true, m.loop.now
+		c.calling, c.called = true, m.loop.Now
 		encoded := m.encode(envelope{Message: next, to: peer}, false)
 		bytes := len(encoded)
 		if next.Kind == raft.Fetch {
@@ -164,14 +165,14 @@ func (m *messenger) callPeers() {
 		timeout := callTimeout + time.Duration(bytes)*time.Second/slowestLink
 		c.isLong = timeout > longCall
 		node := c.node
-		m.loop.workers.Go(func() { m.call(peer, node, encoded, timeout) })
+		m.loop.Workers.Go(func() { m.call(peer, node, encoded, timeout) })
 	}
 }
 
 // isFetchingFrom reports whether a peer is sending entries, so that the other would send the same again.
 func (m *messenger) isFetchingFrom(peer int) bool {
 	c := &m.contacts[peer]
-	return c.calling && c.latest.kind == raft.Fetch && !m.loop.due(c.called.Add(patientFetch))
+	return c.calling && c.latest.kind == raft.Fetch && !m.loop.Due(c.called.Add(patientFetch))
 }
 
 // encode returns a message with its entries and this replica's notes.
@@ -205,7 +206,7 @@ func (m *messenger) decode(from raft.NodeID, encoded []byte) (envelope, error) {
 }
 
 func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(m.loop.ctx, timeout)
+	ctx, cancel := context.WithTimeout(m.loop.Ctx, timeout)
 	defer cancel()
 	var reply envelope
 	encoded, err := m.peers.callNode(ctx, node, wire.Raft, request)
@@ -215,7 +216,7 @@ func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout tim
 	if err == nil && reply.From != peer {
 		err = errors.New("it has another seat")
 	}
-	m.loop.tell(func() {
+	m.loop.Tell(func() {
 		if m.contacts[peer].node != node {
 			return
 		}
@@ -229,7 +230,7 @@ func (m *messenger) call(peer int, node raft.NodeID, request []byte, timeout tim
 func (m *messenger) endCall(peer int, reply envelope, err error) {
 	c := &m.contacts[peer]
 	c.calling = false
-	switch took := m.loop.now.Sub(c.called); {
+	switch took := m.loop.Now.Sub(c.called); {
 	case c.latest.kind != raft.Append:
 	case err != nil:
 		c.halvings, c.middling = maxHalvings, 0
@@ -249,7 +250,7 @@ func (m *messenger) endCall(peer int, reply envelope, err error) {
 			m.miss(peer, c.called, errStranger)
 		}
 	case wire.IsTwin(err):
-		m.loop.end(err)
+		m.loop.End(err)
 	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
 		m.miss(peer, c.called, err)
 	}
@@ -289,7 +290,7 @@ func (m *messenger) hear(e *envelope) {
 		before.Vouches != e.Vouches || c.notes.differ(&e.notes) {
 		c.endPause() // the peer has changed, so a request that had no effect may have one now
 	}
-	c.heard, c.notes, c.failures = m.loop.now, e.notes, 0
+	c.heard, c.notes, c.failures = m.loop.Now, e.notes, 0
 
 	if len(e.Entries) > 0 || m.room.isLacking() {
 		m.room.check()
@@ -318,7 +319,7 @@ func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request
 			return nil, err
 		}
 	}
-	return ask(ctx, s.loop, func() func() []byte {
+	return eventloop.Ask(ctx, s.Loop, func() func() []byte {
 		if !isPeer || s.node.Occupant(from) != e.Node {
 			reply := envelope{Message: s.guests.answer(&e), to: from}
 			return func() []byte { return s.messenger.encode(reply, true) }
@@ -332,7 +333,7 @@ func (r *Replica) answerRaft(ctx context.Context, sender *topology.Node, request
 			s.leadership.Served()
 		}
 		if asked == raft.PreVote && s.pinger.defendsLeader(from) {
-			s.leadership.HeardComplaint(s.now)
+			s.leadership.HeardComplaint(s.Now)
 			s.pinger.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
@@ -347,7 +348,7 @@ func (c *contact) isAway() bool { return c.failures > 0 }
 
 // askStatus greets a peer apart from the loop, and returns the status that it has now.
 func (m *messenger) askStatus(ctx context.Context, peer int) (raft.Status, error) {
-	greeting, err := ask(ctx, m.loop, func() func() []byte {
+	greeting, err := eventloop.Ask(ctx, m.loop, func() func() []byte {
 		return func() []byte {
 			hello := raft.Header{Kind: raft.Hello, Status: m.node.Status()}
 			return m.encode(envelope{Message: raft.Message{Header: hello}}, false)

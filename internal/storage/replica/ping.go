@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -36,7 +37,7 @@ var pingPadding [pingBytes]byte
 
 // A pinger runs one ping at a time to each peer.
 type pinger struct {
-	loop  *loop
+	loop  *eventloop.Loop
 	self  int
 	peers *peerSet
 	view  *atomic.Pointer[view]
@@ -82,14 +83,14 @@ func (p *pinger) startPing(peer int, ping func(peer int)) {
 	go func() {
 		ping(peer)
 		began := time.Now()
-		timing.Sleep(p.loop.ctx, pingEvery)
+		timing.Sleep(p.loop.Ctx, pingEvery)
 		late := time.Since(began) - pingEvery
 		running.Store(false)
-		p.loop.tell(func() {
-			p.leadership.WasLate(p.loop.now, late)
+		p.loop.Tell(func() {
+			p.leadership.WasLate(p.loop.Now, late)
 			if peer == p.node.Leader() && !p.contacts[peer].isAway() && p.leadership.Doubts() {
 				follower := raft.Third(p.self, peer)
-				pings := p.leadership.PingsWanted(p.loop.now, follower)
+				pings := p.leadership.PingsWanted(p.loop.Now, follower)
 				p.startPing(follower, func(follower int) { p.pingFollower(follower, pings) })
 				p.startPing(peer, p.pingLeader)
 			}
@@ -100,12 +101,12 @@ func (p *pinger) startPing(peer int, ping func(peer int)) {
 func (p *pinger) pingLeader(leader int) {
 	request := pingPadding[:binary.MaxVarintLen64]
 	var slowAfter time.Duration
-	timeout, err := ask(p.loop.ctx, p.loop, func() func() time.Duration {
-		if p.leadership.PadsPing(p.loop.now) {
+	timeout, err := eventloop.Ask(p.loop.Ctx, p.loop, func() func() time.Duration {
+		if p.leadership.PadsPing(p.loop.Now) {
 			request = pingPadding[:]
 		}
-		slowAfter = p.leadership.SlowAfter(p.loop.now, leader)
-		return func() time.Duration { return p.leadership.PingTimeout(p.loop.now, leader) }
+		slowAfter = p.leadership.SlowAfter(p.loop.Now, leader)
+		return func() time.Duration { return p.leadership.PingTimeout(p.loop.Now, leader) }
 	})
 	if err != nil {
 		return
@@ -114,9 +115,9 @@ func (p *pinger) pingLeader(leader int) {
 	p.last.Store(&began)
 	var isOver atomic.Bool
 	watch := time.AfterFunc(slowAfter, func() {
-		p.loop.tell(func() {
+		p.loop.Tell(func() {
 			if !isOver.Load() {
-				p.leadership.Outstanding(p.loop.now, leader, slowAfter)
+				p.leadership.Outstanding(p.loop.Now, leader, slowAfter)
 			}
 		})
 	})
@@ -126,16 +127,16 @@ func (p *pinger) pingLeader(leader int) {
 	took := time.Since(began)
 	stall, _ := binary.Uvarint(reply) // 0 from version 2
 	isReading := p.peers.lastReceipt(leader).After(began)
-	p.loop.tell(func() {
+	p.loop.Tell(func() {
 		switch {
 		case err == nil, fault.Is(err, fault.MemoryBudget):
 			p.contacts[leader].ignoresPings = false
 			p.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
-			p.leadership.WasLate(p.loop.now, min(took-timeout, timeout))
+			p.leadership.WasLate(p.loop.Now, min(took-timeout, timeout))
 		default:
 			if fault.ReasonOf(err) == fault.Alone {
-				p.leadership.Refused(p.loop.now)
+				p.leadership.Refused(p.loop.Now)
 			}
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
 				p.leadership.TimedOut(began.Add(took), leader, took)
@@ -159,7 +160,7 @@ func (p *pinger) pingFollower(peer, pings int) {
 	}
 	var roundTrips []time.Duration
 	for first := time.Now(); len(roundTrips) < pings && time.Since(first) < maxRow; {
-		ctx, cancel := context.WithTimeout(p.loop.ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(p.loop.Ctx, callTimeout)
 		began := time.Now()
 		_, err := p.peers.network.Call(ctx, to, wire.Echo, request)
 		cancel()
@@ -168,9 +169,9 @@ func (p *pinger) pingFollower(peer, pings int) {
 		}
 		roundTrips = append(roundTrips, time.Since(began))
 	}
-	p.loop.tell(func() {
+	p.loop.Tell(func() {
 		for _, took := range roundTrips {
-			p.leadership.Pinged(p.loop.now, peer, took, 0)
+			p.leadership.Pinged(p.loop.Now, peer, took, 0)
 		}
 	})
 }
@@ -181,17 +182,17 @@ func (p *pinger) pingFollower(peer, pings int) {
 func (p *pinger) checkFollower(peer int) {
 	c, third := &p.contacts[peer], &p.contacts[raft.Third(p.self, peer)]
 	mayFence := p.node.Leader() == p.self && p.node.Excluded() == raft.None && third.answered.After(c.answered)
-	if !c.isLong || !mayFence || !p.loop.due(c.called.Add(longCall-callTimeout)) {
+	if !c.isLong || !mayFence || !p.loop.Due(c.called.Add(longCall-callTimeout)) {
 		return
 	}
 	c.isLong = false
 	called := c.called
-	p.loop.workers.Go(func() {
+	p.loop.Workers.Go(func() {
 		began := time.Now()
 		_, err := p.ping(peer, wire.Echo, nil, callTimeout)
 		wasHeldUp := time.Since(began) > callTimeout+callTimeout/10
 		isReading := p.peers.lastReceipt(peer).After(began)
-		p.loop.tell(func() {
+		p.loop.Tell(func() {
 			switch {
 			case !errors.Is(err, context.DeadlineExceeded), c.heard.After(called):
 			case wasHeldUp, isReading: // the next ping decides
@@ -205,7 +206,7 @@ func (p *pinger) checkFollower(peer int) {
 }
 
 func (p *pinger) ping(peer int, method string, request []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(p.loop.ctx, timeout)
+	ctx, cancel := context.WithTimeout(p.loop.Ctx, timeout)
 	defer cancel()
 	return p.peers.Call(ctx, peer, method, request)
 }
@@ -214,16 +215,16 @@ func (p *pinger) ping(peer int, method string, request []byte, timeout time.Dura
 // It returns the request, and at its start how long the loop has been in its step.
 func (p *pinger) answer(request []byte) ([]byte, error) {
 	switch v := p.view.Load(); {
-	case p.loop.ctx.Err() != nil:
-		return nil, p.loop.ended()
-	case p.loop.isStalled():
+	case p.loop.Ctx.Err() != nil:
+		return nil, p.loop.Ended()
+	case p.loop.IsStalled():
 		return nil, fault.New(fault.Unavailable, "its disk hangs")
 	case v.leader != p.self:
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
 		return nil, errAlone
 	case len(request) >= binary.MaxVarintLen64:
-		binary.PutUvarint(request, uint64(p.loop.stall()))
+		binary.PutUvarint(request, uint64(p.loop.Stall()))
 	}
 	return request, nil
 }
@@ -232,5 +233,5 @@ func (p *pinger) answer(request []byte) ([]byte, error) {
 // It takes both followers to depose one.
 func (p *pinger) defendsLeader(from int) bool {
 	leader := p.node.Leader()
-	return leader != raft.None && leader != from && !p.contacts[leader].isAway() && p.leadership.Trusts(p.loop.now)
+	return leader != raft.None && leader != from && !p.contacts[leader].isAway() && p.leadership.Trusts(p.loop.Now)
 }

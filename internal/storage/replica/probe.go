@@ -25,8 +25,8 @@ type prober struct {
 func (p prober) start(via int) {
 	m := p.messenger
 	request := flagByte(m.contacts[raft.Third(m.self, via)].unanswered)
-	m.loop.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(m.loop.ctx, leadership.ProbeTimeout+callTimeout)
+	m.loop.Workers.Go(func() {
+		ctx, cancel := context.WithTimeout(m.loop.Ctx, leadership.ProbeTimeout+callTimeout)
 		defer cancel()
 		reach := leadership.Unknown
 		switch reply, err := m.peers.Call(ctx, via, probeCall, request); {
@@ -37,7 +37,7 @@ func (p prober) start(via int) {
 		case err == nil:
 			reach = leadership.Missed
 		}
-		m.loop.tell(func() { p.leadership.Probed(time.Now(), via, reach) })
+		m.loop.Tell(func() { p.leadership.Probed(time.Now(), via, reach) })
 	})
 }
 
@@ -50,7 +50,7 @@ func (p prober) answer(ctx context.Context, from int, request []byte) []byte {
 	status, err := m.askStatus(ctx, raft.Third(m.self, from))
 	isReached := err == nil && status.History.ID == m.peers.view.Load().History.ID
 	if isReached && isFlagSet(request) {
-		m.loop.tell(func() { p.leadership.Bridged(time.Now()) })
+		m.loop.Tell(func() { p.leadership.Bridged(time.Now()) })
 	}
 	return flagByte(isReached)
 }

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 )
 
 // A disk that no shard needs may still be the last copy of what an override or a rollback has given up. So before it
@@ -38,14 +39,14 @@ type inventory struct {
 	// Losses is how often the store has given up damaged samples.
 	Losses uint64
 	// Damaged is what it has set aside.
-	Damaged remains `json:",omitzero"`
+	Damaged recovery.DamagedExtent `json:",omitzero"`
 }
 
 func (i inventory) reach() uint64 { return max(i.Last.Index, i.Applied) }
 
 func inventoryOf(s *session) inventory {
 	v, own := s.view.Load(), s.store.Load()
-	i := inventory{own.Residue(), v.Line(), v.Last, own.Applied(), own.Losses().Count, remainsIn(s.dir)}
+	i := inventory{own.Residue(), v.Line(), v.Last, own.Applied(), own.Losses().Count, recovery.ReadDamaged(s.dir)}
 	if h := s.heir.Load(); h != nil {
 		i.Line = h.LineAt(i.Applied)
 		if i.Series == s.cfg.Nodes.Snapshot().FirstResidue(s.cfg.Self.Shard) { // it is cut, but its entries are the parent's
@@ -84,7 +85,7 @@ type holdsRequest struct {
 
 func (r *Replica) answerHolds(_ *topology.Node, req holdsRequest) (datadir.Proof, error) {
 	s := r.session.Load()
-	if own := s.storeAt(s.ctx, s.view.Load().Commit.Index).Residue(); own != req.Series {
+	if own := s.storeAt(s.Ctx, s.view.Load().Commit.Index).Residue(); own != req.Series {
 		return datadir.Unproven, fault.New(fault.Unavailable, "it holds the series %v", own)
 	}
 	return vouchFor(s, req.Disk)
@@ -100,7 +101,7 @@ func vouchFor(s *session, disk inventory) (datadir.Proof, error) {
 		return datadir.Unproven, nil
 	case verdict != continuity.Held:
 		return datadir.Unproven, fault.New(fault.Unavailable, "its log is shorter")
-	case s.hasHadLoss(), !disk.Damaged.areHeldBy(&s.view.Load().Status):
+	case s.hasHadLoss(), !disk.Damaged.IsHeldBy(&s.view.Load().Status):
 		return datadir.EntriesHeld, nil
 	default:
 		return datadir.AllHeld, nil
@@ -197,4 +198,15 @@ func (p prover) askVoters(ctx context.Context, t *topology.Topology, shard int) 
 	}
 	calls.Wait()
 	return answers
+}
+
+// isHeldByPeer reports whether a peer's log continues all that a folder in datadir.DamagedDir may hold.
+func isHeldByPeer(ctx context.Context, s *session, folder string, peer int) bool {
+	var damaged recovery.DamagedExtent
+	damaged.Add(s.dir, folder)
+	log, err := s.messenger.askStatus(ctx, peer)
+	if own := s.view.Load(); log.Leaps == raft.UnknownLeaps && log.Commit.Term == own.Commit.Term {
+		log.Leaps = own.Leaps // a greeting may leave them out, and one term has one line of them
+	}
+	return err == nil && !s.hasHadLoss() && damaged.IsHeldBy(&log)
 }

@@ -47,7 +47,7 @@ func TestKeptCopiesCatchMutants(t *testing.T) {
 		"an adopted store holds any disk": {adopted, "raft/history.go", "case n.mayBeOffBranch(row)", "case false"},
 		"any store is adopted":            {adopted, "raft/branch.go", "against < Size-1", "against < Size"},
 		"a reseed forgets every recovery": {tail, "raft/history.go", "= joined[out]", "= 0 * joined[out]"},
-		"any damaged log is held":         {"TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites", "parts.go", "Damaged: remainsIn(s.dir)", ""},
+		"any damaged log is held":         {"TestADamagedLogIsKeptOnlyIfARollbackHasLostItsWrites", "parts.go", "Damaged: recovery.ReadDamaged(s.dir)", ""},
 		"no lost entry is given up":       {lostEntry, "../override/lost_entry.go", "if stuck.Unreadable > 0", "if false"},
 		"any lost entry is given up":      {"TestAnOverrideGivesUpNoEntryThatARefillCanBring", "../override/lost_entry.go", "(mayHelp) == 0", "(mayHelp) >= 0"},
 		"a lost entry keeps no disk":      {lostEntry, "../override/lost_entry.go", "min(r.Through, lost-1)", "r.Through"},

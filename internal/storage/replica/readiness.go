@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -22,7 +23,7 @@ func (s *session) isReady() bool {
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.
 func (s *session) isCurrent() bool {
 	v := s.view.Load()
-	if !v.caughtUp || v.behind || v.isGuest || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refiller.Progress() != nil {
+	if !v.caughtUp || v.behind || v.isGuest || s.hasMissedFence(v) || s.Ctx.Err() != nil || s.IsStalled() || s.refiller.Progress() != nil {
 		return false
 	}
 	applied := s.store.Load().Applied()
@@ -31,7 +32,7 @@ func (s *session) isCurrent() bool {
 
 // readiness is what the loop remembers of the way from a start to being ready.
 type readiness struct {
-	loop  *loop
+	loop  *eventloop.Loop
 	self  int
 	node  *raft.Node
 	store *datadir.Store
@@ -60,7 +61,7 @@ func (r *readiness) isCaughtUp(v *view) bool {
 
 // isBehind reports whether the shard goes on without this replica, or may do so unnoticed.
 func (r *readiness) isBehind(v *view) bool {
-	lags := r.lag.update(r.loop.now, v.Commit.Index, r.commitOfPeers())
+	lags := r.lag.update(r.loop.Now, v.Commit.Index, r.commitOfPeers())
 	return lags || v.isCutOff() || v.excluded == r.self && !v.blocked
 }
 

@@ -160,7 +160,7 @@ func TestACopyThatCannotFitTakesNoRoom(t *testing.T) {
 		})
 		session := s.live(C).session.Load()
 		session.applier.SetNeedsCopy(true)
-		session.wakeLoop()
+		session.Wake()
 		time.Sleep(time.Minute)
 		if s.machines[C].intercept(nil); tight.Load() || s.count(wire.Snapshot) == 0 {
 			s.t.Errorf("after %d calls for a copy, it is %v that the disk was tight", s.count(wire.Snapshot), tight.Load())
@@ -245,7 +245,7 @@ func TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch(t *testing.T) {
 		s.machines[C].leaveFree(300 << 10)
 		held, session := s.files(C, "store/*.samples"), s.live(C).session.Load()
 		session.applier.SetNeedsCopy(true)
-		session.wakeLoop()
+		session.Wake()
 		time.Sleep(time.Minute)
 		if s.count(wire.Snapshot) == 0 || len(held) == 0 || strings.Contains(s.trace.String(), "no room for two stores") {
 			s.t.Errorf("after %d calls for a copy, the replica has %v of %v",
@@ -266,7 +266,7 @@ func TestAReplicaThatWaitsForARefillAnswersReads(t *testing.T) {
 		s.impose(true, func(r route) bool { return r.method == wire.Snapshot })
 		want, session := values{x: 1}, s.live(C).session.Load()
 		session.applier.SetNeedsCopy(true) // so that entries gather until those calls have failed
-		session.wakeLoop()
+		session.Wake()
 		for i := range int64(2 * apply.MaxTasks) {
 			want[point{"gathered", i}] = 1
 			s.save(point{"gathered", i}.with(1))

@@ -40,5 +40,5 @@ func (r *Replica) relayRelease(from *topology.Node, req relayedRelease) (voters 
 		return voters, fault.New(fault.Unavailable, "it knows no node %s", req.Voter)
 	}
 	req.Request.Leaver = raft.NodeID(from.ID())
-	return r.askRelease(r.session.Load().ctx, voter, req.Request)
+	return r.askRelease(r.session.Load().Ctx, voter, req.Request)
 }

@@ -2,7 +2,9 @@
 // peers, and applies it to the store. docs/replication.md says how, and why.
 //
 // Package raft orders the log, package leadership decides who should lead, and package wal keeps the log on disk.
-// Packages apply, refill, mend and scrub look after the store. This package joins them all to the network and the clock.
+// Packages apply, refill, mend and scrub look after the store, package recovery brings a replica or its shard back
+// after a fault, and packages split and heir grow the cluster. This package joins them all to the network, on the one
+// goroutine of package eventloop.
 // The clock only decides when things are tried, retention aside.
 package replica
 
@@ -25,17 +27,24 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/override"
+	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 )
 
 // A Network carries calls, and says when a node was last known to be reading them.
 type Network interface {
 	wire.Network
 	LastReceipt(from *topology.Node) time.Time
+}
+
+// Placers keep the cluster's map.
+type Placers interface {
+	Do(ctx context.Context, req placer.Request) (placer.Reply, error)
 }
 
 // Config is what a Replica needs.
@@ -196,16 +205,16 @@ func Open(cfg Config) (*Replica, error) {
 	r.handleStore(scrub.TallyCall, func(s *session, ctx context.Context, _ int, request []byte) ([]byte, error) {
 		return s.comparer.Answer(ctx, request)
 	})
-	r.handleHeirs(heir.FollowCall, (*bequest).answerFollow)
-	r.handleHeirs(heir.SnapshotCall, (*bequest).answerSnapshot)
-	r.handleHeirs(heir.ReleaseCall, (*bequest).answerRelease)
+	r.handleHeirs(heir.FollowCall, (*split.Source).AnswerFollow)
+	r.handleHeirs(heir.SnapshotCall, (*split.Source).AnswerSnapshot)
+	r.handleHeirs(heir.ReleaseCall, (*split.Source).AnswerRelease)
 	wire.HandleJSON(cfg.Network, heir.HoldCall, r.answerHold)
 	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, override.SurveyCall, r.answerSurvey)
 	wire.HandleJSON(cfg.Network, override.FreezeCall, r.answerFreeze)
 	cfg.Network.Handle(reachCall, r.links.answer)
-	go r.links.run(ctx, func() { r.session.Load().wakeLoop() })
+	go r.links.run(ctx, func() { r.session.Load().Wake() })
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }
@@ -238,7 +247,7 @@ func (r *Replica) run(ctx context.Context) error {
 		if errors.Is(cause, errRestart) && closeErr == nil && r.mount(ctx) == nil {
 			continue
 		}
-		r.cfg.Log.Error(s.ended().Error(), "closing", closeErr)
+		r.cfg.Log.Error(s.Ended().Error(), "closing", closeErr)
 		switch {
 		case errors.Is(cause, errContradicted):
 			s.haltPeers(ctx)

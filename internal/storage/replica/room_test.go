@@ -106,7 +106,7 @@ func TestALeaderWithNoRoomForItsRefillHoldsUpNoDeletion(t *testing.T) {
 		// The old store gives way to a copy, which then does not fit.
 		session := s.live(leader).session.Load()
 		s.must(session.store.Replace(""))
-		session.wakeLoop()
+		session.Wake()
 		s.machines[leader].fill(true)
 		s.await("failing to refill", func() bool { return session.applier.Failure() != nil })
 		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
@@ -133,8 +133,8 @@ func TestAReplicaWithNoRoomForAnEntryDoesNotCampaign(t *testing.T) {
 		s.start(A, B, C)
 		first := s.live(A).session.Load()
 		time.Sleep(time.Minute)
-		if first.ctx.Err() != nil {
-			s.t.Fatal(first.ended())
+		if first.Ctx.Err() != nil {
+			s.t.Fatal(first.Ended())
 		}
 		s.save(y.with(2))
 

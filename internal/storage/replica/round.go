@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/replica/apply"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -118,16 +119,16 @@ func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
 		p.size = p.verdict.Size()
 	}
 	if s.queue.add(p) {
-		s.wakeLoop()
+		s.Wake()
 	}
-	r, err := receive(ctx, s.loop, p.done)
+	r, err := eventloop.Receive(ctx, s.Loop, p.done)
 	if err != nil {
 		s.queue.withdraw(p)
 		return result{}, err
 	}
 	if r.outcome == wire.Saved {
 		// A deposed leader may be the only one to know of the commit, and readers need two that do.
-		err = s.await(ctx, func() bool { return s.view.Load().confirmed >= p.position.Index })
+		err = s.Await(ctx, func() bool { return s.view.Load().confirmed >= p.position.Index })
 	}
 	return r, cmp.Or(r.err, err)
 }
@@ -230,23 +231,23 @@ func (s *session) startRound() {
 	}
 	fullBytes := s.cfg.limits.batchBytes / 4
 	count, bytes, startBy := s.queue.size(fullBytes)
-	if count == 0 || !r.current || s.decided.Pause || s.cutter.isPausing {
+	if count == 0 || !r.current || s.decided.Pause || s.cutter.IsPausing {
 		return
 	}
 	if s.applier.Fed() < status.Last.Index {
 		r.shared = true
 		return
 	}
-	if bytes < fullBytes && !s.due(startBy) {
+	if bytes < fullBytes && !s.Due(startBy) {
 		return
 	}
-	if r.shared && bytes < fullBytes && !s.due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {
+	if r.shared && bytes < fullBytes && !s.Due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {
 		return
 	}
 	if s.room.check(); s.room.awaitsSeal(status.Commit.Index, bytes) && s.applier.Failure() == nil {
 		return
 	}
-	r.shared, r.began = count > 1, s.now
+	r.shared, r.began = count > 1, s.Now
 
 	for taken := 0; taken < s.cfg.limits.batchBytes; {
 		room := s.cfg.limits.batchBytes - taken
@@ -299,7 +300,7 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 	}
 	err := s.room.refuseRound(bytes, p.frees)
 	if err != nil {
-		s.wakeLoop() // to hand over
+		s.Wake() // to hand over
 	}
 	return result{outcome: wire.Busy, err: err}, err != nil
 }

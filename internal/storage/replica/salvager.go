@@ -8,14 +8,16 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/mend"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/storage/replica/salvage"
 )
 
 // A salvager is a seed's part in an override of damage.
 type salvager struct {
-	loop    *loop
+	loop    *eventloop.Loop
 	self    int
 	node    *raft.Node
 	entries *logReader
@@ -37,19 +39,19 @@ func (s *salvager) run() {
 		return !v.salvages || v.salvaging > 0 && v.reseed.History.ID == v.History.ID
 	}
 	// The first attempt often comes before a peer has heard of the new history.
-	backoff := timing.Backoff{Min: frozenPollEvery, Max: maxPause}
-	for s.loop.await(s.loop.ctx, isDecided) == nil {
+	backoff := timing.Backoff{Min: recovery.FrozenPollEvery, Max: maxPause}
+	for s.loop.Await(s.loop.Ctx, isDecided) == nil {
 		v, pause := s.view.Load(), backoff.Next()
-		if !v.salvages || s.loop.ctx.Err() != nil {
+		if !v.salvages || s.loop.Ctx.Err() != nil {
 			return
 		}
 		err := s.try(v)
 		if s.failure.Store(&err); err == nil {
-			_, _ = ask(s.loop.ctx, s.loop, func() func() bool { s.node.Salvaged(); return func() bool { return true } })
+			_, _ = eventloop.Ask(s.loop.Ctx, s.loop, func() func() bool { s.node.Salvaged(); return func() bool { return true } })
 			continue
 		}
-		s.loop.logger.Info("giving up the damaged samples will be tried again", "error", err)
-		timing.Sleep(s.loop.ctx, pause)
+		s.loop.Logger.Info("giving up the damaged samples will be tried again", "error", err)
+		timing.Sleep(s.loop.Ctx, pause)
 	}
 }
 
@@ -59,9 +61,9 @@ func (s *salvager) try(v *view) error {
 	}
 	cfg := salvage.Config{
 		Store: s.store.Load(), Read: s.readEntries, Through: v.salvaging, At: v.History.LostAt,
-		Ledger: s.ledger, Log: s.loop.logger, PageBytes: s.entries.batchBytes,
+		Ledger: s.ledger, Log: s.loop.Logger, PageBytes: s.entries.batchBytes,
 	}
-	state, err := ask(s.loop.ctx, s.loop, func() func() raft.State { return s.node.State })
+	state, err := eventloop.Ask(s.loop.Ctx, s.loop, func() func() raft.State { return s.node.State })
 	if err != nil {
 		return err
 	}
@@ -76,11 +78,11 @@ func (s *salvager) try(v *view) error {
 			cfg.Peers = append(cfg.Peers, s.source(peer))
 		}
 	}
-	return salvage.Run(s.loop.ctx, cfg)
+	return salvage.Run(s.loop.Ctx, cfg)
 }
 
 func (s *salvager) readEntries(ctx context.Context, first, last uint64) ([]raft.Entry, error) {
-	return ask(ctx, s.loop, func() func() []raft.Entry {
+	return eventloop.Ask(ctx, s.loop, func() func() []raft.Entry {
 		var entries []raft.Entry
 		if first > s.node.Base() {
 			entries = s.entries.Read(first, last)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/refill"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -30,7 +31,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 	s := r.session.Load()
 	awaitCut(ctx, s, req.Modulus)
 	v := s.view.Load()
-	if !v.readable || s.ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
+	if !v.readable || s.Ctx.Err() != nil || v.readSet[r.self] == 0 && v.Version >= raft.NamesNodes {
 		return nil, s.notReady()
 	}
 	floor := req.Confirmed.Of(r.cfg.Self.Shard)
@@ -51,7 +52,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Scan, filter selector.Fil
 		return nil, err
 	}
 	held, t := source.Residue(), r.cfg.Nodes.Snapshot()
-	if err := checkModulus(t, r.cfg.Self.Shard, req.Modulus, held); err != nil {
+	if err := split.CheckModulus(t, r.cfg.Self.Shard, req.Modulus, held); err != nil {
 		return nil, err
 	}
 	applied, lastEdit := source.Applied(), source.LastEdit() // before the scan opens, so that the scan shows them
@@ -92,13 +93,13 @@ func (s *session) standing(v *view, lastEdit, applied uint64) stream.Standing {
 func (s *session) fetchThrough(ctx context.Context, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	err := s.post(ctx, func() {
+	err := s.Post(ctx, func() {
 		for _, peer := range raft.Peers(s.self) {
 			s.node.Greet(peer)
 		}
 	})
 	if err == nil {
-		err = s.await(ctx, func() bool { return s.view.Load().Commit.Index >= index })
+		err = s.Await(ctx, func() bool { return s.view.Load().Commit.Index >= index })
 	}
 	if err != nil {
 		return fault.New(fault.Unavailable, "the replica has missed a deletion or replacement")
@@ -115,7 +116,7 @@ func (s *session) awaitApplied(ctx context.Context, index uint64) (*store.Store,
 	}
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	_ = s.await(ctx, func() bool { // the store's own index says how that ended
+	_ = s.Await(ctx, func() bool { // the store's own index says how that ended
 		source = s.store.Load()
 		return source.Applied() >= index || s.applier.Failure() != nil || s.refiller.Progress() != nil
 	})

@@ -3,15 +3,18 @@ package replica
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/logid"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
+	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 	"kestrelgrid.example/sluice/internal/storage/replica/retention"
 	"kestrelgrid.example/sluice/internal/storage/replica/scrub"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
 
@@ -22,20 +25,22 @@ import (
 // A loop whose disk hangs answers nobody, so its peers treat it as dead. A second goroutine applies entries.
 type session struct {
 	*Replica
-	*loop
+	*eventloop.Loop
 	parts
 
 	// Any goroutine may use these.
-	peers      *peerSet
-	view       atomic.Pointer[view]
-	fencedAt   atomic.Pointer[raft.Position] // the last Commit of a fenceReply with Fenced
-	pinger     *pinger
-	stuckReads atomic.Int32 // of the store, for a write
-	identities *identities
-	queue      queue
-	bequest    *bequest
-	salvager   *salvager
-	lostEntry  lostEntry
+	peers       *peerSet
+	view        atomic.Pointer[view]
+	fencedAt    atomic.Pointer[raft.Position] // the last Commit of a fenceReply with Fenced
+	pinger      *pinger
+	stuckReads  atomic.Int32 // of the store, for a write
+	identities  *identities
+	queue       queue
+	splitSource *split.Source
+	salvager    *salvager
+	lostEntry   lostEntry
+	// heir is set until that has done its work. The loop takes no events meanwhile.
+	heir atomic.Pointer[heir.Heir]
 
 	// The rest belongs to the loop.
 	node     *raft.Node
@@ -56,10 +61,10 @@ type session struct {
 	room      *room
 	trimmer   *trimmer
 	retention *retention.Keeper
-	sweeping  backgroundJob
-	liaison   *liaison
-	standIn   *standIn
-	cutter    *cutter
+	sweeping  eventloop.Job
+	mapSync   *recovery.MapSync
+	standIn   *recovery.StandIn
+	cutter    *split.Cutter
 	guests    *guestList
 	borrowers borrowers
 	logScrub  scrub.Log
@@ -68,12 +73,18 @@ type session struct {
 
 // newSession returns one whose store is open.
 func newSession(ctx context.Context, r *Replica) (s *session, err error) {
-	s = &session{Replica: r, loop: newLoop(ctx, r.cfg.Log)}
+	s = &session{Replica: r}
+	s.Loop = eventloop.New(ctx, eventloop.Config{Logger: r.cfg.Log, Explain: explainEnd, Admit: func() error {
+		if s.heir.Load() != nil {
+			return errIsHeir
+		}
+		return nil
+	}})
 	s.peers = &peerSet{network: r.cfg.Network, nodes: r.cfg.Nodes, shard: r.cfg.Self.Shard, view: &s.view}
 	s.identities = &identities{name: r.cfg.Self.Name, locate: r.cfg.Locate, peers: s.peers}
 	s.parts = newParts(s)
 	if err = s.store.Open(); err != nil {
-		s.end(err)
+		s.End(err)
 		return nil, err
 	}
 	return s, nil
@@ -82,7 +93,7 @@ func newSession(ctx context.Context, r *Replica) (s *session, err error) {
 func (s *session) begin(log *wal.Log, contents wal.Contents) {
 	s.mender.Recall()
 	opened := s.store.Load()
-	s.log, s.now = log, time.Now()
+	s.log, s.Now = log, time.Now()
 	incarnation := max(s.cfg.random(), 1)
 	s.node = raft.New(raft.Config{
 		Self: s.self, Node: raft.NodeID(s.cfg.Self.ID()), Founders: s.founders(), Knows: s.cfg.knows,
@@ -90,57 +101,40 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
 		Branch: s.storeBranch,
 	})
-	s.borrowers = borrowers{loop: s.loop, node: s.node, store: s.store}
-	s.readiness = readiness{loop: s.loop, self: s.self, node: s.node, store: s.store}
-	cleared := make(chan struct{})
-	s.liaison = &liaison{
-		loop: s.loop, node: s.node, contacts: &s.contacts, placers: s.cfg.Placers, shard: s.cfg.Self.Shard, seat: s.self,
-		wantsNews:     func() bool { return s.guests.isUnseated(s.self) },
-		wantsUpgrade:  s.mayUpgrade,
-		stopBorrowing: s.borrowers.stop, tried: make(chan struct{}),
-		cleared: cleared, clear: sync.OnceFunc(func() { close(cleared) }),
-	}
-	s.guests = &guestList{loop: s.loop, self: s.self, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
-	s.standIn = &standIn{
-		loop: s.loop, node: s.node, self: s.self, contacts: &s.contacts, peers: s.peers, liaison: s.liaison, random: s.cfg.random,
-	}
+	s.borrowers = borrowers{loop: s.Loop, node: s.node, store: s.store}
+	s.readiness = readiness{loop: s.Loop, self: s.self, node: s.node, store: s.store}
+	s.mapSync, s.standIn = newRecovery(s)
+	s.guests = &guestList{loop: s.Loop, self: s.self, node: s.node, nodes: s.cfg.Nodes, shard: s.cfg.Self.Shard, fetched: &s.fetchedBytes}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.retention = retention.NewKeeper(log)
-	s.entries = &logReader{loop: s.loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}
+	s.entries = &logReader{loop: s.Loop, log: log, node: s.node, batchBytes: s.cfg.limits.batchBytes, onDamage: s.noteDamage}
 	s.room = &room{
 		self: s.self, log: log, store: s.store, node: s.node, contacts: &s.contacts, peers: s.peers, applier: s.applier,
 		maxEntries: s.cfg.limits.entries, logMemory: s.cfg.Memory / logShare,
 	}
 	s.heir.Store(newHeir(s))
-	s.bequest = &bequest{
-		mayPropose: func() bool { return s.rounds.current && !s.decided.Pause }, propose: s.proposeFirst,
-		loop: s.loop, shard: s.cfg.Self.Shard, nodes: s.cfg.Nodes, view: &s.view, store: s.store, lender: s.lender,
-		isCurrent: func() bool { return s.isCurrent() && s.stubFailure(s.store.Load()) == nil }, entries: s.entries,
-	}
-	s.cutter = &cutter{
-		bequest: s.bequest, node: s.node, network: s.cfg.Network, placers: s.cfg.Placers, random: s.cfg.random,
-	}
+	s.splitSource, s.cutter = newSplitting(s)
 	s.trimmer = &trimmer{
-		loop: s.loop, self: s.self, log: log, store: s.store, node: s.node, entries: s.entries, lender: s.lender, room: s.room,
-		bequest: s.bequest, limits: s.cfg.limits, purged: opened.Purged(),
+		loop: s.Loop, self: s.self, log: log, store: s.store, node: s.node, entries: s.entries, lender: s.lender, room: s.room,
+		splitSource: s.splitSource, limits: s.cfg.limits, purged: opened.Purged(),
 	}
 	s.salvager = &salvager{
-		loop: s.loop, self: s.self, node: s.node, entries: s.entries, dir: s.dir, store: s.store, view: &s.view,
+		loop: s.Loop, self: s.self, node: s.node, entries: s.entries, dir: s.dir, store: s.store, view: &s.view,
 		ledger: s.cfg.Ledger, source: s.mendSource,
 	}
 	s.messenger = &messenger{
-		loop: s.loop, self: s.self, node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,
+		loop: s.Loop, self: s.self, node: s.node, peers: s.peers, identities: s.identities, contacts: &s.contacts,
 		entries: s.entries, room: s.room, notes: s.notes, fetchedBytes: &s.fetchedBytes,
 	}
 	s.pinger = &pinger{
-		loop: s.loop, self: s.self, peers: s.peers, view: &s.view,
+		loop: s.Loop, self: s.self, peers: s.peers, view: &s.view,
 		node: s.node, leadership: s.leadership, contacts: &s.contacts, miss: s.messenger.miss,
 	}
 	s.messenger.checkPending = s.pinger.checkFollower
 	s.room.check()
 	s.messenger.forgetLeavers()
-	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.ctx), errRestart) {
-		joined := before.liaison.reseed
+	if before := s.session.Load(); before != nil && errors.Is(context.Cause(before.Ctx), errRestart) {
+		joined := before.mapSync.Reseed
 		isStandIn := joined.Lossless && joined.History.ID != before.view.Load().History.ID
 		for _, peer := range raft.Peers(s.self) {
 			if before.contacts[peer].isAway() || isStandIn && peer == joined.Roster.Out() { // recovery would wait for another call to it
@@ -148,55 +142,30 @@ func (s *session) begin(log *wal.Log, contents wal.Contents) {
 			}
 		}
 	}
-	s.probedAt = s.now
+	s.probedAt = s.Now
 	s.publish()
 }
 
 // run is the loop. It returns why the session has ended.
 func (s *session) run() error {
-	if inherit(s); s.ctx.Err() != nil {
-		return context.Cause(s.ctx)
+	if inherit(s); s.Ctx.Err() != nil {
+		return context.Cause(s.Ctx)
 	}
-	s.workers.Go(func() {
+	s.Workers.Go(func() {
 		s.salvager.run()
 		for _, run := range [...]func(context.Context){s.applier.Run, s.mender.Run, s.scrubber.Run, s.comparer.Run} {
-			s.workers.Go(func() { run(s.ctx) })
+			s.Workers.Go(func() { run(s.Ctx) })
 		}
 	})
 	if s.node.Status().Role == raft.Recovering {
-		s.workers.Go(s.followWriters)
+		s.Workers.Go(s.followWriters)
 	}
-	s.workers.Go(s.cutter.watchLayout)
-	s.wakeLoop()
-	timer := time.NewTimer(greetEvery)
-	defer timer.Stop()
-	var armed time.Time
-	for s.ctx.Err() == nil {
-		var event func()
-		select {
-		case event = <-s.events:
-		case <-s.wake:
-		case <-timer.C:
-			armed = time.Time{}
-		case <-s.ctx.Done():
-			continue
-		}
-		s.step(event)
-		if armed.IsZero() || s.wakeAt.Before(armed) {
-			armed = s.wakeAt
-			timer.Reset(max(time.Until(armed), 1))
-		}
-	}
-	return context.Cause(s.ctx)
+	s.Workers.Go(s.cutter.WatchLayout)
+	return s.Run(greetEvery, s.step)
 }
 
 func (s *session) step(event func()) {
-	began := time.Now()
-	s.busySince.Store(&began)
-	defer s.busySince.Store(nil)
-	defer func() { s.leadership.WasBusy(time.Since(s.now)) }()
-	s.now, s.wakeAt = began, began.Add(greetEvery)
-
+	defer func() { s.leadership.WasBusy(time.Since(s.Now)) }()
 	s.borrowers.noteStore()
 	s.guests.step()
 	s.node.SetRoom(s.room.fitsATerm())
@@ -206,17 +175,17 @@ func (s *session) step(event func()) {
 	if !s.persistAndPublish() {
 		return
 	}
-	s.logScrub.Step(s.now, s.entries)
+	s.logScrub.Step(s.Now, s.entries)
 	s.messenger.greet()
 	s.probeIfIdle()
 	s.lead()
 	s.checkGate()
-	s.cutter.step()
+	s.cutter.Step()
 	s.expire()
-	s.liaison.step()
+	s.mapSync.Step()
 	s.sweep()
 	s.startRound()
-	s.standIn.step(s.syncTime, s.decided.StandIn) // it times the round
+	s.standIn.Step(s.syncTime, s.decided.StandIn) // it times the round
 	if !s.persistAndPublish() {
 		return
 	}
@@ -229,7 +198,7 @@ func (s *session) step(event func()) {
 // persistAndPublish makes the node's changes durable, and then lets others see them. It returns false if the session has ended.
 func (s *session) persistAndPublish() bool {
 	s.checkOutcome()
-	if s.ctx.Err() != nil {
+	if s.Ctx.Err() != nil {
 		return false
 	}
 	update, began := s.node.Update(), time.Now()
@@ -244,7 +213,7 @@ func (s *session) persistAndPublish() bool {
 		err = errRestart
 	}
 	if err != nil {
-		s.end(err)
+		s.End(err)
 		return false
 	}
 	if len(update.Entries) > 0 {
@@ -254,27 +223,24 @@ func (s *session) persistAndPublish() bool {
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
 	s.publish()
-	if s.reply != nil {
-		s.reply()
-		s.reply = nil
-	}
+	s.Reply()
 	if leader := s.node.Leader(); !update.State.Salvages && s.applier.Feed(s.entries) && leader != s.self && leader != raft.None {
 		s.node.Greet(leader) // to hear that it knows of the commit too
 	}
 	s.messenger.callPeers()
-	return s.ctx.Err() == nil
+	return s.Ctx.Err() == nil
 }
 
 // synced notes a sync of the log that has just ended.
 func (s *session) synced(began time.Time) {
-	s.now = time.Now()
-	s.syncTime, s.syncedAt = s.now.Sub(began), s.now
-	s.leadership.Synced(s.now, s.syncTime)
+	s.Now = time.Now()
+	s.syncTime, s.syncedAt = s.Now.Sub(began), s.Now
+	s.leadership.Synced(s.Now, s.syncTime)
 }
 
 func (s *session) close() error {
-	s.workers.Wait()
+	s.Workers.Wait()
 	s.lender.Close()
-	s.changed.fire()
+	s.Notify()
 	return errors.Join(s.log.Close(), s.store.Load().Close())
 }

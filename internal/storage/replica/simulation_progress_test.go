@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
@@ -96,10 +97,10 @@ func (s *schedule) calm() {
 // isSilent reports whether a replica's faults may keep it from answering a peer.
 func (s *schedule) isSilent(replica int) bool {
 	r, m := s.live(replica), s.machines[replica]
-	if r == nil || s.isAiling(replica) && r.session.Load().ctx.Err() != nil { // its disk may not close, or not open
+	if r == nil || s.isAiling(replica) && r.session.Load().Ctx.Err() != nil { // its disk may not close, or not open
 		return true
 	}
-	hangs := m.faults.hung.isOn() || m.faults.stuck.isOn() && r.session.Load().isStalled() // on the file of an era
+	hangs := m.faults.hung.isOn() || m.faults.stuck.isOn() && r.session.Load().IsStalled() // on the file of an era
 	return hangs || m.faults.failing.Load() ||
 		slices.ContainsFunc(s.disturbances, func(d disturbance) bool { return d.replica == replica })
 }
@@ -172,7 +173,7 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	if s.isSilent(sick) && isBlocked && (isPeerFenced || slices.ContainsFunc(peers[:], s.isRecovering)) {
 		return true
 	}
-	if r == nil || r.session.Load().ctx.Err() != nil || !isPeerFenced {
+	if r == nil || r.session.Load().Ctx.Err() != nil || !isPeerFenced {
 		return false
 	}
 	isFull := m.full || m.size > 0
@@ -182,9 +183,9 @@ func (s *schedule) mustWaitFor(sick int) bool {
 
 // hasRoomForALift asks the loop, which owns the log. One that hangs or has ended can log no lift either.
 func hasRoomForALift(s *session) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(s.Ctx, 5*time.Second)
 	defer cancel()
-	fits, err := ask(ctx, s.loop, func() func() bool {
+	fits, err := eventloop.Ask(ctx, s.Loop, func() func() bool {
 		return func() bool { return s.log.Fits(2 * wal.RecordBytes(raft.Entry{})) }
 	})
 	return err == nil && fits

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/recovery"
 )
 
 // These moves go beyond the promise of one bad disk at a time. The shard may then wait, but must not answer wrongly.
@@ -82,7 +83,7 @@ func (s *schedule) standIn() {
 	}
 	s.start(first)
 	if s.random.IntN(2) == 0 { // the random moves go on, perhaps in the middle of the reseed
-		time.Sleep(logUniform(s.random, standInAfter, 2*standInAfter))
+		time.Sleep(logUniform(s.random, recovery.StandInAfter, 2*recovery.StandInAfter))
 		return
 	}
 	s.awaitReady(seed, first)

@@ -22,8 +22,10 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/heal"
 	"kestrelgrid.example/sluice/internal/storage/placer"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/heir"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -91,7 +93,7 @@ func (f *family) awaitPause(letCut func()) (leader int) {
 	s := f.live(leader).session.Load()
 	letCut()
 	f.awaitMoment("paused", func() bool {
-		isPausing, _ := ask(s.ctx, s.loop, func() func() bool { return func() bool { return s.cutter.isPausing } })
+		isPausing, _ := eventloop.Ask(s.Ctx, s.Loop, func() func() bool { return func() bool { return s.cutter.IsPausing } })
 		return isPausing
 	})
 	return leader
@@ -229,7 +231,7 @@ func TestAnElectionInThePauseCallsTheCutOff(t *testing.T) {
 		lift := f.block("reply to " + heir.HoldCall)
 		f.crash(follower)
 		f.start(follower)
-		time.Sleep(maxCutPause / 2)
+		time.Sleep(split.MaxPause / 2)
 		lift()
 		f.expectHalves()
 	})

@@ -68,17 +68,17 @@ func (r *Replica) Status() Status {
 	s := r.session.Load()
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
-	isBlocked := v.blocked || v.lacksSource || v.isFrozenWithoutMap() || s.bequest.lacksCut() || s.lostEntry.stops(v)
+	isBlocked := v.blocked || v.lacksSource || v.isFrozenWithoutMap() || s.splitSource.LacksCut() || s.lostEntry.stops(v)
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: isBlocked && s.ctx.Err() == nil, Halted: s.isHalted(),
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: isBlocked && s.Ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v, v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v, v.Vouches),
 		Version: v.Version,
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.mender.Unmendable(), Differences: s.comparer.Differences(),
 	}
-	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding() || s.bequest.lacksCut()
-	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
+	status.Slow, status.Splitting = s.slowAt(v), s.heir.Load() != nil || source.IsShedding() || s.splitSource.LacksCut()
+	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.Ctx.Err() == nil && !s.IsStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
 		status.Cutoff = cutoff
 	}
@@ -98,11 +98,11 @@ func (s *session) waiting() string {
 	v, refill, failure := s.view.Load(), s.refiller.Progress(), s.applier.Failure()
 	unread, unsealed := s.stubFailure(s.store.Load()), s.store.Load().SealFailure()
 	switch h := s.heir.Load(); {
-	case s.ctx.Err() != nil:
-		return s.ended().Error()
+	case s.Ctx.Err() != nil:
+		return s.Ended().Error()
 	case h != nil:
 		return h.Explain()
-	case s.isStalled():
+	case s.IsStalled():
 		return "a write to its disk has not finished"
 	case refill != nil && refill.Size == 0:
 		return fmt.Sprintf("checking the %s that it has copied from %s",
@@ -120,7 +120,7 @@ func (s *session) waiting() string {
 		return s.explain(v)
 	case v.isGuest:
 		return s.explainGuest(v)
-	case s.bequest.lacksCut():
+	case s.splitSource.LacksCut():
 		return "its disk is from before a split that other nodes know of; to go back to that time, stop all nodes, put all copies " +
 			"back again, and empty the disks that have none; to keep the split, see `sluice override`"
 	case s.lostEntry.stops(v):
@@ -283,7 +283,7 @@ func (r *Replica) DiskFailure() error {
 		return *err
 	}
 	s := r.session.Load()
-	if s.isStalled() || s.stuckReads.Load() > 0 {
+	if s.IsStalled() || s.stuckReads.Load() > 0 {
 		return errors.New("a read or a write has not finished")
 	}
 	// The applier also fails for what peers or the archive do, and keeps a refill's failure throughout the next.

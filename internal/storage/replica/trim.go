@@ -5,8 +5,10 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/datadir"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/refill"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
 
@@ -19,28 +21,28 @@ const goneAfter = 10 * time.Minute
 
 // A trimmer keeps the log short. It belongs to the loop.
 type trimmer struct {
-	loop    *loop
-	self    int
-	log     *wal.Log
-	store   *datadir.Store
-	node    *raft.Node
-	entries *logReader
-	lender  *refill.Lender
-	room    *room
-	bequest *bequest
-	limits  limits
+	loop        *eventloop.Loop
+	self        int
+	log         *wal.Log
+	store       *datadir.Store
+	node        *raft.Node
+	entries     *logReader
+	lender      *refill.Lender
+	room        *room
+	splitSource *split.Source
+	limits      limits
 
 	// The log up to eraseThrough may hold deleted or expired samples, so it must be trimmed that far.
 	eraseThrough uint64
 	lastRoll     time.Time
 	// purged is the store's Purged at that time.
 	purged int64
-	flush  backgroundJob
+	flush  eventloop.Job
 	// mergeBytes is the store's MergeBytes, when it was durable up to measured.
 	mergeBytes int64
 	measured   uint64
 	// outlining saves the log's outline, and outlined is where the last one that it has saved ends.
-	outlining backgroundJob
+	outlining eventloop.Job
 	outlined  raft.Position
 }
 
@@ -64,12 +66,12 @@ func (t *trimmer) trim() bool {
 		wanted = max(wanted, durable+1)
 	}
 	if durable < wanted && source.Applied() >= wanted {
-		t.loop.start(&t.flush, "a flush", func() error { return source.Flush(t.loop.ctx) })
+		t.loop.Start(&t.flush, "a flush", func() error { return source.Flush(t.loop.Ctx) })
 	}
 
 	unneeded := min(durable, t.node.Status().Commit.Index) // by this replica
-	limit := min(unneeded, t.lender.Pinned(t.loop.now))
-	held := min(limit, t.bequest.neededAfter())
+	limit := min(unneeded, t.lender.Pinned(t.loop.Now))
+	held := min(limit, t.splitSource.NeededAfter())
 	for _, peer := range raft.Peers(t.self) {
 		if status, _ := t.node.Peer(peer); !t.isPastHelp(peer) {
 			held = min(held, status.Commit.Index)
@@ -103,7 +105,7 @@ func (t *trimmer) trim() bool {
 func (t *trimmer) isPastHelp(peer int) bool {
 	status, _ := t.node.Peer(peer)
 	heard := t.room.contacts[peer].heard
-	return !heard.IsZero() && t.loop.now.Sub(heard) > goneAfter && status.Last.Index < t.node.Base()
+	return !heard.IsZero() && t.loop.Now.Sub(heard) > goneAfter && status.Last.Index < t.node.Base()
 }
 
 // outgrowsRoom reports whether so many bytes, which could be freed, are more than the room that is left for writes.
@@ -156,10 +158,10 @@ func (t *trimmer) eraseDeleted() {
 	source := t.store.Load()
 	base := t.node.Base()
 	holdsDeleted := max(source.LastEdit(), source.LastAttachment()) > base || source.Purged() != t.purged
-	if t.eraseThrough > base || !holdsDeleted || !t.loop.due(t.lastRoll.Add(eraseEvery)) {
+	if t.eraseThrough > base || !holdsDeleted || !t.loop.Due(t.lastRoll.Add(eraseEvery)) {
 		return
 	}
-	t.lastRoll = t.loop.now
+	t.lastRoll = t.loop.Now
 	if err := t.log.Roll(); err != nil {
 		return // the disk is full
 	}
@@ -168,14 +170,14 @@ func (t *trimmer) eraseDeleted() {
 
 // saveOutline does so in the background, so that no election waits for it.
 func (t *trimmer) saveOutline() {
-	if t.outlining.running { // the job has t.outlined
+	if t.outlining.IsRunning() { // the job has t.outlined
 		return
 	}
 	outline, isNew := t.node.OutlineAfter(t.outlined)
 	if !isNew {
 		return
 	}
-	t.loop.start(&t.outlining, "saving the log's outline", func() error {
+	t.loop.Start(&t.outlining, "saving the log's outline", func() error {
 		err := t.log.SaveOutline(outline)
 		if err == nil {
 			t.outlined = outline.Last

@@ -45,9 +45,9 @@ func TestALeaderThatCannotCallItsPeersSaysSoThoughTheyCallIt(t *testing.T) {
 		leading, following := s.live(leader).session.Load(), s.live(second).session.Load()
 		node := s.machines[leader].node
 		s.impose(false, func(r route) bool { return r.from == node && !strings.HasPrefix(r.method, "reply") })
-		leading.tell(func() { leading.node.Propose(nil) })
+		leading.Tell(func() { leading.node.Propose(nil) })
 		s.await("alone", func() bool { return leading.view.Load().alone })
-		following.tell(func() { following.node.Greet(leader) })
+		following.Tell(func() { following.node.Greet(leader) })
 		time.Sleep(100 * time.Millisecond)
 		if _, err := leading.pinger.answer(nil); err == nil {
 			s.t.Error("it answers a ping")

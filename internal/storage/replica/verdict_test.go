@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/long"
+	"kestrelgrid.example/sluice/internal/storage/replica/eventloop"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/write"
@@ -95,7 +96,7 @@ func TestAShardLogsAcceptedCommandsOnlyFromVersion5On(t *testing.T) {
 			s.await("at its version", func() bool { return s.status(A).Version == cmp.Or(knows, newestVersion) })
 			s.save(x.with(1))
 			leader := s.live(s.leading()).session.Load()
-			entries, err := ask(s.t.Context(), leader.loop, func() func() []raft.Entry {
+			entries, err := eventloop.Ask(s.t.Context(), leader.Loop, func() func() []raft.Entry {
 				return func() []raft.Entry { return leader.entries.Read(leader.entries.Base()+1, leader.entries.Commit()) }
 			})
 			if !slices.ContainsFunc(entries, func(e raft.Entry) bool { return command.KindOf(e.Command()) == want }) {

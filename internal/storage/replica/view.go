@@ -89,7 +89,7 @@ func (s *session) publish() {
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, base: s.node.Base(), needed: s.node.Needed(),
 		voters: s.node.Voters(), readSet: s.node.ReadSet(),
 		confirmed: s.node.Confirmed(), isSeeding: s.node.IsSeeding(), salvaging: s.node.Salvaging(),
-		salvages: s.node.State().Salvages, reseed: s.liaison.reseed, isGreeting: s.node.IsGreeting(),
+		salvages: s.node.State().Salvages, reseed: s.mapSync.Reseed, isGreeting: s.node.IsGreeting(),
 	}
 	v.occupants[s.self], v.isGuest = v.Node, s.node.IsGuest()
 	old := s.view.Load()
@@ -132,17 +132,17 @@ func (s *session) publish() {
 	if v.awaitedSeed = s.salvager.awaitedSeed(&v); v.awaitedSeed != raft.None && v.obstacle == raft.TwoLost {
 		v.obstacle, v.blocked = raft.NoObstacle, false
 	}
-	if v.obstacle == raft.NoObstacle && s.liaison.failure != nil && s.node.IsGreeting() && s.liaison.mayBeRetired(v.Status) {
+	if v.obstacle == raft.NoObstacle && s.mapSync.Failure != nil && s.node.IsGreeting() && s.mapSync.MayBeRetired(v.Status) {
 		v.obstacle = raft.MapAway
 	}
 	if v.Frozen {
-		v.mapFailure = s.liaison.failure
+		v.mapFailure = s.mapSync.Failure
 	}
 	switch v.obstacle {
 	case raft.PeerAway, raft.PartnerAway:
 		v.blocked = v.blocked && answering < 2
 	case raft.MapAway:
-		v.mapFailure = s.liaison.failure
+		v.mapFailure = s.mapSync.Failure
 		v.blocked = v.mapFailure != nil
 	case raft.NoObstacle, raft.TwoLost, raft.MapOlder, raft.OtherFounding:
 	}
@@ -171,7 +171,7 @@ func (s *session) publish() {
 		s.applier.RefuseReplaced(v.Commit)
 	}
 	s.view.Store(new(v))
-	s.changed.fire()
+	s.Notify()
 }
 
 func (s *session) logChanges(old, v *view) {

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/split"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -34,8 +35,8 @@ func (r *Replica) answerWrite(ctx context.Context, from *topology.Node, req wire
 		return nil, fault.New(fault.ShardUnavailable, "it holds shard %d now", r.cfg.Self.Shard)
 	}
 	s := r.session.Load()
-	if s.ctx.Err() != nil {
-		return nil, refusal(s.ended())
+	if s.Ctx.Err() != nil {
+		return nil, refusal(s.Ended())
 	}
 	reply := wire.WriteReply{Outcome: wire.NotLeader}
 	switch v := s.view.Load(); {
@@ -72,7 +73,7 @@ func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) 
 	defer cancel()
 	go func() {
 		defer cancel()
-		_ = s.await(ctx, func() bool { // whatever ends the wait ends the call
+		_ = s.Await(ctx, func() bool { // whatever ends the wait ends the call
 			v := s.view.Load()
 			return v.leader != leader && v.leader != raft.None || v.cannotCall[leader]
 		})
@@ -90,13 +91,13 @@ func refusal(err error) error {
 // The replica is unfit to lead until it next applies an entry.
 func (s *session) refuseAsUnfit(err error) error {
 	s.applier.Fail(err)
-	s.wakeLoop()
+	s.Wake()
 	return refusal(err)
 }
 
 // refuseOtherSeries refuses a call that was made for the shard before its last cut, or after its next.
 func refuseOtherSeries(t *topology.Topology, req *wire.WriteRequest, held series.Residue) (_ result, refused bool) {
-	err := checkModulus(t, req.Shard, req.Modulus, held)
+	err := split.CheckModulus(t, req.Shard, req.Modulus, held)
 	if fault.ReasonOf(err) == fault.Split {
 		return result{err: err}, true
 	}
@@ -179,7 +180,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 
 // awaitPassing follows a stale verdict. It waits until the store has applied a position, or the replica no longer leads its term.
 func awaitPassing(ctx context.Context, s *session, position raft.Position) error {
-	return s.await(ctx, func() bool {
+	return s.Await(ctx, func() bool {
 		v := s.view.Load()
 		return s.store.Load().Applied() >= position.Index || v.Term != position.Term || v.leader != s.self
 	})

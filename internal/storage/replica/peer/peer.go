@@ -5,10 +5,15 @@ import (
 	"context"
 	"encoding/json"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // SlowestLink is the rate, in bytes a second, for which timeouts between replicas allow.
 const SlowestLink = 512 << 10
+
+// ErrOtherStore refuses a call that was meant for another store than the one that the replica has.
+var ErrOtherStore = fault.New(fault.Unavailable, "its store is of another shard or history")
 
 // A Set is the other replicas of a shard, each addressed by its slot, from 0 to 2. Any goroutine may use it.
 type Set interface {

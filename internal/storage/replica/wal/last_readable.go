@@ -12,9 +12,9 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
-// LastRemaining returns the last entry whose header can still be read in the folder of a damaged log, or zero.
+// LastReadable returns the last entry whose header can still be read in the folder of a damaged log, or zero.
 // With an error, later ones may follow it.
-func LastRemaining(fs vfs.FS, dir string) (last raft.Position, _ error) {
+func LastReadable(fs vfs.FS, dir string) (last raft.Position, _ error) {
 	names, err := fs.List(dir)
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
