@@ -91,7 +91,7 @@ func (k *Keeper) knownShards() int {
 
 // confirmedBelow returns the last write of each shard that a mid or a leaf has confirmed.
 func (k *Keeper) confirmedBelow() map[int]wire.Remembered {
-	if k.cfg.Topology.Snapshot().Height() == 1 {
+	if t := k.cfg.Topology.Snapshot(); t.Height() == 1 && len(t.Workers()) == 0 {
 		return nil
 	}
 	q := &k.inquiries
@@ -126,7 +126,7 @@ func belowRoots(t *topology.Topology) (servers []*topology.Node) {
 	for tier := 1; tier < t.Height(); tier++ {
 		servers = append(servers, t.Tier(tier)...)
 	}
-	return servers
+	return append(servers, t.Workers()...) // which save the samples of a restore
 }
 
 // askAll calls some servers at once, and returns the answers of those that give one in time.

@@ -54,6 +54,8 @@ type Worker struct {
 	// Cores is how many of MachineCores the server may use.
 	Cores        int `json:"cores"`
 	MachineCores int `json:"machine_cores"`
+	// Standby says that the server also takes writes or small queries, and should get a task only while the others are lost.
+	Standby bool `json:"standby,omitempty"`
 }
 
 // Cores is about what one task keeps busy, since one goroutine merges for it.

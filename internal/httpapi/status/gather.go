@@ -314,9 +314,9 @@ func children(t *topology.Topology, n *topology.Node) []*topology.Node {
 				nodes = append(nodes, t.Heirs(t.NextChild(shard))...)
 			}
 		}
-		for i, spare := range t.Spares() {
+		for i, other := range slices.Concat(t.Spares(), t.Workers()) {
 			if i%len(tier) == index {
-				nodes = append(nodes, spare)
+				nodes = append(nodes, other)
 			}
 		}
 		return nodes

@@ -124,7 +124,7 @@ func (c *Cluster) headline() string {
 		}
 	}
 	var parts []string
-	for _, role := range []topology.Role{topology.Root, topology.Mid, topology.Leaf, topology.Storage} {
+	for _, role := range []topology.Role{topology.Root, topology.Mid, topology.Leaf, topology.Storage, topology.Worker} {
 		if total[role] > 0 {
 			parts = append(parts, fmt.Sprintf("%s %d/%d", role, ready[role], total[role]))
 		}

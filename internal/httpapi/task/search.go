@@ -20,8 +20,12 @@ const (
 	maxSearchBytes = 16 << 10
 	// Roots are left to their writers and readers if there are enoughOthers.
 	enoughOthers = 8
-	// A search waits searchLimit for the first answer, and stragglerLimit for the rest once half have come.
+	// A job is also offered maxStandbys servers, in case all the candidates are lost.
+	maxStandbys = 8
+	// A search waits searchLimit for the first answer, and stragglerLimit for the rest once half of the candidates have come.
 	searchLimit, stragglerLimit = 5 * time.Second, 300 * time.Millisecond
+	// After a standby's answer it waits standbyLimit. Workers on busy cores are slower to answer.
+	standbyLimit = 1500 * time.Millisecond
 )
 
 // findWorkers answers a task.Search with the candidates that are up, and may write to its address.
@@ -35,7 +39,8 @@ func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]b
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
 	t := s.Topology.Snapshot()
-	nodes := candidates(t)
+	preferred, standbys := candidates(t)
+	nodes := slices.Concat(preferred, standbys)
 	offers, errs := make([]task.Worker, len(nodes)), make([]error, len(nodes))
 	var answers atomic.Int64
 	var asking sync.WaitGroup
@@ -45,7 +50,11 @@ func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]b
 			if offer, errs[i] = s.call(ctx, node, offerCall, message); errs[i] == nil {
 				errs[i] = json.Unmarshal(offer, &offers[i])
 			}
-			if errs[i] == nil && answers.Add(1) == int64(len(nodes)+1)/2 {
+			switch offers[i].Standby = i >= len(preferred); {
+			case errs[i] != nil:
+			case offers[i].Standby:
+				time.AfterFunc(standbyLimit, cancel)
+			case answers.Add(1) == int64(len(preferred)+1)/2:
 				time.AfterFunc(stragglerLimit, cancel)
 			}
 		})
@@ -59,15 +68,24 @@ func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]b
 }
 
 // candidates returns the query servers to ask: one of each machine, then a second, and so on.
-// Mids come before leaves, since a task's tree needs them least.
-func candidates(t *topology.Topology) []*topology.Node {
-	var nodes []*topology.Node
+// Workers come first, and then mids before leaves, since a task's tree needs them least.
+func candidates(t *topology.Topology) (preferred, standbys []*topology.Node) {
+	var servers []*topology.Node
 	for tier := t.Height() - 1; tier >= 1; tier-- {
-		nodes = append(nodes, t.Tier(tier)...)
+		servers = append(servers, t.Tier(tier)...)
 	}
-	if len(nodes) < enoughOthers {
-		nodes = append(nodes, t.Tier(t.Height())...)
+	if len(servers) < enoughOthers {
+		servers = append(servers, t.Tier(t.Height())...)
 	}
-	machines := topology.SortAcrossHosts(nodes)
-	return nodes[:min(len(nodes), maxCandidates, max(task.Cores*machines, maxCandidates/4))]
+	for _, n := range slices.Concat(t.Workers(), servers) {
+		if t.IsStandby(n) {
+			standbys = append(standbys, n)
+		} else {
+			preferred = append(preferred, n)
+		}
+	}
+	machines := topology.SortAcrossHosts(preferred)
+	topology.SortAcrossHosts(standbys)
+	return preferred[:min(len(preferred), maxCandidates, max(task.Cores*machines, maxCandidates/4))],
+		standbys[:min(len(standbys), maxStandbys)]
 }

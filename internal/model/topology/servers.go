@@ -28,16 +28,17 @@ type Counts struct {
 	Leaves  int `json:"leaves,omitempty"`
 	Mids    int `json:"mids,omitempty"`
 	Roots   int `json:"roots,omitempty"`
+	Workers int `json:"workers,omitempty"`
 }
 
 func (c *Counts) of(role Role) *int {
-	return map[Role]*int{Storage: &c.Storage, Leaf: &c.Leaves, Mid: &c.Mids, Root: &c.Roots}[role]
+	return map[Role]*int{Storage: &c.Storage, Leaf: &c.Leaves, Mid: &c.Mids, Root: &c.Roots, Worker: &c.Workers}[role]
 }
 
 // AreUpTo reports whether c asks for at least one node, and for no more than so many of any role.
 func (c Counts) AreUpTo(most int) bool {
-	largest := max(c.Storage, c.Leaves, c.Mids, c.Roots)
-	return min(c.Storage, c.Leaves, c.Mids, c.Roots) >= 0 && 0 < largest && largest <= most
+	largest := max(c.Storage, c.Leaves, c.Mids, c.Roots, c.Workers)
+	return min(c.Storage, c.Leaves, c.Mids, c.Roots, c.Workers) >= 0 && 0 < largest && largest <= most
 }
 
 // Without returns what is still wanted beside some nodes.
@@ -50,8 +51,9 @@ func (c Counts) Without(nodes []*Node) Counts {
 
 // NextNodes returns nodes with the first of the usual names that neither a node has, nor one of some former nodes had.
 // Each has the budget and the tier of the lowest node with its role. Storage nodes are spares.
+// A cluster's first workers get the budget of a server in its lowest tier.
 func (t *Topology) NextNodes(counts Counts, former []string) (nodes []*Node, _ error) {
-	for _, role := range []Role{Root, Mid, Leaf, Storage} {
+	for _, role := range []Role{Root, Mid, Leaf, Storage, Worker} {
 		more, err := t.nextNodesOf(role, *counts.of(role), former)
 		if err != nil {
 			return nil, err
@@ -63,7 +65,10 @@ func (t *Topology) NextNodes(counts Counts, former []string) (nodes []*Node, _ e
 
 func (t *Topology) nextNodesOf(role Role, count int, former []string) (nodes []*Node, _ error) {
 	model, prefix := Node{Role: Storage, Shard: NoShard, Memory: t.File().replicas[0][0].Memory}, "spare"
-	if role != Storage && count > 0 {
+	if role == Worker {
+		like := slices.Concat(t.workers, t.Tier(1))[0]
+		model, prefix = Node{Role: Worker, Tier: WorkerTier, Memory: like.Memory}, string(role)
+	} else if role != Storage && count > 0 {
 		tier := slices.IndexFunc(t.tiers, func(servers []*Node) bool { return servers[0].Role == role })
 		if tier < 0 {
 			return nil, fmt.Errorf("the cluster has no %s, and a new tier needs a new topology file and a rolling restart", role)

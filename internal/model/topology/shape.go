@@ -10,7 +10,8 @@ type Shape struct {
 	Shards int
 	Spares int
 	// Tiers counts the query servers of each tier, from the leaves up to the roots.
-	Tiers []int
+	Tiers   []int
+	Workers int
 }
 
 // New returns a topology of the given shape, with a new id and the usual names.
@@ -35,6 +36,9 @@ func New(shape Shape) *Topology {
 	}
 	for i := range shape.Spares {
 		t.Nodes = append(t.Nodes, NewSpare(i))
+	}
+	for i := range shape.Workers {
+		t.Nodes = append(t.Nodes, NewWorker(i))
 	}
 	t.index()
 	return t

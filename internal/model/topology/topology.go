@@ -21,6 +21,8 @@ const (
 	Mid     Role = "mid"
 	Leaf    Role = "leaf"
 	Storage Role = "storage"
+	// A Worker stands outside the tree. It does the tasks of in-cluster exports, backups and restores, at low priority.
+	Worker Role = "worker"
 )
 
 // A Node is one process. Its name identifies it; its pointer does not.
@@ -32,7 +34,7 @@ type Node struct {
 	Rack string `json:"rack,omitempty"`
 	// Memory is the process's budget in bytes.
 	Memory int64 `json:"memory"`
-	// Tier is a query server's height: 1 for leaves, 2 or more for mids, and one more for roots.
+	// Tier is a query server's height: 1 for leaves, 2 or more for mids, and one more for roots. See also WorkerTier.
 	Tier int `json:"tier,omitempty"`
 
 	// For storage nodes. A spare has NoShard.
@@ -108,6 +110,7 @@ type Topology struct {
 	byID     map[uint64]*Node
 	replicas [][Replicas]*Node
 	tiers    [][]*Node
+	workers  []*Node
 }
 
 // Fingerprint sums up the settings that decide what a query returns. Nodes
@@ -153,7 +156,7 @@ func (t *Topology) indexNames() {
 func (t *Topology) index() {
 	t.indexNames()
 	t.replicas = make([][Replicas]*Node, t.Shards)
-	t.tiers = nil
+	t.tiers, t.workers = nil, nil
 	for _, n := range t.Nodes {
 		if n.Role == Storage {
 			if !n.IsSpare() {
@@ -162,6 +165,10 @@ func (t *Topology) index() {
 			continue
 		}
 		if !t.layout.takesQueries(n) {
+			continue
+		}
+		if n.Role == Worker {
+			t.workers = append(t.workers, n)
 			continue
 		}
 		for len(t.tiers) < n.Tier {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -81,7 +82,10 @@ func (n *Node) validate(shards int) error {
 		return fmt.Errorf(`"memory" is %d bytes, but must be %s or more`, n.Memory, humanize.IBytes(MinMemory))
 	}
 	switch n.Role {
-	case Root, Mid, Leaf:
+	case Root, Mid, Leaf, Worker:
+		if n.Role == Worker && n.Tier != WorkerTier {
+			return fmt.Errorf(`"tier" is %d, but must be %d for a worker`, n.Tier, WorkerTier)
+		}
 		if n.Tier < 1 || n.Tier > MaxTiers {
 			return fmt.Errorf(`"tier" is %d, but must be from 1 to %d`, n.Tier, MaxTiers)
 		}
@@ -100,7 +104,7 @@ func (n *Node) validate(shards int) error {
 			return fmt.Errorf(`"data_dir" is %q, but must be an absolute path`, n.DataDir)
 		}
 	default:
-		return fmt.Errorf(`"role" is %q, but must be root, mid, leaf or storage`, n.Role)
+		return fmt.Errorf(`"role" is %q, but must be root, mid, leaf, worker or storage`, n.Role)
 	}
 	return nil
 }
@@ -151,7 +155,8 @@ func (t *Topology) validateClaims() error {
 func (t *Topology) validateTiers() error {
 	var servers [MaxTiers + 1]int
 	height := 0
-	for _, n := range t.Nodes {
+	tree := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *Node) bool { return n.Role == Storage || n.Role == Worker })
+	for _, n := range tree {
 		servers[n.Tier]++
 		height = max(height, n.Tier)
 	}
@@ -163,8 +168,8 @@ func (t *Topology) validateTiers() error {
 			return fmt.Errorf("tier %d has no query server, though tier %d has", tier, height)
 		}
 	}
-	for _, n := range t.Nodes {
-		if want := roleAt(n.Tier, height); n.Role != Storage && n.Role != want {
+	for _, n := range tree {
+		if want := roleAt(n.Tier, height); n.Role != want {
 			return fmt.Errorf(`node %s: "role" is %s, but tier %d of %d holds the role %s`,
 				n.Name, n.Role, n.Tier, height, want)
 		}

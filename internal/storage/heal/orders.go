@@ -48,6 +48,7 @@ func Vacate(host string) Order {
 			switch {
 			case n.Role == topology.Storage && !n.IsSpare():
 				return fault.New(fault.BadRequest, "%s still holds a replica of shard %d; run `sluice drain %s` first", n.Name, n.Shard, host)
+			case n.Role == topology.Worker: // the other query servers stand in
 			case n.Role != topology.Storage && !slices.ContainsFunc(t.Tier(n.Tier), isElsewhere):
 				return fault.New(fault.BadRequest, "no other machine runs a %s; add one first", n.Role)
 			case n.Role == topology.Root && t.Sites.Of(n) != "" && !slices.ContainsFunc(topology.InSite(n.Rack, t.Tier(n.Tier)), isElsewhere):
@@ -61,10 +62,10 @@ func Vacate(host string) Order {
 	}
 }
 
-// removable returns a machine's nodes, but for the query servers of the first topology file.
+// removable returns a machine's nodes, but for the roots, mids and leaves of the first topology file.
 func removable(t *topology.Topology, host string) []*topology.Node {
 	return slices.DeleteFunc(t.NodesOn(host), func(n *topology.Node) bool {
-		return n.Role != topology.Storage && !slices.ContainsFunc(t.Layout().Added, n.Is)
+		return n.Role != topology.Storage && n.Role != topology.Worker && !slices.ContainsFunc(t.Layout().Added, n.Is)
 	})
 }
 

@@ -267,7 +267,7 @@ func (s Spreader) refresh(ctx context.Context) {
 	before := s.Placers.Topology.Snapshot()
 	known := s.Placers.Known()
 	first := known[0]
-	if s.Self.Tier < before.Height() {
+	if s.Self.Role != topology.Root {
 		first = s.parentOf(before, s.Self)
 	}
 	if !first.Is(s.Self) && s.Placers.Placers() != nil {
@@ -284,14 +284,18 @@ func (s Spreader) refresh(ctx context.Context) {
 }
 
 func (Spreader) parentOf(t *topology.Topology, n *topology.Node) *topology.Node {
+	if n.Role == topology.Worker {
+		return t.RootOf(n)
+	}
 	tier, above := t.Tier(n.Tier), t.Tier(n.Tier+1)
 	return above[max(0, slices.IndexFunc(tier, n.Is))*len(above)/len(tier)]
 }
 
 func (s Spreader) children() []*topology.Node {
 	t := s.Placers.Topology.Snapshot()
-	if s.Self.Tier == 1 {
-		return nil
+	var below []*topology.Node
+	if s.Self.Tier > 1 {
+		below = t.Tier(s.Self.Tier - 1)
 	}
-	return slices.DeleteFunc(slices.Clone(t.Tier(s.Self.Tier-1)), func(n *topology.Node) bool { return !s.parentOf(t, n).Is(s.Self) })
+	return slices.DeleteFunc(slices.Concat(below, t.Workers()), func(n *topology.Node) bool { return !s.parentOf(t, n).Is(s.Self) })
 }

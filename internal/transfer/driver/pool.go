@@ -76,7 +76,9 @@ func (p *Pool) Start(ctx context.Context) {
 	}
 	for _, w := range s.workers {
 		w.slots = max(1, w.Cores/cores)
-		slots += w.slots
+	}
+	for _, w := range preferred(p.Workers) {
+		slots += max(1, w.Cores/cores)
 	}
 	p.Tasks = min(cmp.Or(p.Tasks, tasksFor(p.Workers)*task.Cores/cores), slots)
 	s.tasks = p.Tasks

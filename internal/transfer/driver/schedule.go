@@ -67,6 +67,8 @@ type workerState struct {
 	failing, failed, restsUntil time.Time
 	rest                        time.Duration
 	retired                     bool
+	// lost is when it last proved dead or frozen, since it last won.
+	lost time.Time
 	// tooSmall counts its refusals with that reason, since it last won.
 	tooSmall int
 	// shunnedUntil makes it the last resort, after a report that no other worker has confirmed.
@@ -151,10 +153,18 @@ func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Du
 // slots returns how many tasks w has the cores for.
 func slots(w task.Worker) int { return max(1, w.Cores/task.Cores) }
 
+// preferred returns the workers that are no standbys, or all if there are none.
+func preferred(workers []task.Worker) []task.Worker {
+	if some := slices.DeleteFunc(slices.Clone(workers), func(w task.Worker) bool { return w.Standby }); len(some) > 0 {
+		return some
+	}
+	return workers
+}
+
 // tasksFor returns how many tasks keep the workers' machines busy.
 func tasksFor(workers []task.Worker) (tasks int) {
 	busy := make(map[string]int)
-	for _, w := range workers {
+	for _, w := range preferred(workers) {
 		for range slots(w) {
 			if busy[w.Machine] < w.MachineCores {
 				busy[w.Machine] += min(w.Cores, task.Cores)
@@ -302,8 +312,10 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 			suspect[w.Machine] = 1
 		}
 	}
-	free := slices.DeleteFunc(s.trusted(lane, now), func(w *workerState) bool {
-		return now.Before(w.restsUntil) || onWorker[w] >= w.slots || !suits(w)
+	trusted := s.trusted(lane, now)
+	needsStandby := !slices.ContainsFunc(trusted, func(w *workerState) bool { return !w.Standby && !s.isLost(w, now) })
+	free := slices.DeleteFunc(trusted, func(w *workerState) bool {
+		return now.Before(w.restsUntil) || onWorker[w] >= w.slots || w.Standby && !needsStandby || !suits(w)
 	})
 	if len(free) == 0 {
 		return nil
@@ -314,6 +326,11 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time, suits func(*workerSta
 			cmp.Compare(onMachine[a.Machine]*b.MachineCores, onMachine[b.Machine]*a.MachineCores),
 			cmp.Compare(cores(b), cores(a)), cmp.Compare(onWorker[a], onWorker[b]))
 	})
+}
+
+// isLost reports whether a worker seems dead or frozen. One that is slow, or has no memory to spare, is worth waiting for.
+func (s *schedule) isLost(w *workerState, now time.Time) bool {
+	return now.Sub(w.lost) < suspectFor || slices.ContainsFunc(s.running, func(a *attempt) bool { return a.worker == w && a.isSilent(now) })
 }
 
 // isRunning is false for an attempt that has lost.
@@ -338,6 +355,9 @@ func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) 
 		s.drop(loser)
 		if loser.began.Before(a.began) {
 			loser.restWorker(now)
+			if loser.isSilent(now) {
+				loser.worker.lost = now
+			}
 		}
 	}
 	*a.worker, *a.lane = workerState{Worker: a.worker.Worker, slots: a.worker.slots}, laneSchedule{index: a.lane.index}
@@ -380,6 +400,9 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 			return err
 		}
 		return nil
+	}
+	if failure.Code == fault.Unavailable {
+		w.lost = now
 	}
 	if a.written.Samples > 0 {
 		a.lane.breaks++
